@@ -1,0 +1,40 @@
+package io.tidelog.cloud.object;
+
+import io.netty.buffer.ByteBuf;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bucket with S3's semantics. Thread-safe. Futures complete on any thread and fail with {@link
+ * ObjectStoreException}. Each call makes one attempt; the caller retries and hedges. A failed put
+ * may still take effect, at any later time.
+ */
+public interface ObjectStore extends AutoCloseable {
+  /** The content of an object, which must stay readable until the put completes. */
+  interface ObjectBody {
+    long getSizeBytes();
+
+    InputStream openStream();
+  }
+
+  /** One entry of a listing. */
+  record ObjectSummary(String key, long sizeBytes) {}
+
+  /** Keys in lexicographic order. {@code continuationToken} is null on the last page. */
+  record ObjectPage(List<ObjectSummary> objects, @Nullable String continuationToken) {}
+
+  CompletableFuture<Void> putObject(String key, ObjectBody body);
+
+  /** Reads exactly {@code sizeBytes} from {@code position}. The caller releases the result. */
+  CompletableFuture<ByteBuf> readRange(String key, long position, int sizeBytes);
+
+  /** Deletes at most 1,000 keys, and fails unless all are gone. */
+  CompletableFuture<Void> deleteObjects(List<String> keys);
+
+  CompletableFuture<ObjectPage> listObjects(String prefix, @Nullable String continuationToken);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,31 @@
+package io.tidelog.cloud.object;
+
+import org.jspecify.annotations.Nullable;
+
+/** A failed object store request. The kind selects the caller's response. */
+public final class ObjectStoreException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** The class of a failure. */
+  public enum Kind {
+    /** The key does not exist. */
+    NOT_FOUND,
+    /** The range is not within the object. */
+    INVALID_RANGE,
+    /** The store asked for a lower request rate. */
+    THROTTLED,
+    /** A timeout, a truncated response or any other error; the outcome is unknown. */
+    UNAVAILABLE
+  }
+
+  private final Kind kind;
+
+  public ObjectStoreException(Kind kind, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.kind = kind;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+}

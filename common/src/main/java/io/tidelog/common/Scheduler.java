@@ -1,0 +1,51 @@
+package io.tidelog.common;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The clock and the serial executor of a state machine. Tasks never run concurrently, and an
+ * exception that escapes a task stops the node. The simulation supplies its own implementation.
+ */
+public interface Scheduler extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running. Must be called from a task of the same scheduler. */
+    void cancel();
+  }
+
+  /** Returns a monotonic time with an arbitrary origin. */
+  long getTimeNs();
+
+  /** Returns the time since the Unix epoch. It may jump, so no guarantee may depend on it. */
+  long getWallTimeMs();
+
+  /** Runs {@code task} after {@code delayNs}. */
+  @CanIgnoreReturnValue
+  Timer schedule(long delayNs, Runnable task);
+
+  /** Runs {@code task} after {@code delayMs}. */
+  @CanIgnoreReturnValue
+  default Timer scheduleMs(long delayMs, Runnable task) {
+    return schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
+  }
+
+  /** Runs one of the callbacks as a new task once {@code future} completes, from any thread. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback only enqueues a task.
+  default <T> void onCompletion(
+      CompletableFuture<T> future, Consumer<? super T> onSuccess, Consumer<Throwable> onFailure) {
+    future.whenComplete(
+        (value, error) -> {
+          if (error == null) {
+            execute(() -> onSuccess.accept(value));
+          } else {
+            Throwable cause = error instanceof CompletionException ? error.getCause() : null;
+            execute(() -> onFailure.accept(cause == null ? error : cause));
+          }
+        });
+  }
+}

@@ -1,0 +1,30 @@
+package io.tidelog.common.settings;
+
+/** Settings that every role has. */
+public final class NodeSettings {
+  public static final Setting<Integer> NODE_ID =
+      Setting.ofInt(
+          "node.id",
+          null,
+          0,
+          Integer.MAX_VALUE,
+          "The id of this node, unique within its role. A broker's id is its Kafka node id.");
+  public static final Setting<String> BIND_HOST =
+      Setting.ofString(
+          "bind.host", "127.0.0.1", "The address on which every listener of this node binds.");
+  public static final Setting<String> ADVERTISED_HOST =
+      Setting.ofString(
+          "advertised.host",
+          "127.0.0.1",
+          "The host name under which clients and other nodes reach this node.");
+  public static final Setting<Integer> RPC_PORT =
+      Setting.ofInt(
+          "rpc.port", 9093, 1, 65535, "The port for node-to-node and administrative RPC.");
+  public static final Setting<String> DATA_DIRECTORY =
+      Setting.ofString(
+          "data.directory",
+          null,
+          "The directory in which a controller, volume service or object service keeps its files.");
+
+  private NodeSettings() {}
+}

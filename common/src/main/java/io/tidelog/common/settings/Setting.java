@@ -1,0 +1,103 @@
+package io.tidelog.common.settings;
+
+import io.tidelog.common.Address;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition of one setting. Modules declare theirs as public static constants.
+ *
+ * @param defaultText the default as a user would write it, or null if the setting is required
+ * @param parser converts the text, or throws IllegalArgumentException saying what it expected
+ * @param secret whether the value must stay out of logs, status output and process lists
+ */
+public record Setting<T>(
+    String key,
+    @Nullable String defaultText,
+    String description,
+    Function<String, T> parser,
+    boolean secret) {
+
+  public static <T> Setting<T> of(
+      String key, @Nullable String defaultText, String description, Function<String, T> parser) {
+    return new Setting<>(key, defaultText, description, parser, false);
+  }
+
+  public static Setting<String> ofString(
+      String key, @Nullable String defaultText, String description) {
+    return of(key, defaultText, description, text -> text);
+  }
+
+  /** Defines a secret, which is empty by default. */
+  public static Setting<String> ofSecret(String key, String description) {
+    return new Setting<>(key, "", description, text -> text, true);
+  }
+
+  public static Setting<Boolean> ofBoolean(String key, boolean defaultValue, String description) {
+    return of(
+        key,
+        String.valueOf(defaultValue),
+        description,
+        text ->
+            switch (text.toLowerCase(Locale.ROOT)) {
+              case "true" -> true;
+              case "false" -> false;
+              default -> throw new IllegalArgumentException("expected true or false");
+            });
+  }
+
+  public static Setting<Integer> ofInt(
+      String key, @Nullable Integer defaultValue, int min, int max, String description) {
+    return of(
+        key,
+        Objects.toString(defaultValue, null),
+        description,
+        text -> (int) parseLong(text, min, max));
+  }
+
+  public static Setting<Long> ofLong(
+      String key, long defaultValue, long min, long max, String description) {
+    return of(key, String.valueOf(defaultValue), description, text -> parseLong(text, min, max));
+  }
+
+  public static Setting<Address> ofAddress(
+      String key, @Nullable String defaultText, String description) {
+    return of(key, defaultText, description, Address::parse);
+  }
+
+  /** Defines a comma-separated list. */
+  public static <T> Setting<List<T>> ofList(
+      String key,
+      @Nullable String defaultText,
+      String description,
+      Function<String, T> elementParser) {
+    return of(
+        key,
+        defaultText,
+        description,
+        text ->
+            Arrays.stream(text.split(",", -1))
+                .map(String::strip)
+                .filter(element -> !element.isEmpty())
+                .map(elementParser)
+                .toList());
+  }
+
+  private static long parseLong(String text, long min, long max) {
+    String expectation = "expected an integer from " + min + " to " + max;
+    long value;
+    try {
+      value = Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(expectation, e);
+    }
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(expectation);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,28 @@
+package io.tidelog.common.settings;
+
+import java.util.Map;
+
+/** The immutable settings of one node, as text by key. */
+public final class Settings {
+  private final Map<String, String> textByKey;
+
+  public Settings(Map<String, String> textByKey) {
+    this.textByKey = Map.copyOf(textByKey);
+  }
+
+  /** Returns the parsed value or the default. Parses on each call, so read it once at start-up. */
+  public <T> T get(Setting<T> setting) {
+    String text = textByKey.getOrDefault(setting.key(), setting.defaultText());
+    if (text == null) {
+      throw new ConfigurationException(
+          "Setting " + setting.key() + " is required. " + setting.description());
+    }
+    try {
+      return setting.parser().apply(text.strip());
+    } catch (IllegalArgumentException e) {
+      String value = setting.secret() ? "" : "=" + text;
+      throw new ConfigurationException(
+          "Invalid setting " + setting.key() + value + ": " + e.getMessage());
+    }
+  }
+}

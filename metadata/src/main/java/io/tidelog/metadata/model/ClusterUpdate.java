@@ -1,0 +1,27 @@
+package io.tidelog.metadata.model;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's state at {@code version}, as a difference from the broker's previous update.
+ * Intermediate states may be skipped; versions only increase.
+ *
+ * @param full whether topics, partitions and entries replace all earlier ones
+ * @param brokers every broker, or null if none changed
+ * @param wals every WAL, or null if none changed
+ * @param topics the changed topics; each new partition is also in {@code partitions}
+ * @param entries every key-value entry (ACLs, credentials, quotas, dynamic configs), or null if
+ *     none changed
+ */
+public record ClusterUpdate(
+    long version,
+    boolean full,
+    String clusterId,
+    @Nullable List<Broker> brokers,
+    @Nullable List<Wal> wals,
+    List<Topic> topics,
+    List<Integer> deletedTopicNumbers,
+    List<Partition> partitions,
+    @Nullable Map<String, byte[]> entries) {}

@@ -1,0 +1,102 @@
+package io.tidelog.metadata.model;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A broker's immutable copy of the controller's state. A component that an update does not change
+ * keeps its identity, and every map iterates in a deterministic order.
+ */
+public record ClusterView(
+    long version,
+    String clusterId,
+    Map<Integer, Broker> brokers,
+    Map<Long, Wal> wals,
+    Map<Integer, TopicView> topicsByNumber,
+    Map<String, Topic> topicsByName,
+    Map<UUID, Topic> topicsById,
+    Map<String, byte[]> entries) {
+  public static final ClusterView EMPTY =
+      new ClusterView(0, "", Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+
+  /** Returns the view after {@code update}. */
+  public ClusterView applyUpdate(ClusterUpdate update) {
+    boolean topicsChanged =
+        update.full() || !update.topics().isEmpty() || !update.deletedTopicNumbers().isEmpty();
+    Map<Integer, TopicView> newTopics =
+        topicsChanged || !update.partitions().isEmpty() ? mergeTopics(update) : topicsByNumber;
+    List<Topic> allTopics =
+        topicsChanged ? newTopics.values().stream().map(TopicView::topic).toList() : null;
+    return new ClusterView(
+        update.version(),
+        update.clusterId(),
+        update.brokers() == null ? brokers : indexBy(update.brokers(), Broker::brokerId),
+        update.wals() == null ? wals : indexBy(update.wals(), Wal::walEpoch),
+        newTopics,
+        allTopics == null ? topicsByName : indexBy(allTopics, Topic::name),
+        allTopics == null ? topicsById : indexBy(allTopics, Topic::topicId),
+        update.entries() == null ? entries : update.entries());
+  }
+
+  public @Nullable Topic findTopic(long partitionId) {
+    TopicView topicView = topicsByNumber.get(PartitionIds.getTopicNumber(partitionId));
+    return topicView == null ? null : topicView.topic();
+  }
+
+  public @Nullable Partition findPartition(long partitionId) {
+    TopicView topicView = topicsByNumber.get(PartitionIds.getTopicNumber(partitionId));
+    int index = PartitionIds.getPartitionIndex(partitionId);
+    return topicView == null || index >= topicView.partitions().size()
+        ? null
+        : topicView.partitions().get(index);
+  }
+
+  /** Returns the leader that clients are told, which is NO_BROKER once the WAL is revoked. */
+  public int getLeaderId(Partition partition) {
+    Wal wal = wals.get(partition.walEpoch());
+    return wal == null || wal.phase() == Wal.Phase.REVOKED
+        ? Broker.NO_BROKER
+        : wal.holderBrokerId();
+  }
+
+  private Map<Integer, TopicView> mergeTopics(ClusterUpdate update) {
+    Map<Integer, TopicView> merged = new LinkedHashMap<>(update.full() ? Map.of() : topicsByNumber);
+    update.deletedTopicNumbers().forEach(merged::remove);
+    for (Topic topic : update.topics()) {
+      TopicView previous = merged.get(topic.topicNumber());
+      merged.put(
+          topic.topicNumber(),
+          new TopicView(topic, previous == null ? List.of() : previous.partitions()));
+    }
+    Map<Integer, List<Partition>> changesByTopic =
+        update.partitions().stream()
+            .collect(
+                Collectors.groupingBy(
+                    partition -> PartitionIds.getTopicNumber(partition.partitionId())));
+    changesByTopic.forEach(
+        (topicNumber, changes) -> {
+          TopicView previous = requireNonNull(merged.get(topicNumber));
+          Partition[] partitions =
+              previous.partitions().toArray(new Partition[previous.topic().partitionCount()]);
+          changes.forEach(
+              partition ->
+                  partitions[PartitionIds.getPartitionIndex(partition.partitionId())] = partition);
+          merged.put(topicNumber, new TopicView(previous.topic(), List.of(partitions)));
+        });
+    return Collections.unmodifiableMap(merged);
+  }
+
+  private static <K, V> Map<K, V> indexBy(List<V> values, Function<V, K> getKey) {
+    Map<K, V> index = LinkedHashMap.newLinkedHashMap(values.size());
+    values.forEach(value -> index.put(getKey.apply(value), value));
+    return Collections.unmodifiableMap(index);
+  }
+}

@@ -1,0 +1,32 @@
+package io.tidelog.metadata.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ownership of a partition. Every broker gets current values of {@code leaderEpoch} and {@code
+ * walEpoch}. The other components are current only on a broker that holds the owning WAL, the
+ * attempt's target WAL or the WAL of a tail, and in the update that ends that role.
+ *
+ * @param leaderEpoch 0 at creation, when the partition starts empty in its WAL without a handoff
+ * @param walEpoch the WAL that owns the partition
+ * @param tails in offset order; the last one is open. All other offsets from logStartOffset are in
+ *     objects
+ */
+public record Partition(
+    long partitionId,
+    int leaderEpoch,
+    long walEpoch,
+    @Nullable Attempt attempt,
+    long logStartOffset,
+    List<Tail> tails) {
+  /** Returns the tail of {@code tailLeaderEpoch}, or null if there is none. */
+  public @Nullable Tail findTail(int tailLeaderEpoch) {
+    for (Tail tail : tails) {
+      if (tail.leaderEpoch() == tailLeaderEpoch) {
+        return tail;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,23 @@
+package io.tidelog.metadata.model;
+
+/** Packs a topic number, which is never reused, and a partition index into a positive long. */
+public final class PartitionIds {
+  private static final int INDEX_BIT_COUNT = 20;
+
+  /** The most partitions that one topic can have. */
+  public static final int MAX_PARTITION_COUNT = 1 << INDEX_BIT_COUNT;
+
+  private PartitionIds() {}
+
+  public static long of(int topicNumber, int partitionIndex) {
+    return (long) topicNumber << INDEX_BIT_COUNT | partitionIndex;
+  }
+
+  public static int getTopicNumber(long partitionId) {
+    return (int) (partitionId >>> INDEX_BIT_COUNT);
+  }
+
+  public static int getPartitionIndex(long partitionId) {
+    return (int) (partitionId & (MAX_PARTITION_COUNT - 1));
+  }
+}

@@ -1,0 +1,31 @@
+package io.tidelog.metadata.model;
+
+/**
+ * A WAL. It has a volume of its own, which is deleted with it and never reused.
+ *
+ * @param holderBrokerId the writer, or once revoked the recoverer or {@link Broker#NO_BROKER}
+ * @param holderEpoch the holder's reservation key and commit epoch; walEpoch for the writer
+ * @param endPosition the end that the first recoverer committed, or {@link #UNKNOWN_END}
+ */
+public record Wal(
+    long walEpoch,
+    String volumeId,
+    long capacityBytes,
+    Phase phase,
+    int holderBrokerId,
+    long holderEpoch,
+    long endPosition) {
+  public static final long UNKNOWN_END = -1;
+
+  /** The life cycle of a WAL. It only advances, and may skip phases. */
+  public enum Phase {
+    /** Granted to its writer, which has not yet reserved the volume. */
+    ASSIGNED,
+    /** Accepts appends and handoffs. A broker has at most one WAL that is ASSIGNED or OPEN. */
+    OPEN,
+    /** Its writer has stopped writing, hands off at its confirmed end and uploads its tails. */
+    RETIRED,
+    /** Taken from its writer. Each recoverer gets a higher holderEpoch. */
+    REVOKED
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidelog.metadata.protocol;
+
+import io.tidelog.common.Address;
+import java.util.List;
+import java.util.UUID;
+
+/** Commands that a broker submits about itself and the WALs that it holds. */
+public sealed interface BrokerCommand extends Command {
+  /**
+   * Registers a broker and revokes every WAL of its previous registration. The result's value is
+   * the brokerEpoch. Repeating a {@code registrationId} changes nothing.
+   */
+  record RegisterBroker(
+      int brokerId, UUID registrationId, String hostId, Address kafkaAddress, Address rpcAddress)
+      implements BrokerCommand {}
+
+  /** Moves an ASSIGNED WAL to OPEN, once its writer holds the reservation. */
+  record OpenWal(long walEpoch) implements BrokerCommand {}
+
+  /**
+   * Moves an ASSIGNED or OPEN WAL to RETIRED and aborts the attempts that target it. Unless {@code
+   * failed}, the volume is only slow, and this is refused while no other WAL can take partitions.
+   */
+  record RetireWal(long walEpoch, boolean failed) implements BrokerCommand {}
+
+  /** Records the end of a REVOKED WAL, unless it has one. */
+  record CommitWalEnd(long walEpoch, long holderEpoch, long endPosition) implements BrokerCommand {}
+
+  /**
+   * Commits each handoff whose attempt is current and ignores the others. Revoking a WAL, or
+   * changing its holder, aborts the attempts from and to it. A REVOKED source needs an end.
+   */
+  record CommitHandoffs(long sourceWalEpoch, long holderEpoch, List<Handoff> handoffs)
+      implements BrokerCommand {}
+
+  /** Aborts each attempt that is current. The {@code endOffset} of each handoff is ignored. */
+  record AbortHandoffs(List<Handoff> handoffs) implements BrokerCommand {}
+
+  /** Reserves {@code count} producer ids. The result's value is the first. */
+  record AllocateProducerIds(int count) implements BrokerCommand {}
+
+  /** The attempt with {@code leaderEpoch}, which seals the open tail at {@code endOffset}. */
+  record Handoff(long partitionId, int leaderEpoch, long endOffset) {}
+}

@@ -1,0 +1,13 @@
+package io.tidelog.metadata.protocol;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Access to the controller quorum. Thread-safe. A call follows the leader and is retried until a
+ * leader answers or its future is cancelled, so a command may be applied more than once.
+ */
+public interface ControllerClient {
+  CompletableFuture<CommandResult> submit(Command command);
+
+  <R> CompletableFuture<R> query(Query<R> query);
+}

@@ -1,0 +1,9 @@
+package io.tidelog.metadata.protocol;
+
+import java.util.List;
+
+/** Commands behind the administrative command line and the console. */
+public sealed interface OperatorCommand extends Command {
+  /** Moves each ACTIVE broker to DRAINING. Refused if no ACTIVE broker would remain. */
+  record DrainBrokers(List<Integer> brokerIds) implements OperatorCommand {}
+}

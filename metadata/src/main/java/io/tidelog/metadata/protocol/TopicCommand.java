@@ -1,0 +1,44 @@
+package io.tidelog.metadata.protocol;
+
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** Commands behind Kafka's Admin API. The broker validates names and configs first. */
+public sealed interface TopicCommand extends Command {
+  /** Creates topics on OPEN WALs, with one item result each. Repeating a topicId succeeds. */
+  record CreateTopics(List<NewTopic> topics) implements TopicCommand {}
+
+  /**
+   * A topic to create. {@code brokerIds} is empty, or has the preferred owner of each partition.
+   */
+  record NewTopic(
+      UUID topicId,
+      String name,
+      int partitionCount,
+      Map<String, String> configs,
+      List<Integer> brokerIds) {}
+
+  /** Deletes topics. An unknown id counts as deleted. */
+  record DeleteTopics(List<UUID> topicIds) implements TopicCommand {}
+
+  /** Raises a topic's partition count to at least {@code partitionCount}. */
+  record CreatePartitions(UUID topicId, int partitionCount, List<Integer> brokerIds)
+      implements TopicCommand {}
+
+  record AlterTopicConfigs(UUID topicId, Map<String, String> updates, List<String> removedKeys)
+      implements TopicCommand {}
+
+  /**
+   * Moves each partition to a broker and keeps the balancer from moving it away. A broker id of -1
+   * cancels the reassignment.
+   */
+  record ReassignPartitions(Map<Long, Integer> brokerIdByPartitionId) implements TopicCommand {}
+
+  /** Raises the logStartOffset of each partition. The owner has checked it against its end. */
+  record AdvanceLogStartOffsets(Map<Long, Long> offsetByPartitionId) implements TopicCommand {}
+
+  /** Changes the key-value entries that every broker receives. */
+  record UpdateEntries(Map<String, byte[]> updates, List<String> removedKeys)
+      implements TopicCommand {}
+}
