@@ -1,0 +1,78 @@
+package io.tidelog.broker.network;
+
+import static io.tidelog.common.Invariants.checkState;
+
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the control plane adds to the Kafka listener. ApiVersions is derived from it. Filled by one
+ * thread before the listener is constructed, and read-only afterwards.
+ */
+public final class ApiRegistry {
+  /** A handler and the inclusive range of versions that it supports. */
+  public record Registration(short minVersion, short maxVersion, ApiHandler handler) {}
+
+  private final Map<ApiKeys, Registration> registrations = new EnumMap<>(ApiKeys.class);
+  private final Map<String, Short> featureLevels = new TreeMap<>();
+  private @Nullable Function<String, CompletableFuture<Errors>> topicCreator;
+  private @Nullable TransactionVerifier transactionVerifier;
+
+  public void register(ApiKeys apiKey, int minVersion, int maxVersion, ApiHandler handler) {
+    checkState(
+        apiKey.oldestVersion() <= minVersion
+            && minVersion <= maxVersion
+            && maxVersion <= apiKey.latestVersion(),
+        "Versions %d to %d of %s are outside its range of %d to %d",
+        minVersion,
+        maxVersion,
+        apiKey,
+        apiKey.oldestVersion(),
+        apiKey.latestVersion());
+    Registration previous =
+        registrations.put(
+            apiKey, new Registration((short) minVersion, (short) maxVersion, handler));
+    checkState(previous == null, "%s already has a handler", apiKey);
+  }
+
+  /** Advertises a feature, such as {@code transaction.version}, as supported and finalized. */
+  public void registerFeature(String name, int level) {
+    featureLevels.put(name, (short) level);
+  }
+
+  /**
+   * Enables automatic creation for Metadata requests. The function gets a topic name and must not
+   * block. It completes with NONE if the topic was created, and otherwise with the error to report.
+   */
+  public void setTopicCreator(Function<String, CompletableFuture<Errors>> topicCreator) {
+    this.topicCreator = topicCreator;
+  }
+
+  /** Enables transactional batches, which are otherwise refused. */
+  public void setTransactionVerifier(TransactionVerifier transactionVerifier) {
+    this.transactionVerifier = transactionVerifier;
+  }
+
+  public Map<ApiKeys, Registration> getRegistrations() {
+    return Collections.unmodifiableMap(registrations);
+  }
+
+  public Map<String, Short> getFeatureLevels() {
+    return Collections.unmodifiableMap(featureLevels);
+  }
+
+  public @Nullable Function<String, CompletableFuture<Errors>> getTopicCreator() {
+    return topicCreator;
+  }
+
+  public @Nullable TransactionVerifier getTransactionVerifier() {
+    return transactionVerifier;
+  }
+}

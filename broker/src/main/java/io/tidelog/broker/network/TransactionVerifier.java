@@ -1,0 +1,28 @@
+package io.tidelog.broker.network;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Asks the transaction coordinator about the partitions to which a Produce request appends the
+ * first batch of a transaction.
+ */
+@FunctionalInterface
+public interface TransactionVerifier {
+  /**
+   * Verifies that the partitions are in the producer's ongoing transaction, or from Produce version
+   * 12 adds them to it. Called without the log's lock; must not block, and must complete within a
+   * bounded time, because the connection's later requests wait.
+   *
+   * @return the Produce error of each partition that must be refused
+   */
+  CompletableFuture<Map<TopicPartition, Errors>> verifyPartitions(
+      String transactionalId,
+      long producerId,
+      short producerEpoch,
+      List<TopicPartition> partitions,
+      short produceVersion);
+}
