@@ -44,4 +44,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Most test classes start a cluster, so one class runs per five cores, and at least one. -->
+          <forkCount>0.2C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
