@@ -1,0 +1,58 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.metadata.model.Topic;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.storage.internals.log.LogConfig;
+
+/**
+ * Validates topic settings and resolves them against Kafka's defaults. docs/compatibility.md says
+ * of each setting whether it is honored or has no meaning here.
+ */
+public final class TopicConfigs {
+  private static final int MAX_VALUE_LENGTH = 4096;
+  private static final LogConfig DEFAULTS = new LogConfig(Map.of());
+
+  private TopicConfigs() {}
+
+  /**
+   * Returns the effective settings. Parses the overrides, so keep the result with the Topic
+   * instance.
+   */
+  public static LogConfig getEffectiveConfig(Topic topic) {
+    return topic.configs().isEmpty()
+        ? DEFAULTS
+        : new LogConfig(topic.configs(), topic.configs().keySet());
+  }
+
+  /** Throws {@link InvalidConfigurationException} unless a topic may have these overrides. */
+  static void validateOverrides(Map<String, String> overrides) {
+    overrides.forEach(
+        (key, value) -> {
+          if (value.length() > MAX_VALUE_LENGTH) {
+            throw new InvalidConfigurationException(
+                "The value of "
+                    + key
+                    + " has "
+                    + value.length()
+                    + " characters; the limit is "
+                    + MAX_VALUE_LENGTH);
+          }
+        });
+    LogConfig.validateNames(overrides);
+    Map<String, Object> values;
+    try {
+      values = LogConfig.configDefCopy().parse(overrides);
+    } catch (ConfigException e) {
+      throw new InvalidConfigurationException(e.getMessage(), e);
+    }
+    LogConfig.validateValues(values);
+    if (Boolean.TRUE.equals(values.get(TopicConfig.REMOTE_LOG_COPY_DISABLE_CONFIG))) {
+      throw new InvalidConfigurationException(
+          TopicConfig.REMOTE_LOG_COPY_DISABLE_CONFIG
+              + "=true is not supported: every topic is stored in the object store");
+    }
+  }
+}
