@@ -79,6 +79,9 @@ public interface LeaderPartition {
   /** Returns the producer's latest epoch on this partition, markers included, or -1. */
   short getProducerEpoch(long producerId);
 
+  /** Returns the coordinator epoch of the producer's latest marker, confirmed or not, or -1. */
+  int getCoordinatorEpoch(long producerId);
+
   List<ProducerDescription> describeProducers();
 
   /**
