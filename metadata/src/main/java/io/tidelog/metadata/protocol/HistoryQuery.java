@@ -1,7 +1,11 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.metadata.history.MaintenanceJob;
+import io.tidelog.metadata.history.MaintenancePolicy;
+import io.tidelog.metadata.history.PartitionIndex;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Queries about the part of the log that is in objects. */
 public sealed interface HistoryQuery<R> extends Query<R> {
@@ -14,4 +18,25 @@ public sealed interface HistoryQuery<R> extends Query<R> {
   }
 
   record Sizes(Map<Long, Long> sizeBytesByPartitionId) {}
+
+  /** Returns the index of each partition, in the same order. */
+  record DescribeIndexes(List<Long> partitionIds) implements HistoryQuery<Indexes> {
+    @Override
+    public Class<Indexes> getResultType() {
+      return Indexes.class;
+    }
+  }
+
+  record Indexes(List<PartitionIndex> indexes) {}
+
+  /** Returns the most urgent job that is due at {@code timeMs} and assigned to a broker. */
+  record FindJob(long brokerEpoch, long timeMs, MaintenancePolicy policy)
+      implements HistoryQuery<FoundJob> {
+    @Override
+    public Class<FoundJob> getResultType() {
+      return FoundJob.class;
+    }
+  }
+
+  record FoundJob(@Nullable MaintenanceJob job) {}
 }

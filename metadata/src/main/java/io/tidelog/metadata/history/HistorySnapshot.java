@@ -1,0 +1,30 @@
+package io.tidelog.metadata.history;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/** An immutable copy of {@link HistoryState}. */
+public record HistorySnapshot(
+    List<ShardHeader> shards, List<PartitionHistory> partitions, ObjectTable objects) {
+  public static final HistorySnapshot EMPTY =
+      new HistorySnapshot(
+          Collections.nCopies(Shards.COUNT, ShardHeader.EMPTY),
+          List.of(),
+          new ObjectTable(List.of(), List.of(), List.of(), Map.of()));
+
+  /**
+   * What the controller knows of objects.
+   *
+   * @param ledgerChanges not yet merged into the ledgers
+   * @param commitBoundaries by writer epoch, the lowest sequence that can still be committed
+   */
+  public record ObjectTable(
+      List<LedgerEntry> ledgerChanges,
+      List<StagedObject> stagedObjects,
+      List<DeadObject> deadObjects,
+      Map<Long, Long> commitBoundaries) {}
+
+  /** An object that nothing refers to, and that stays for a while for running reads. */
+  public record DeadObject(ObjectId objectId, long unlinkTimeMs) {}
+}

@@ -1,0 +1,32 @@
+package io.tidelog.metadata.history;
+
+import java.util.Collection;
+import java.util.List;
+
+/** Operations on lists of entries in offset order. */
+public final class IndexEntries {
+  private IndexEntries() {}
+
+  /** Returns the index of the first entry whose endOffset exceeds {@code offset}, or the size. */
+  public static int findFirstEndingAfter(List<? extends IndexEntry> entries, long offset) {
+    int lowIndex = 0;
+    int highIndex = entries.size();
+    while (lowIndex < highIndex) {
+      int middleIndex = (lowIndex + highIndex) >>> 1;
+      if (entries.get(middleIndex).endOffset() > offset) {
+        highIndex = middleIndex;
+      } else {
+        lowIndex = middleIndex + 1;
+      }
+    }
+    return lowIndex;
+  }
+
+  public static long sumDataSizeBytes(Collection<? extends IndexEntry> entries) {
+    long sizeBytes = 0;
+    for (IndexEntry entry : entries) {
+      sizeBytes += entry.dataSizeBytes();
+    }
+    return sizeBytes;
+  }
+}

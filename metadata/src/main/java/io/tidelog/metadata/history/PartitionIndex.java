@@ -1,0 +1,16 @@
+package io.tidelog.metadata.history;
+
+import io.tidelog.metadata.model.Tail;
+import java.util.List;
+
+/**
+ * A partition's history and its ownership, from one version of the controller's state.
+ *
+ * @param logStartOffset Long.MAX_VALUE if the topic was deleted
+ */
+public record PartitionIndex(PartitionHistory history, long logStartOffset, List<Tail> tails) {
+  /** Returns the offset below which no extent will be added. */
+  public long getUploadedOffset() {
+    return tails.isEmpty() ? Long.MAX_VALUE : tails.getFirst().startOffset();
+  }
+}

@@ -1,0 +1,34 @@
+package io.tidelog.metadata.history;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root object of a shard, which holds its partitions' root pages and its ledger.
+ *
+ * @param generation counts the committed index jobs
+ * @param ledger the last block of the root object, or null before the first index job
+ * @param addedExtentCount the extents committed since the last fold
+ */
+public record ShardHeader(
+    long generation,
+    @Nullable BlockLocation ledger,
+    long addedExtentCount,
+    long foldTimeMs,
+    long cleanTimeMs,
+    long orphanScanTimeMs) {
+  static final ShardHeader EMPTY = new ShardHeader(0, null, 0, 0, 0, 0);
+
+  ShardHeader withAddedExtents(int extentCount) {
+    return new ShardHeader(
+        generation,
+        ledger,
+        addedExtentCount + extentCount,
+        foldTimeMs,
+        cleanTimeMs,
+        orphanScanTimeMs);
+  }
+
+  ShardHeader withOrphanScanTime(long timeMs) {
+    return new ShardHeader(generation, ledger, addedExtentCount, foldTimeMs, cleanTimeMs, timeMs);
+  }
+}
