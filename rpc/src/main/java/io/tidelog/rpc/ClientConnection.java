@@ -1,0 +1,144 @@
+package io.tidelog.rpc;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.tidelog.rpc.RpcException.Kind;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of one connection. Confined to the client's event loop, and never reopened. */
+final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
+  private enum Phase {
+    CONNECTING,
+    AUTHENTICATED,
+    CLOSED
+  }
+
+  private static final int MAX_PENDING_CALL_COUNT = 65_536;
+
+  private final EventLoop eventLoop;
+  private final Runnable closeListener;
+  private final Map<Long, PendingCall<?>> callsById = new LinkedHashMap<>();
+  private @Nullable Channel channel;
+  private Phase phase = Phase.CONNECTING;
+
+  /** The size of the requests that wait for the handshake. */
+  private long unsentBytes;
+
+  ClientConnection(EventLoop eventLoop, Runnable closeListener) {
+    this.eventLoop = eventLoop;
+    this.closeListener = closeListener;
+  }
+
+  void connect(Bootstrap bootstrap, InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      closeWithError(Kind.UNREACHABLE, "unknown host");
+    } else if (phase == Phase.CONNECTING) {
+      ChannelFuture attempt = bootstrap.connect(address);
+      channel = attempt.channel();
+      attempt.addListener(
+          result -> {
+            if (!result.isSuccess()) {
+              closeWithError(Kind.UNREACHABLE, String.valueOf(result.cause().getMessage()));
+            }
+          });
+    }
+  }
+
+  void startCall(PendingCall<?> call, long timeoutMs) {
+    boolean authenticated = phase == Phase.AUTHENTICATED;
+    boolean queueFull =
+        authenticated
+            ? !requireNonNull(channel).isWritable()
+            : unsentBytes > RpcChannels.MAX_QUEUED_BYTES;
+    if (queueFull || callsById.size() >= MAX_PENDING_CALL_COUNT) {
+      call.fail(Kind.LIMIT_EXCEEDED, "the queue is full with callCount=" + callsById.size());
+      return;
+    }
+    callsById.put(call.getCallId(), call);
+    if (timeoutMs != RpcClient.NO_TIMEOUT) {
+      call.setTimer(
+          eventLoop.schedule(() -> expireCall(call, timeoutMs), timeoutMs, TimeUnit.MILLISECONDS));
+    }
+    if (authenticated) {
+      call.takeFrame().writeTo(requireNonNull(channel));
+    } else {
+      unsentBytes += call.getUnsentBytes();
+    }
+  }
+
+  void close() {
+    closeWithError(getDisconnectionKind(), "the connection was closed");
+  }
+
+  private void expireCall(PendingCall<?> call, long timeoutMs) {
+    callsById.remove(call.getCallId());
+    unsentBytes -= call.getUnsentBytes();
+    call.fail(Kind.TIMEOUT, "no response within timeoutMs=" + timeoutMs);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Handshake.Event && phase == Phase.CONNECTING) {
+      phase = Phase.AUTHENTICATED;
+      callsById.values().stream()
+          .map(PendingCall::takeFrame)
+          .toList()
+          .forEach(frame -> frame.writeTo(context.channel()));
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    var response = Frame.Received.parseFrame(frame);
+    PendingCall<?> call = callsById.remove(response.callId());
+    if (call != null) {
+      call.complete(response);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    boolean networkError = error instanceof IOException && !(error instanceof SSLException);
+    closeWithError(
+        phase == Phase.CONNECTING && !networkError ? Kind.HANDSHAKE_FAILED : getDisconnectionKind(),
+        String.valueOf(error.getMessage()));
+  }
+
+  private Kind getDisconnectionKind() {
+    return phase == Phase.CONNECTING ? Kind.UNREACHABLE : Kind.DISCONNECTED;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on when the socket closes.
+  private void closeWithError(Kind kind, String reason) {
+    if (phase == Phase.CLOSED) {
+      return;
+    }
+    phase = Phase.CLOSED;
+    closeListener.run();
+    if (channel != null && channel.isRegistered()) {
+      channel.close();
+    }
+    List<PendingCall<?>> calls = List.copyOf(callsById.values());
+    callsById.clear();
+    calls.forEach(call -> call.fail(kind, reason));
+  }
+}

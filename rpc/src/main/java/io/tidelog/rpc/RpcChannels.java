@@ -1,0 +1,38 @@
+package io.tidelog.rpc;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.util.Map;
+
+/** The socket options and protocol handlers that both ends of a connection share. */
+final class RpcChannels {
+  /** The bound on the bytes that one connection queues in either direction, plus one frame. */
+  static final int MAX_QUEUED_BYTES = 64 << 20;
+
+  private static final int KEEPALIVE_PERIOD_SECONDS = 2;
+
+  /** Ends TCP's exponential backoff, so that calls resume soon after a partition heals. */
+  private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MS = 5000;
+
+  private RpcChannels() {}
+
+  static void configureChannel(Channel channel, Handshake handshake) {
+    channel
+        .config()
+        .setOptions(
+            Map.of(
+                ChannelOption.TCP_NODELAY, true,
+                ChannelOption.SO_KEEPALIVE, true,
+                EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_PERIOD_SECONDS,
+                EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_PERIOD_SECONDS,
+                EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS));
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 1 << 20))
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES / 2, MAX_QUEUED_BYTES));
+    channel.pipeline().addLast(new FrameDecoder(Handshake.MAX_FRAME_SIZE_BYTES), handshake);
+  }
+}

@@ -1,0 +1,134 @@
+package io.tidelog.rpc;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.Settings;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls {@link RpcMethod}s over one connection per address, which the first call opens and the next
+ * call reopens. Thread-safe; a call from the client's event loop is written at once. Futures
+ * complete on that loop, possibly before {@code call} returns, and fail with {@link RpcException}.
+ * Nothing is retried. Use a second client for traffic that must not queue behind large messages.
+ */
+public final class RpcClient implements AutoCloseable {
+  /** The timeout of a call that fails only with its connection. It needs no timer. */
+  public static final long NO_TIMEOUT = Long.MAX_VALUE;
+
+  private static final int CONNECT_TIMEOUT_MS = 2000;
+
+  /** Keeps blocking name lookups off the event loop. */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("rpc-resolver").daemon().factory());
+
+  private final EventLoop eventLoop;
+  private final String secret;
+  private final @Nullable SslContext tlsContext;
+  private final AtomicLong nextCallId = new AtomicLong();
+  private final Map<Address, ClientConnection> connections = new HashMap<>();
+  private volatile boolean closed;
+
+  /** {@code eventLoop} belongs to a group from {@link Transport#createGroup}. */
+  public RpcClient(EventLoop eventLoop, Settings settings) {
+    this.eventLoop = eventLoop;
+    secret = settings.get(RpcSettings.CLUSTER_SECRET);
+    tlsContext = RpcSecurity.createClientContext(settings);
+  }
+
+  /** Sends {@code request}, which is encoded before this method returns. */
+  public <Q, R> CompletableFuture<R> call(
+      Address address, RpcMethod<Q, R> method, Q request, long timeoutMs) {
+    long callId = nextCallId.getAndIncrement();
+    Frame frame;
+    try {
+      frame = Frame.encodeMessage(callId, method.getId(), method.requestType(), request);
+    } catch (RpcException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    var call = new PendingCall<>(callId, address, method, frame);
+    if (eventLoop.inEventLoop()) {
+      startCall(address, call, timeoutMs);
+    } else if (!tryExecute(() -> startCall(address, call, timeoutMs))) {
+      call.fail(RpcException.Kind.UNREACHABLE, "the event loop has stopped");
+    }
+    return call.getResult();
+  }
+
+  /** Closes the connection to {@code address}, which fails its calls. The next call reconnects. */
+  public void disconnect(Address address) {
+    tryExecute(
+        () -> Optional.ofNullable(connections.get(address)).ifPresent(ClientConnection::close));
+  }
+
+  /** Closes all connections asynchronously. The event loop keeps running. */
+  @Override
+  public void close() {
+    closed = true;
+    tryExecute(() -> List.copyOf(connections.values()).forEach(ClientConnection::close));
+  }
+
+  @CanIgnoreReturnValue
+  private boolean tryExecute(Runnable task) {
+    try {
+      eventLoop.execute(task);
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false;
+    }
+  }
+
+  private void startCall(Address address, PendingCall<?> call, long timeoutMs) {
+    if (closed) {
+      call.fail(RpcException.Kind.UNREACHABLE, "the client is closed");
+      return;
+    }
+    connections.computeIfAbsent(address, this::openConnection).startCall(call, timeoutMs);
+  }
+
+  private ClientConnection openConnection(Address address) {
+    var connection = new ClientConnection(eventLoop, () -> connections.remove(address));
+    var initializer =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            if (tlsContext != null) {
+              channel
+                  .pipeline()
+                  .addLast(tlsContext.newHandler(channel.alloc(), address.host(), address.port()));
+            }
+            RpcChannels.configureChannel(channel, new Handshake(Handshake.Role.CLIENT, secret));
+            channel.pipeline().addLast(connection);
+          }
+        };
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(EpollSocketChannel.class)
+            .disableResolver()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .handler(initializer);
+    RESOLVER.execute(
+        () -> {
+          var socketAddress = new InetSocketAddress(address.host(), address.port());
+          tryExecute(() -> connection.connect(bootstrap, socketAddress));
+        });
+    return connection;
+  }
+}

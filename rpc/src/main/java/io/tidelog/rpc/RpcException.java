@@ -1,0 +1,33 @@
+package io.tidelog.rpc;
+
+/** A call that produced no response. The kind selects the caller's response. */
+public final class RpcException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** The class of a failure. */
+  public enum Kind {
+    /** No connection could be established. The request was not sent. */
+    UNREACHABLE,
+    /** The peer has another secret, TLS configuration or protocol version. It was not sent. */
+    HANDSHAKE_FAILED,
+    /** The request is too large, or too much is queued for this peer. It was not sent. */
+    LIMIT_EXCEEDED,
+    /** The connection closed. The outcome is unknown. */
+    DISCONNECTED,
+    /** No response arrived within the timeout. The outcome is unknown. */
+    TIMEOUT,
+    /** The handler failed or does not exist, or a message could not be decoded. */
+    REMOTE_ERROR
+  }
+
+  private final Kind kind;
+
+  public RpcException(Kind kind, String message) {
+    super(message);
+    this.kind = kind;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+}

@@ -1,0 +1,64 @@
+package io.tidelog.rpc;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import java.io.File;
+import java.net.InetSocketAddress;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Derives TLS contexts from the settings, and refuses unsafe combinations. */
+final class RpcSecurity {
+  private RpcSecurity() {}
+
+  /** Returns null if TLS is off. The context verifies the server's host name. */
+  static @Nullable SslContext createClientContext(Settings settings) {
+    String trustFile = settings.get(RpcSettings.TLS_TRUST_FILE);
+    try {
+      return trustFile.isEmpty()
+          ? null
+          : SslContextBuilder.forClient()
+              .trustManager(new File(trustFile))
+              .endpointIdentificationAlgorithm("HTTPS")
+              .build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new ConfigurationException("Cannot load rpc.tls.trust.file: " + e.getMessage());
+    }
+  }
+
+  /** Returns null if TLS is off. */
+  static @Nullable SslContext createServerContext(Settings settings) {
+    String certificateFile = settings.get(RpcSettings.TLS_CERTIFICATE_FILE);
+    String keyFile = settings.get(RpcSettings.TLS_KEY_FILE);
+    boolean tlsEnabled = !settings.get(RpcSettings.TLS_TRUST_FILE).isEmpty();
+    if (certificateFile.isEmpty() == tlsEnabled || keyFile.isEmpty() == tlsEnabled) {
+      throw new ConfigurationException(
+          "Set all or none of rpc.tls.trust.file, rpc.tls.certificate.file and rpc.tls.key.file");
+    }
+    try {
+      return tlsEnabled
+          ? SslContextBuilder.forServer(new File(certificateFile), new File(keyFile)).build()
+          : null;
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new ConfigurationException(
+          "Cannot load rpc.tls.certificate.file and rpc.tls.key.file: " + e.getMessage());
+    }
+  }
+
+  static void verifyListenerIsProtected(Settings settings) {
+    String host = settings.get(NodeSettings.BIND_HOST);
+    var address = new InetSocketAddress(host, 0);
+    if (!address.isUnresolved()
+        && !address.getAddress().isLoopbackAddress()
+        && settings.get(RpcSettings.CLUSTER_SECRET).isEmpty()
+        && !settings.get(RpcSettings.ALLOW_UNAUTHENTICATED)) {
+      throw new ConfigurationException(
+          "bind.host="
+              + host
+              + " exposes RPC beyond the loopback interface. Set cluster.secret, or rpc.allow.unauthenticated=true on a trusted network");
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.tidelog.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Dispatches the requests of one connection. Confined to its event loop. Stops reading while too
+ * many request bytes are unanswered or too many response bytes are unsent.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Closing is idempotent, and callbacks do not throw.
+final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implements RpcConnection {
+  /** A method and its handler. */
+  record Endpoint<Q, R>(
+      RpcMethod<Q, R> method, BiFunction<Q, RpcConnection, CompletableFuture<R>> handler) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
+
+  /** The memory that is charged to each unanswered request in addition to its frame. */
+  private static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+  private final Channel channel;
+  private final Map<Integer, Endpoint<?, ?>> endpointsById;
+  private long unansweredBytes;
+
+  ServerConnection(Channel channel, Map<Integer, Endpoint<?, ?>> endpointsById) {
+    this.channel = channel;
+    this.endpointsById = endpointsById;
+  }
+
+  @Override
+  public void addCloseListener(Runnable listener) {
+    channel.closeFuture().addListener(_ -> listener.run());
+  }
+
+  @Override
+  public void close() {
+    channel.close();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    int chargedBytes = frame.readableBytes() + REQUEST_OVERHEAD_BYTES;
+    var request = Frame.Received.parseFrame(frame);
+    Endpoint<?, ?> endpoint = endpointsById.get(request.code());
+    unansweredBytes += chargedBytes;
+    updateAutoRead();
+    if (endpoint == null) {
+      sendResponse(
+          encodeError(request.callId(), "this node does not serve the method"), chargedBytes);
+    } else {
+      dispatchRequest(endpoint, request, chargedBytes);
+    }
+  }
+
+  private <Q, R> void dispatchRequest(
+      Endpoint<Q, R> endpoint, Frame.Received request, int chargedBytes) {
+    long callId = request.callId();
+    CompletableFuture<R> result;
+    try {
+      result = endpoint.handler().apply(request.decodeBody(endpoint.method().requestType()), this);
+    } catch (RuntimeException e) {
+      LOG.warn("The handler of method={} failed", endpoint.method().name(), e);
+      result = CompletableFuture.failedFuture(e);
+    }
+    result
+        .thenApply(
+            response ->
+                Frame.encodeMessage(
+                    callId, Frame.STATUS_SUCCESS, endpoint.method().responseType(), response))
+        .whenComplete(
+            (response, error) ->
+                sendResponse(
+                    error == null
+                        ? response
+                        : encodeError(callId, String.valueOf(error.getCause())),
+                    chargedBytes));
+  }
+
+  private static Frame encodeError(long callId, String message) {
+    return Frame.encodeMessage(callId, Frame.STATUS_ERROR, String.class, message);
+  }
+
+  private void sendResponse(Frame response, int chargedBytes) {
+    if (!channel.isOpen()) {
+      response.releaseBuffers();
+    } else if (channel.eventLoop().inEventLoop()) {
+      unansweredBytes -= chargedBytes;
+      response.writeTo(channel);
+      updateAutoRead();
+    } else {
+      channel.eventLoop().execute(() -> sendResponse(response, chargedBytes));
+    }
+  }
+
+  private void updateAutoRead() {
+    channel
+        .config()
+        .setAutoRead(unansweredBytes < RpcChannels.MAX_QUEUED_BYTES && channel.isWritable());
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    updateAutoRead();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    if (error instanceof IOException) {
+      LOG.debug("The RPC connection from {} failed", channel.remoteAddress(), error);
+    } else {
+      LOG.warn("Closing the RPC connection from {}: {}", channel.remoteAddress(), error.toString());
+    }
+    close();
+  }
+}

@@ -1,0 +1,56 @@
+package io.tidelog.rpc;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidelog.common.settings.ConfigurationException;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** Creates the event loops and listening sockets of Netty's epoll transport. */
+public final class Transport {
+  private static final int SHUTDOWN_TIMEOUT_MS = 2000;
+
+  private Transport() {}
+
+  /** Returns a group of daemon threads whose names start with {@code name}. */
+  public static EventLoopGroup createGroup(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+  }
+
+  /** Closes the group's channels and waits for its threads. Must not be called from one of them. */
+  public static void closeGroup(EventLoopGroup group) {
+    group
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .awaitUninterruptibly(SHUTDOWN_TIMEOUT_MS);
+  }
+
+  /** Binds a listener, or throws a ConfigurationException that names {@code portKey}. */
+  public static Channel bindListener(
+      ServerBootstrap bootstrap, String host, int port, String portKey) {
+    ChannelFuture result =
+        bootstrap
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .bind(new InetSocketAddress(host, port))
+            .awaitUninterruptibly();
+    if (!result.isSuccess()) {
+      throw new ConfigurationException(
+          "Cannot listen on bind.host=%s with %s=%d: %s"
+              .formatted(
+                  host,
+                  portKey,
+                  port,
+                  Objects.toString(result.cause().getMessage(), "unknown host")));
+    }
+    return result.channel();
+  }
+}

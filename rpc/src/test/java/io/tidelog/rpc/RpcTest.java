@@ -1,0 +1,187 @@
+package io.tidelog.rpc;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.rpc.RpcException.Kind;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RpcTest {
+  record Payload(int sequence, ByteBuf data) {}
+
+  private static final RpcMethod<Payload, Payload> ECHO =
+      new RpcMethod<>("echo", Payload.class, Payload.class);
+  private static final RpcMethod<String, Void> BLOCK =
+      new RpcMethod<>("block", String.class, Void.class);
+  private static final RpcMethod<Void, String> GREET =
+      new RpcMethod<>("greet", Void.class, String.class);
+  private static final Settings SETTINGS =
+      new Settings(Map.of("cluster.secret", "expected-secret"));
+  private static final long TIMEOUT_MS = 30_000;
+
+  private final EventLoopGroup group = Transport.createGroup("rpc-test", 2);
+  private final CompletableFuture<RpcConnection> blockedConnection = new CompletableFuture<>();
+  private final CompletableFuture<Void> blockResponse = new CompletableFuture<>();
+  private final RpcServer server = createServer();
+  private final Address address = server.start(0);
+  private final RpcClient client = new RpcClient(group.next(), SETTINGS);
+
+  private RpcServer createServer() {
+    var newServer = new RpcServer(group, SETTINGS);
+    newServer.addHandler(ECHO, request -> completedFuture(request));
+    newServer.addHandler(GREET, _ -> completedFuture("hello"));
+    newServer.addHandler(
+        BLOCK,
+        (_, connection) -> {
+          blockedConnection.complete(connection);
+          return blockResponse;
+        });
+    return newServer;
+  }
+
+  @AfterEach
+  void closeGroup() {
+    Transport.closeGroup(group);
+  }
+
+  static RpcException assertFails(Kind expectedKind, CompletableFuture<?> call) {
+    var error =
+        assertInstanceOf(
+            RpcException.class, assertThrows(CompletionException.class, call::join).getCause());
+    assertEquals(expectedKind, error.getKind(), error.getMessage());
+    return error;
+  }
+
+  @Test
+  void transfersAttachmentsOfAnySizeAndReleasesThem() {
+    for (int sizeBytes : new int[] {1, 4096, 100_000, 70 << 20}) {
+      byte[] content = new byte[sizeBytes];
+      new Random(sizeBytes).nextBytes(content);
+      ByteBuf data = Unpooled.directBuffer(sizeBytes).writeBytes(content);
+      Payload response =
+          client.call(address, ECHO, new Payload(sizeBytes, data), TIMEOUT_MS).join();
+      assertEquals(new Payload(sizeBytes, Unpooled.wrappedBuffer(content)), response);
+      assertEquals(0, data.refCnt());
+      response.data().release();
+    }
+  }
+
+  @Test
+  void answersCallsOutOfOrder() {
+    var blockedCall = client.call(address, BLOCK, "first", RpcClient.NO_TIMEOUT);
+    assertEquals("hello", client.call(address, GREET, null, TIMEOUT_MS).join());
+    assertFalse(blockedCall.isDone());
+    blockResponse.complete(null);
+    assertNull(blockedCall.join());
+  }
+
+  @Test
+  void ignoresResponseAfterTimeout() {
+    client.call(address, GREET, null, TIMEOUT_MS).join();
+    assertFails(Kind.TIMEOUT, client.call(address, BLOCK, "late", 20));
+    blockResponse.complete(null);
+    assertEquals("hello", client.call(address, GREET, null, TIMEOUT_MS).join());
+  }
+
+  @Test
+  void failsCallsOnCloseAndReconnects() {
+    var blockedCall = client.call(address, BLOCK, "first", RpcClient.NO_TIMEOUT);
+    blockedConnection.join();
+    server.close();
+    assertFails(Kind.DISCONNECTED, blockedCall);
+    ByteBuf data = Unpooled.buffer().writeInt(1);
+    assertFails(
+        Kind.UNREACHABLE, client.call(address, ECHO, new Payload(0, data), RpcClient.NO_TIMEOUT));
+    assertEquals(0, data.refCnt());
+    createServer().start(address.port());
+    assertEquals("hello", client.call(address, GREET, null, TIMEOUT_MS).join());
+  }
+
+  @Test
+  void notifiesHandlerOfClosedConnection() {
+    var blockedCall = client.call(address, BLOCK, "first", TIMEOUT_MS);
+    var closed = new CompletableFuture<Boolean>();
+    blockedConnection.join().addCloseListener(() -> closed.complete(true));
+    client.disconnect(address);
+    assertTrue(closed.join());
+    assertFails(Kind.DISCONNECTED, blockedCall);
+  }
+
+  @Test
+  void reportsFailedAndUnknownMethods() {
+    blockResponse.completeExceptionally(new IllegalStateException("handler failure"));
+    assertTrue(
+        assertFails(Kind.REMOTE_ERROR, client.call(address, BLOCK, "", TIMEOUT_MS))
+            .getMessage()
+            .contains("handler failure"));
+    assertFails(
+        Kind.REMOTE_ERROR,
+        client.call(address, new RpcMethod<>("unknown", Void.class, Void.class), null, TIMEOUT_MS));
+  }
+
+  @Test
+  void refusesOversizedRequest() {
+    ByteBuf data = Unpooled.buffer().writeZero(Frame.MAX_SIZE_BYTES);
+    assertFails(Kind.LIMIT_EXCEEDED, client.call(address, ECHO, new Payload(0, data), TIMEOUT_MS));
+    assertEquals(0, data.refCnt());
+  }
+
+  @Test
+  void rejectsClientWithAnotherSecret() {
+    for (String secret : List.of("", "other-secret")) {
+      var otherClient = new RpcClient(group.next(), new Settings(Map.of("cluster.secret", secret)));
+      assertTrue(
+          assertFails(Kind.HANDSHAKE_FAILED, otherClient.call(address, BLOCK, "", TIMEOUT_MS))
+              .getMessage()
+              .contains("cluster.secret"));
+    }
+    assertFalse(blockedConnection.isDone());
+  }
+
+  @Test
+  void closesConnectionOnLargeFrameBeforeAuthentication() throws IOException {
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write(new byte[] {1, 0, 0, 0, 0});
+      int greetingSizeBytes = 44;
+      assertEquals(greetingSizeBytes, socket.getInputStream().readAllBytes().length);
+    }
+  }
+
+  @Test
+  void refusesExposedListenerWithoutSecret() {
+    var exposedServer = new RpcServer(group, new Settings(Map.of("bind.host", "0.0.0.0")));
+    assertTrue(
+        assertThrows(ConfigurationException.class, () -> exposedServer.start(0))
+            .getMessage()
+            .contains("cluster.secret"));
+  }
+
+  @Test
+  void namesThePortInUse() {
+    assertTrue(
+        assertThrows(ConfigurationException.class, () -> createServer().start(address.port()))
+            .getMessage()
+            .contains("rpc.port=" + address.port()));
+  }
+}
