@@ -22,4 +22,7 @@ public record Broker(
     /** Declared failed. Its WALs are revoked, and the process must register again. */
     FENCED
   }
+
+/** Returns whether the phase is ACTIVE or DRAINING. */
+public boolean isRunning() { return phase == Phase.ACTIVE || phase == Phase.DRAINING; }
 }

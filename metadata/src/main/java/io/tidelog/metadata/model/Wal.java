@@ -28,4 +28,7 @@ public record Wal(
     /** Taken from its writer. Each recoverer gets a higher holderEpoch. */
     REVOKED
   }
+
+/** Returns whether the phase is ASSIGNED or OPEN. */
+public boolean isWritable() { return phase == Phase.ASSIGNED || phase == Phase.OPEN; }
 }

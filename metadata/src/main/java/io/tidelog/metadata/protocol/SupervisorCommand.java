@@ -1,7 +1,53 @@
 package io.tidelog.metadata.protocol;
 
-/** Decisions of the controller leader. */
+import io.tidelog.metadata.model.Volume;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decisions of the controller leader. Each states what it expects, so a stale one has no effect. */
 public sealed interface SupervisorCommand extends Command {
   /** Moves a registration to FENCED and revokes every WAL that it holds. */
   record FenceBroker(int brokerId, long brokerEpoch) implements SupervisorCommand {}
+
+  /** Moves a DRAINING broker that holds no WAL to DRAINED. */
+  record CompleteDrain(int brokerId, long brokerEpoch) implements SupervisorCommand {}
+
+  /** Removes a FENCED or DRAINED registration. */
+  record RemoveBroker(int brokerId, long brokerEpoch) implements SupervisorCommand {}
+
+  /** Creates an ASSIGNED WAL on a SPARE volume. The result's value is the walEpoch. */
+  record AssignWal(int brokerId, long brokerEpoch, long volumeNumber) implements SupervisorCommand {}
+
+  /** Makes a broker the holder of a REVOKED WAL, if {@code holderEpoch} is still current. */
+  record AssignRecoverer(long walEpoch, long holderEpoch, int brokerId, long brokerEpoch) implements SupervisorCommand {}
+
+  /** Removes a WAL that is not OPEN and has no partition or tail, and releases its volume. */
+  record RemoveWal(long walEpoch) implements SupervisorCommand {}
+
+  /**
+   * Begins an attempt for each move whose partition has no attempt, whose source is the owner and
+   * has a holder, and whose target is OPEN. The result's value is the number begun.
+   */
+  record BeginHandoffs(List<Move> moves) implements SupervisorCommand {}
+
+  /** A change of a partition's owner. */
+  record Move(long partitionId, long sourceWalEpoch, long targetWalEpoch) {}
+
+  /** Decisions about the volume pool. */
+  sealed interface VolumeCommand extends SupervisorCommand {}
+
+  /** Adds a SPARE volume for a host that has none. The result's value is the volumeNumber. */
+  record RequestVolume(String hostId, long capacityBytes) implements VolumeCommand {}
+
+  /** Records the id that the cloud gave to a volume. */
+  record RecordVolumeId(long volumeNumber, String volumeId) implements VolumeCommand {}
+
+  /** Changes an attachment from {@code expected} to {@code updated}. Null means not attached. */
+  record UpdateAttachment(long volumeNumber, String hostId, Volume.@Nullable Attachment expected, Volume.@Nullable Attachment updated) implements VolumeCommand {}
+
+  /** Moves a SPARE volume to RELEASED. */
+  record ReleaseVolume(long volumeNumber) implements VolumeCommand {}
+
+  /** Removes a RELEASED volume that the cloud has deleted. */
+  record RemoveVolume(long volumeNumber) implements VolumeCommand {}
 }

@@ -1,0 +1,38 @@
+package io.tidelog.metadata.model;
+
+import java.util.List;
+
+/**
+ * A summary of the cluster for operators. Load, events and {@code desiredBrokerCount} come from the
+ * memory of the controller leader, and restart when the leader changes.
+ *
+ * @param unavailablePartitionCount partitions whose owning WAL is not OPEN
+ * @param movingPartitionCount partitions with a handoff attempt
+ * @param events the most recent first
+ */
+public record ClusterStatus(String clusterId, long version, int topicCount, int partitionCount, int unavailablePartitionCount, int movingPartitionCount, int desiredBrokerCount, List<BrokerStatus> brokers, List<WalStatus> wals, List<Volume> volumes, List<Event> events) {
+  /** A broker, the partitions of the WALs that it holds, and its last reported load. */
+  public record BrokerStatus(Broker broker, boolean hasOpenWal, int partitionCount, long unuploadedBytes, long walUsedBytes, long bytesInPerSecond, long bytesOutPerSecond, long batchesPerSecond) {}
+
+  /**
+   * A WAL.
+   *
+   * @param sealedPartitionCount partitions that it does not own but of which it has a sealed tail
+   * @param standbyBrokerIds running brokers, other than the holder, to which the volume is attached
+   */
+  public record WalStatus(Wal wal, int partitionCount, int sealedPartitionCount, List<Integer> standbyBrokerIds) {}
+
+  /** The cause of an ownership change. */
+  public enum EventType {
+    /** One batch of planned moves, from its attempts to its last commit. */
+    MOVE,
+    /** From the revocation of a WAL until it owns no partition. */
+    TAKEOVER,
+    /** From the retirement of a slow or failed WAL until it owns no partition. */
+    EVACUATION,
+    /** From the drain request until the broker may exit. */
+    DRAIN }
+
+  /** A completed ownership change. {@code brokerId} is the source, or -1 for several or unknown. */
+  public record Event(EventType type, long startTimeMs, long durationMs, int brokerId, int partitionCount) {}
+}

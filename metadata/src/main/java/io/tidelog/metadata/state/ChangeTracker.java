@@ -1,0 +1,87 @@
+package io.tidelog.metadata.state;
+
+import io.tidelog.metadata.model.Broker;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Records what each version changed and which brokers that concerns. It is not part of a snapshot:
+ * a broker whose version precedes the loaded snapshot receives a full update.
+ */
+final class ChangeTracker {
+  private static final int MAX_TOPIC_CHANGE_COUNT = 20_000;
+  private static final int MAX_ROUTE_CHANGE_COUNT = 200_000;
+  private static final int MAX_DETAIL_CHANGE_COUNT = 30_000;
+
+  /** The parts of an update that are sent whole. */
+  enum Section { BROKERS, WALS, ENTRIES }
+
+  private static final class BrokerChanges {
+    final ChangeLog<Long> partitionIds = new ChangeLog<>(MAX_DETAIL_CHANGE_COUNT);
+    long lastVersion;
+  }
+
+  private final ChangeLog<Integer> topicNumbers = new ChangeLog<>(MAX_TOPIC_CHANGE_COUNT);
+  private final ChangeLog<Long> routedPartitionIds = new ChangeLog<>(MAX_ROUTE_CHANGE_COUNT);
+  private final Map<Integer, BrokerChanges> changesByBrokerId = new HashMap<>();
+  private final long[] sectionVersions = new long[Section.values().length];
+  private long initialVersion;
+  private long broadcastVersion;
+  private long version;
+
+  long getVersion() { return version; }
+
+  void beginVersion(long newVersion) { version = newVersion; }
+
+  /** Declares that the changes up to the current version are unknown. */
+  void markSnapshotLoaded() { initialVersion = version; notifyAllBrokers(); }
+
+  void notifyAllBrokers() { broadcastVersion = version; }
+
+  void notifyBroker(int brokerId) { getBrokerChanges(brokerId).lastVersion = version; }
+
+  void removeBroker(int brokerId) { changesByBrokerId.remove(brokerId); }
+
+  void recordSectionChange(Section section) { sectionVersions[section.ordinal()] = version; notifyAllBrokers(); }
+
+  void recordTopicChange(int topicNumber) { topicNumbers.recordChange(topicNumber, version); notifyAllBrokers(); }
+
+  /** Records a new partition or a new owner, which concerns every broker. */
+  void recordRouteChange(long partitionId) { routedPartitionIds.recordChange(partitionId, version); notifyAllBrokers(); }
+
+  /** Records a change of a partition that concerns one broker, which may be NO_BROKER. */
+  void recordDetailChange(int brokerId, long partitionId) {
+    if (brokerId != Broker.NO_BROKER) {
+      BrokerChanges changes = getBrokerChanges(brokerId);
+      changes.partitionIds.recordChange(partitionId, version);
+      changes.lastVersion = version;
+    }
+  }
+
+  boolean hasChangeAfter(int brokerId, long knownVersion) {
+    BrokerChanges changes = changesByBrokerId.get(brokerId);
+    return broadcastVersion > knownVersion || (changes != null && changes.lastVersion > knownVersion);
+  }
+
+  boolean isCompleteAfter(int brokerId, long knownVersion) {
+    BrokerChanges changes = changesByBrokerId.get(brokerId);
+    return knownVersion > 0 && knownVersion >= initialVersion && topicNumbers.isCompleteAfter(knownVersion)
+        && routedPartitionIds.isCompleteAfter(knownVersion) && (changes == null || changes.partitionIds.isCompleteAfter(knownVersion));
+  }
+
+  boolean hasSectionChangeAfter(Section section, long knownVersion) { return sectionVersions[section.ordinal()] > knownVersion; }
+
+  List<Integer> getTopicNumbersAfter(long knownVersion) { return topicNumbers.getKeysAfter(knownVersion); }
+
+  Set<Long> getPartitionIdsAfter(int brokerId, long knownVersion) {
+    Set<Long> partitionIds = new LinkedHashSet<>(routedPartitionIds.getKeysAfter(knownVersion));
+    BrokerChanges changes = changesByBrokerId.get(brokerId);
+    if (changes != null) { partitionIds.addAll(changes.partitionIds.getKeysAfter(knownVersion)); }
+    return partitionIds;
+  }
+
+  private BrokerChanges getBrokerChanges(int brokerId) { return changesByBrokerId.computeIfAbsent(brokerId, _ -> new BrokerChanges()); }
+}

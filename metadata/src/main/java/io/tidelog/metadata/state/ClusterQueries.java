@@ -1,0 +1,55 @@
+package io.tidelog.metadata.state;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.ClusterQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
+
+/** Answers {@link ClusterQuery}s. */
+final class ClusterQueries {
+  private final Tables tables;
+
+  ClusterQueries(Tables tables) { this.tables = tables; }
+
+  Object answerQuery(ClusterQuery<?> query) {
+    return switch (query) {
+      case ClusterQuery.ListReassignments _ -> listReassignments();
+      case ClusterQuery.DescribeCluster _ -> describeCluster();
+    };
+  }
+
+  private ClusterQuery.Reassignments listReassignments() {
+    Map<Long, Integer> pending = new TreeMap<>();
+    tables.partitions.getPinnedBrokerIds().forEach((partitionId, brokerId) -> {
+      Wal owner = requireNonNull(tables.findWal(tables.partitions.getPartition(partitionId).walEpoch()));
+      if (owner.holderBrokerId() != brokerId || owner.phase() == Wal.Phase.REVOKED) { pending.put(partitionId, brokerId); }
+    });
+    return new ClusterQuery.Reassignments(pending);
+  }
+
+  private ClusterStatus describeCluster() {
+    List<ClusterStatus.WalStatus> wals = new ArrayList<>();
+    int unavailableCount = 0;
+    int movingCount = 0;
+    for (Wal wal : tables.getWals()) {
+      int ownedCount = getOwnedCount(wal);
+      unavailableCount += wal.phase() == Wal.Phase.OPEN ? 0 : ownedCount;
+      movingCount += tables.partitions.getIncomingIds(wal.walEpoch()).size();
+      wals.add(new ClusterStatus.WalStatus(wal, ownedCount, tables.partitions.getTailIds(wal.walEpoch()).size() - ownedCount, tables.fleet.getStandbys(wal).stream().map(Broker::brokerId).toList()));
+    }
+    return new ClusterStatus(tables.getClusterId(), tables.changes.getVersion(), tables.getTopics().size(), tables.partitions.getPartitionCount(), unavailableCount, movingCount,
+        tables.fleet.getActiveBrokers().size(), tables.fleet.getBrokers().stream().map(this::describeBroker).toList(), wals, List.copyOf(tables.fleet.getVolumes()), List.of());
+  }
+
+  private ClusterStatus.BrokerStatus describeBroker(Broker broker) {
+    List<Wal> heldWals = tables.fleet.getHeldWals(broker.brokerId());
+    return new ClusterStatus.BrokerStatus(broker, heldWals.stream().anyMatch(wal -> wal.phase() == Wal.Phase.OPEN), heldWals.stream().mapToInt(this::getOwnedCount).sum(), 0, 0, 0, 0, 0);
+  }
+
+  private int getOwnedCount(Wal wal) { return tables.partitions.getOwnedIds(wal.walEpoch()).size(); }
+}

@@ -1,0 +1,151 @@
+package io.tidelog.metadata.state;
+
+import io.tidelog.metadata.model.Attempt;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Tail;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * The partitions, indexed by the WALs that they involve. Sets are live views in id order. Only
+ * commands mutate.
+ */
+public final class PartitionTable {
+  /** A partition and the highest leader epoch that any of its attempts has used. */
+  record Row(Partition partition, int lastLeaderEpoch) {}
+
+  /** The relation of a partition to a WAL. A partition has a tail in the WAL that owns it. */
+  private enum Role { OWNER, TARGET, TAIL }
+
+  private record IndexKey(long walEpoch, Role role) {}
+
+  private final ChangeTracker changes;
+  private final FleetTable fleet;
+  private final Long2ObjectHashMap<Row> rows = new Long2ObjectHashMap<>();
+  private final Map<IndexKey, Set<Long>> index = new HashMap<>();
+  private final Map<Long, Integer> pinnedBrokerIds = new TreeMap<>();
+
+  PartitionTable(ChangeTracker changes, FleetTable fleet) { this.changes = changes; this.fleet = fleet; }
+
+  public int getPartitionCount() { return rows.size(); }
+
+  public @Nullable Partition findPartition(long partitionId) {
+    Row row = rows.get(partitionId);
+    return row == null ? null : row.partition();
+  }
+
+  public Partition getPartition(long partitionId) { return getRow(partitionId).partition(); }
+
+  /** Returns the partitions that the WAL owns. */
+  public Set<Long> getOwnedIds(long walEpoch) { return getIds(walEpoch, Role.OWNER); }
+
+  /** Returns the partitions whose attempt targets the WAL. */
+  public Set<Long> getIncomingIds(long walEpoch) { return getIds(walEpoch, Role.TARGET); }
+
+  /** Returns the partitions that have an open or a sealed tail in the WAL. */
+  public Set<Long> getTailIds(long walEpoch) { return getIds(walEpoch, Role.TAIL); }
+
+  /** Returns the broker of each manually reassigned partition. */
+  public Map<Long, Integer> getPinnedBrokerIds() { return Collections.unmodifiableMap(pinnedBrokerIds); }
+
+  Row getRow(long partitionId) { return requireNonNull(rows.get(partitionId)); }
+
+  void pinPartition(long partitionId, int brokerId) {
+    if (brokerId == Broker.NO_BROKER) { pinnedBrokerIds.remove(partitionId); } else { pinnedBrokerIds.put(partitionId, brokerId); }
+  }
+
+  void unpinBroker(int brokerId) { pinnedBrokerIds.values().removeIf(pinnedId -> pinnedId == brokerId); }
+
+  /** Adds a row from a snapshot. */
+  void loadRow(Row row) {
+    rows.put(row.partition().partitionId(), row);
+    updateIndex(row.partition().partitionId(), List.of(), getIndexKeys(row.partition()));
+  }
+
+  void putPartition(Partition partition) {
+    long partitionId = partition.partitionId();
+    Row previous = rows.get(partitionId);
+    Attempt attempt = partition.attempt();
+    int lastLeaderEpoch = attempt != null ? attempt.leaderEpoch() : previous == null ? 0 : previous.lastLeaderEpoch();
+    rows.put(partitionId, new Row(partition, lastLeaderEpoch));
+    List<IndexKey> oldKeys = previous == null ? List.of() : getIndexKeys(previous.partition());
+    List<IndexKey> newKeys = getIndexKeys(partition);
+    if (!oldKeys.equals(newKeys)) { updateIndex(partitionId, oldKeys, newKeys); }
+    if (previous == null || previous.partition().leaderEpoch() != partition.leaderEpoch()) {
+      changes.recordRouteChange(partitionId);
+    } else {
+      notifyHolders(partitionId, oldKeys);
+      if (attempt != null) { notifyHolders(partitionId, newKeys); }
+    }
+  }
+
+  void removePartition(long partitionId) {
+    updateIndex(partitionId, getIndexKeys(rows.remove(partitionId).partition()), List.of());
+    pinnedBrokerIds.remove(partitionId);
+  }
+
+  /** Sends every partition with a tail in the WAL to a broker that gains or loses the WAL. */
+  void resendPartitions(long walEpoch, int brokerId) {
+    getTailIds(walEpoch).forEach(partitionId -> changes.recordDetailChange(brokerId, partitionId));
+  }
+
+  /** See {@link HistoryContext#raiseTailStartOffset}. */
+  void raiseTailStartOffset(long partitionId, int leaderEpoch, long offset) {
+    Partition partition = findPartition(partitionId);
+    if (partition != null) { raiseOffsets(partition, partition.logStartOffset(), tail -> tail.leaderEpoch() == leaderEpoch ? offset : 0); }
+  }
+
+  /** Raises logStartOffset and the tails' startOffset, and returns whether the former changed. */
+  boolean raiseLogStartOffset(long partitionId, long offset) {
+    Partition partition = findPartition(partitionId);
+    if (partition == null || offset <= partition.logStartOffset()) { return false; }
+    raiseOffsets(partition, offset, _ -> offset);
+    return true;
+  }
+
+  private void raiseOffsets(Partition partition, long logStartOffset, ToLongFunction<Tail> getMinStartOffset) {
+    List<Tail> tails = new ArrayList<>(partition.tails().size());
+    for (Tail tail : partition.tails()) {
+      long startOffset = Math.max(tail.startOffset(), getMinStartOffset.applyAsLong(tail));
+      if (startOffset < tail.endOffset() || tail.endOffset() == Tail.OPEN_END) { tails.add(new Tail(tail.leaderEpoch(), tail.walEpoch(), startOffset, tail.endOffset())); }
+    }
+    putPartition(new Partition(partition.partitionId(), partition.leaderEpoch(), partition.walEpoch(), partition.attempt(), logStartOffset, List.copyOf(tails)));
+  }
+
+  private Set<Long> getIds(long walEpoch, Role role) {
+    return Collections.unmodifiableSet(index.getOrDefault(new IndexKey(walEpoch, role), Set.of()));
+  }
+
+  private void notifyHolders(long partitionId, List<IndexKey> keys) {
+    for (IndexKey key : keys) {
+      if (key.role() != Role.OWNER) { changes.recordDetailChange(requireNonNull(fleet.findWal(key.walEpoch())).holderBrokerId(), partitionId); }
+    }
+  }
+
+  private void updateIndex(Long partitionId, List<IndexKey> oldKeys, List<IndexKey> newKeys) {
+    for (IndexKey key : oldKeys) {
+      Set<Long> ids = index.get(key);
+      if (ids != null && !newKeys.contains(key) && ids.remove(partitionId) && ids.isEmpty()) { index.remove(key); }
+    }
+    for (IndexKey key : newKeys) { index.computeIfAbsent(key, _ -> new TreeSet<>()).add(partitionId); }
+  }
+
+  private static List<IndexKey> getIndexKeys(Partition partition) {
+    List<IndexKey> keys = new ArrayList<>(partition.tails().size() + 2);
+    keys.add(new IndexKey(partition.walEpoch(), Role.OWNER));
+    if (partition.attempt() != null) { keys.add(new IndexKey(partition.attempt().targetWalEpoch(), Role.TARGET)); }
+    partition.tails().forEach(tail -> keys.add(new IndexKey(tail.walEpoch(), Role.TAIL)));
+    return keys;
+  }
+}
