@@ -23,6 +23,8 @@ public record Broker(
     FENCED
   }
 
-/** Returns whether the phase is ACTIVE or DRAINING. */
-public boolean isRunning() { return phase == Phase.ACTIVE || phase == Phase.DRAINING; }
+  /** Returns whether the phase is ACTIVE or DRAINING. */
+  public boolean isRunning() {
+    return phase == Phase.ACTIVE || phase == Phase.DRAINING;
+  }
 }

@@ -10,9 +10,28 @@ import java.util.List;
  * @param movingPartitionCount partitions with a handoff attempt
  * @param events the most recent first
  */
-public record ClusterStatus(String clusterId, long version, int topicCount, int partitionCount, int unavailablePartitionCount, int movingPartitionCount, int desiredBrokerCount, List<BrokerStatus> brokers, List<WalStatus> wals, List<Volume> volumes, List<Event> events) {
+public record ClusterStatus(
+    String clusterId,
+    long version,
+    int topicCount,
+    int partitionCount,
+    int unavailablePartitionCount,
+    int movingPartitionCount,
+    int desiredBrokerCount,
+    List<BrokerStatus> brokers,
+    List<WalStatus> wals,
+    List<Volume> volumes,
+    List<Event> events) {
   /** A broker, the partitions of the WALs that it holds, and its last reported load. */
-  public record BrokerStatus(Broker broker, boolean hasOpenWal, int partitionCount, long unuploadedBytes, long walUsedBytes, long bytesInPerSecond, long bytesOutPerSecond, long batchesPerSecond) {}
+  public record BrokerStatus(
+      Broker broker,
+      boolean hasOpenWal,
+      int partitionCount,
+      long unuploadedBytes,
+      long walUsedBytes,
+      long bytesInPerSecond,
+      long bytesOutPerSecond,
+      long batchesPerSecond) {}
 
   /**
    * A WAL.
@@ -20,7 +39,8 @@ public record ClusterStatus(String clusterId, long version, int topicCount, int 
    * @param sealedPartitionCount partitions that it does not own but of which it has a sealed tail
    * @param standbyBrokerIds running brokers, other than the holder, to which the volume is attached
    */
-  public record WalStatus(Wal wal, int partitionCount, int sealedPartitionCount, List<Integer> standbyBrokerIds) {}
+  public record WalStatus(
+      Wal wal, int partitionCount, int sealedPartitionCount, List<Integer> standbyBrokerIds) {}
 
   /** The cause of an ownership change. */
   public enum EventType {
@@ -31,8 +51,10 @@ public record ClusterStatus(String clusterId, long version, int topicCount, int 
     /** From the retirement of a slow or failed WAL until it owns no partition. */
     EVACUATION,
     /** From the drain request until the broker may exit. */
-    DRAIN }
+    DRAIN
+  }
 
   /** A completed ownership change. {@code brokerId} is the source, or -1 for several or unknown. */
-  public record Event(EventType type, long startTimeMs, long durationMs, int brokerId, int partitionCount) {}
+  public record Event(
+      EventType type, long startTimeMs, long durationMs, int brokerId, int partitionCount) {}
 }

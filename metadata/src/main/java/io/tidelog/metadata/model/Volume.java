@@ -13,18 +13,37 @@ import org.jspecify.annotations.Nullable;
  * @param volumeId null until the volume has been created
  * @param writerHostId the host whose broker writes, or will write, the WAL
  */
-public record Volume(long volumeNumber, @Nullable String volumeId, long capacityBytes, String writerHostId, Phase phase, Map<String, Attachment> attachments) {
+public record Volume(
+    long volumeNumber,
+    @Nullable String volumeId,
+    long capacityBytes,
+    String writerHostId,
+    Phase phase,
+    Map<String, Attachment> attachments) {
   /** The life cycle of a volume. It only advances. */
-  public enum Phase { SPARE, IN_USE,
+  public enum Phase {
+    SPARE,
+    IN_USE,
     /** Is being detached and deleted. */
-    RELEASED }
+    RELEASED
+  }
 
   /** The state of the attachment to one host. */
-  public enum Attachment { ATTACHING, ATTACHED, DETACHING }
+  public enum Attachment {
+    ATTACHING,
+    ATTACHED,
+    DETACHING
+  }
 
-  public Volume { attachments = Collections.unmodifiableMap(new TreeMap<>(attachments)); }
+  public Volume {
+    attachments = Collections.unmodifiableMap(new TreeMap<>(attachments));
+  }
 
-  public boolean isAttached(String hostId) { return attachments.get(hostId) == Attachment.ATTACHED; }
+  public boolean isAttached(String hostId) {
+    return attachments.get(hostId) == Attachment.ATTACHED;
+  }
 
-  public Volume withPhase(Phase newPhase) { return new Volume(volumeNumber, volumeId, capacityBytes, writerHostId, newPhase, attachments); }
+  public Volume withPhase(Phase newPhase) {
+    return new Volume(volumeNumber, volumeId, capacityBytes, writerHostId, newPhase, attachments);
+  }
 }

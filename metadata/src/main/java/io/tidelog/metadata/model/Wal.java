@@ -29,6 +29,8 @@ public record Wal(
     REVOKED
   }
 
-/** Returns whether the phase is ASSIGNED or OPEN. */
-public boolean isWritable() { return phase == Phase.ASSIGNED || phase == Phase.OPEN; }
+  /** Returns whether the phase is ASSIGNED or OPEN. */
+  public boolean isWritable() {
+    return phase == Phase.ASSIGNED || phase == Phase.OPEN;
+  }
 }

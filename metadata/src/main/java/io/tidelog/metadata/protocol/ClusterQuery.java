@@ -7,13 +7,19 @@ import java.util.Map;
 public sealed interface ClusterQuery<R> extends Query<R> {
   /** Lists the manual reassignments that have not completed. */
   record ListReassignments() implements ClusterQuery<Reassignments> {
-    @Override public Class<Reassignments> getResultType() { return Reassignments.class; }
+    @Override
+    public Class<Reassignments> getResultType() {
+      return Reassignments.class;
+    }
   }
 
   record Reassignments(Map<Long, Integer> brokerIdByPartitionId) {}
 
   /** Summarizes brokers, WALs, volumes and recent ownership changes. */
   record DescribeCluster() implements ClusterQuery<ClusterStatus> {
-    @Override public Class<ClusterStatus> getResultType() { return ClusterStatus.class; }
+    @Override
+    public Class<ClusterStatus> getResultType() {
+      return ClusterStatus.class;
+    }
   }
 }

@@ -4,7 +4,9 @@ import io.tidelog.metadata.model.Volume;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decisions of the controller leader. Each states what it expects, so a stale one has no effect. */
+/**
+ * Decisions of the controller leader. Each states what it expects, so a stale one has no effect.
+ */
 public sealed interface SupervisorCommand extends Command {
   /** Moves a registration to FENCED and revokes every WAL that it holds. */
   record FenceBroker(int brokerId, long brokerEpoch) implements SupervisorCommand {}
@@ -16,10 +18,12 @@ public sealed interface SupervisorCommand extends Command {
   record RemoveBroker(int brokerId, long brokerEpoch) implements SupervisorCommand {}
 
   /** Creates an ASSIGNED WAL on a SPARE volume. The result's value is the walEpoch. */
-  record AssignWal(int brokerId, long brokerEpoch, long volumeNumber) implements SupervisorCommand {}
+  record AssignWal(int brokerId, long brokerEpoch, long volumeNumber)
+      implements SupervisorCommand {}
 
   /** Makes a broker the holder of a REVOKED WAL, if {@code holderEpoch} is still current. */
-  record AssignRecoverer(long walEpoch, long holderEpoch, int brokerId, long brokerEpoch) implements SupervisorCommand {}
+  record AssignRecoverer(long walEpoch, long holderEpoch, int brokerId, long brokerEpoch)
+      implements SupervisorCommand {}
 
   /** Removes a WAL that is not OPEN and has no partition or tail, and releases its volume. */
   record RemoveWal(long walEpoch) implements SupervisorCommand {}
@@ -43,7 +47,12 @@ public sealed interface SupervisorCommand extends Command {
   record RecordVolumeId(long volumeNumber, String volumeId) implements VolumeCommand {}
 
   /** Changes an attachment from {@code expected} to {@code updated}. Null means not attached. */
-  record UpdateAttachment(long volumeNumber, String hostId, Volume.@Nullable Attachment expected, Volume.@Nullable Attachment updated) implements VolumeCommand {}
+  record UpdateAttachment(
+      long volumeNumber,
+      String hostId,
+      Volume.@Nullable Attachment expected,
+      Volume.@Nullable Attachment updated)
+      implements VolumeCommand {}
 
   /** Moves a SPARE volume to RELEASED. */
   record ReleaseVolume(long volumeNumber) implements VolumeCommand {}

@@ -1,5 +1,9 @@
 package io.tidelog.metadata.state;
 
+import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.BrokerCommand.RegisterBroker;
 import io.tidelog.metadata.protocol.CommandResult.Status;
@@ -9,9 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import static io.tidelog.metadata.state.CommandRefusedException.require;
-import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
-import static java.util.Objects.requireNonNull;
 
 /** The life cycle of broker registrations. */
 final class BrokerTransitions {
@@ -23,46 +24,88 @@ final class BrokerTransitions {
   private final PartitionTable partitions;
   private final WalTransitions wals;
 
-  BrokerTransitions(Tables tables) { fleet = tables.fleet; partitions = tables.partitions; wals = new WalTransitions(tables); }
+  BrokerTransitions(Tables tables) {
+    fleet = tables.fleet;
+    partitions = tables.partitions;
+    wals = new WalTransitions(tables);
+  }
 
   long registerBroker(RegisterBroker command) {
     int brokerId = command.brokerId();
     require(brokerId >= 0, Status.INVALID, "brokerId=%d is negative", brokerId);
-    for (String host : List.of(command.hostId(), command.kafkaAddress().host(), command.rpcAddress().host())) {
-      require(!host.isEmpty() && host.length() <= MAX_HOST_LENGTH, Status.INVALID, "hostId and host names must have 1 to %d characters", MAX_HOST_LENGTH);
+    for (String host :
+        List.of(command.hostId(), command.kafkaAddress().host(), command.rpcAddress().host())) {
+      require(
+          !host.isEmpty() && host.length() <= MAX_HOST_LENGTH,
+          Status.INVALID,
+          "hostId and host names must have 1 to %d characters",
+          MAX_HOST_LENGTH);
     }
     Broker previous = fleet.findBroker(brokerId);
     List<UUID> registrationIds = fleet.getRegistrationIds(brokerId);
     if (registrationIds.contains(command.registrationId())) {
-      require(registrationIds.getLast().equals(command.registrationId()), Status.STALE_EPOCH, "brokerId=%d has a newer registration than registrationId=%s", brokerId, command.registrationId());
+      require(
+          registrationIds.getLast().equals(command.registrationId()),
+          Status.STALE_EPOCH,
+          "brokerId=%d has a newer registration than registrationId=%s",
+          brokerId,
+          command.registrationId());
       return requireNonNull(previous).brokerEpoch();
     }
-    require(previous != null || fleet.getBrokers().size() < MAX_BROKER_COUNT, Status.UNAVAILABLE, "The cluster has the maximum of %d brokers", MAX_BROKER_COUNT);
-    if (fleet.getClusterId().isEmpty()) { fleet.setClusterId(createClusterId(command.registrationId())); }
+    require(
+        previous != null || fleet.getBrokers().size() < MAX_BROKER_COUNT,
+        Status.UNAVAILABLE,
+        "The cluster has the maximum of %d brokers",
+        MAX_BROKER_COUNT);
+    if (fleet.getClusterId().isEmpty()) {
+      fleet.setClusterId(createClusterId(command.registrationId()));
+    }
     wals.revokeHeldWals(brokerId);
     long brokerEpoch = fleet.allocateEpoch();
     fleet.addRegistrationId(brokerId, command.registrationId());
-    fleet.putBroker(new Broker(brokerId, brokerEpoch, command.hostId(), command.kafkaAddress(), command.rpcAddress(), Broker.Phase.ACTIVE));
+    fleet.putBroker(
+        new Broker(
+            brokerId,
+            brokerEpoch,
+            command.hostId(),
+            command.kafkaAddress(),
+            command.rpcAddress(),
+            Broker.Phase.ACTIVE));
     return brokerEpoch;
   }
 
   void fenceBroker(int brokerId, long brokerEpoch) {
     Broker broker = fleet.requireBroker(brokerId, brokerEpoch);
-    if (broker.isRunning()) { setPhase(broker, Broker.Phase.FENCED); wals.revokeHeldWals(brokerId); }
+    if (broker.isRunning()) {
+      setPhase(broker, Broker.Phase.FENCED);
+      wals.revokeHeldWals(brokerId);
+    }
   }
 
   void drainBrokers(List<Integer> brokerIds) {
     Set<Integer> drainedIds = new TreeSet<>(brokerIds);
     drainedIds.forEach(brokerId -> requireFound(fleet.findBroker(brokerId), "brokerId", brokerId));
     List<Broker> activeBrokers = fleet.getActiveBrokers();
-    List<Broker> drainedBrokers = activeBrokers.stream().filter(broker -> drainedIds.contains(broker.brokerId())).toList();
-    require(drainedBrokers.isEmpty() || drainedBrokers.size() < activeBrokers.size(), Status.UNAVAILABLE, "Draining brokerIds=%s would leave no ACTIVE broker", drainedIds);
-    for (Broker broker : drainedBrokers) { setPhase(broker, Broker.Phase.DRAINING); partitions.unpinBroker(broker.brokerId()); }
+    List<Broker> drainedBrokers =
+        activeBrokers.stream().filter(broker -> drainedIds.contains(broker.brokerId())).toList();
+    require(
+        drainedBrokers.isEmpty() || drainedBrokers.size() < activeBrokers.size(),
+        Status.UNAVAILABLE,
+        "Draining brokerIds=%s would leave no ACTIVE broker",
+        drainedIds);
+    for (Broker broker : drainedBrokers) {
+      setPhase(broker, Broker.Phase.DRAINING);
+      partitions.unpinBroker(broker.brokerId());
+    }
   }
 
   void completeDrain(int brokerId, long brokerEpoch) {
     Broker broker = fleet.requireBroker(brokerId, brokerEpoch);
-    require(broker.phase() == Broker.Phase.DRAINING && fleet.getHeldWals(brokerId).isEmpty(), Status.INVALID, "brokerId=%d is not DRAINING or holds a WAL", brokerId);
+    require(
+        broker.phase() == Broker.Phase.DRAINING && fleet.getHeldWals(brokerId).isEmpty(),
+        Status.INVALID,
+        "brokerId=%d is not DRAINING or holds a WAL",
+        brokerId);
     setPhase(broker, Broker.Phase.DRAINED);
   }
 
@@ -74,17 +117,33 @@ final class BrokerTransitions {
   }
 
   long allocateProducerIds(int count) {
-    require(count > 0 && count <= MAX_PRODUCER_ID_BLOCK_SIZE, Status.INVALID, "count=%d is not from 1 to %d", count, MAX_PRODUCER_ID_BLOCK_SIZE);
+    require(
+        count > 0 && count <= MAX_PRODUCER_ID_BLOCK_SIZE,
+        Status.INVALID,
+        "count=%d is not from 1 to %d",
+        count,
+        MAX_PRODUCER_ID_BLOCK_SIZE);
     return fleet.allocateProducerIds(count);
   }
 
   private void setPhase(Broker broker, Broker.Phase phase) {
-    fleet.putBroker(new Broker(broker.brokerId(), broker.brokerEpoch(), broker.hostId(), broker.kafkaAddress(), broker.rpcAddress(), phase));
+    fleet.putBroker(
+        new Broker(
+            broker.brokerId(),
+            broker.brokerEpoch(),
+            broker.hostId(),
+            broker.kafkaAddress(),
+            broker.rpcAddress(),
+            phase));
   }
 
   /** Formats the first registration's random id as Kafka formats a cluster id. */
   private static String createClusterId(UUID id) {
-    byte[] bytes = ByteBuffer.allocate(16).putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits()).array();
+    byte[] bytes =
+        ByteBuffer.allocate(16)
+            .putLong(id.getMostSignificantBits())
+            .putLong(id.getLeastSignificantBits())
+            .array();
     bytes[0] &= 0x7f; // A leading '-' would be parsed as a command-line option.
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }

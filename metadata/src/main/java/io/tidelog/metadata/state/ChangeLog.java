@@ -11,21 +11,29 @@ final class ChangeLog<K> {
   private final int maxKeyCount;
   private long evictedVersion;
 
-  ChangeLog(int maxKeyCount) { this.maxKeyCount = maxKeyCount; }
+  ChangeLog(int maxKeyCount) {
+    this.maxKeyCount = maxKeyCount;
+  }
 
   void recordChange(K key, long version) {
     versionByKey.putLast(key, version);
-    if (versionByKey.size() > maxKeyCount) { evictedVersion = versionByKey.pollFirstEntry().getValue(); }
+    if (versionByKey.size() > maxKeyCount) {
+      evictedVersion = versionByKey.pollFirstEntry().getValue();
+    }
   }
 
   /** Returns whether no change after {@code knownVersion} has been evicted. */
-  boolean isCompleteAfter(long knownVersion) { return knownVersion >= evictedVersion; }
+  boolean isCompleteAfter(long knownVersion) {
+    return knownVersion >= evictedVersion;
+  }
 
   /** Returns the keys that changed after {@code knownVersion}, in O(result size). */
   List<K> getKeysAfter(long knownVersion) {
     List<K> keys = new ArrayList<>();
     for (Map.Entry<K, Long> entry : versionByKey.sequencedEntrySet().reversed()) {
-      if (entry.getValue() <= knownVersion) { break; }
+      if (entry.getValue() <= knownVersion) {
+        break;
+      }
       keys.add(entry.getKey());
     }
     return keys.reversed();

@@ -17,7 +17,11 @@ final class ChangeTracker {
   private static final int MAX_DETAIL_CHANGE_COUNT = 30_000;
 
   /** The parts of an update that are sent whole. */
-  enum Section { BROKERS, WALS, ENTRIES }
+  enum Section {
+    BROKERS,
+    WALS,
+    ENTRIES
+  }
 
   private static final class BrokerChanges {
     final ChangeLog<Long> partitionIds = new ChangeLog<>(MAX_DETAIL_CHANGE_COUNT);
@@ -32,25 +36,47 @@ final class ChangeTracker {
   private long broadcastVersion;
   private long version;
 
-  long getVersion() { return version; }
+  long getVersion() {
+    return version;
+  }
 
-  void beginVersion(long newVersion) { version = newVersion; }
+  void beginVersion(long newVersion) {
+    version = newVersion;
+  }
 
   /** Declares that the changes up to the current version are unknown. */
-  void markSnapshotLoaded() { initialVersion = version; notifyAllBrokers(); }
+  void markSnapshotLoaded() {
+    initialVersion = version;
+    notifyAllBrokers();
+  }
 
-  void notifyAllBrokers() { broadcastVersion = version; }
+  void notifyAllBrokers() {
+    broadcastVersion = version;
+  }
 
-  void notifyBroker(int brokerId) { getBrokerChanges(brokerId).lastVersion = version; }
+  void notifyBroker(int brokerId) {
+    getBrokerChanges(brokerId).lastVersion = version;
+  }
 
-  void removeBroker(int brokerId) { changesByBrokerId.remove(brokerId); }
+  void removeBroker(int brokerId) {
+    changesByBrokerId.remove(brokerId);
+  }
 
-  void recordSectionChange(Section section) { sectionVersions[section.ordinal()] = version; notifyAllBrokers(); }
+  void recordSectionChange(Section section) {
+    sectionVersions[section.ordinal()] = version;
+    notifyAllBrokers();
+  }
 
-  void recordTopicChange(int topicNumber) { topicNumbers.recordChange(topicNumber, version); notifyAllBrokers(); }
+  void recordTopicChange(int topicNumber) {
+    topicNumbers.recordChange(topicNumber, version);
+    notifyAllBrokers();
+  }
 
   /** Records a new partition or a new owner, which concerns every broker. */
-  void recordRouteChange(long partitionId) { routedPartitionIds.recordChange(partitionId, version); notifyAllBrokers(); }
+  void recordRouteChange(long partitionId) {
+    routedPartitionIds.recordChange(partitionId, version);
+    notifyAllBrokers();
+  }
 
   /** Records a change of a partition that concerns one broker, which may be NO_BROKER. */
   void recordDetailChange(int brokerId, long partitionId) {
@@ -63,25 +89,37 @@ final class ChangeTracker {
 
   boolean hasChangeAfter(int brokerId, long knownVersion) {
     BrokerChanges changes = changesByBrokerId.get(brokerId);
-    return broadcastVersion > knownVersion || (changes != null && changes.lastVersion > knownVersion);
+    return broadcastVersion > knownVersion
+        || (changes != null && changes.lastVersion > knownVersion);
   }
 
   boolean isCompleteAfter(int brokerId, long knownVersion) {
     BrokerChanges changes = changesByBrokerId.get(brokerId);
-    return knownVersion > 0 && knownVersion >= initialVersion && topicNumbers.isCompleteAfter(knownVersion)
-        && routedPartitionIds.isCompleteAfter(knownVersion) && (changes == null || changes.partitionIds.isCompleteAfter(knownVersion));
+    return knownVersion > 0
+        && knownVersion >= initialVersion
+        && topicNumbers.isCompleteAfter(knownVersion)
+        && routedPartitionIds.isCompleteAfter(knownVersion)
+        && (changes == null || changes.partitionIds.isCompleteAfter(knownVersion));
   }
 
-  boolean hasSectionChangeAfter(Section section, long knownVersion) { return sectionVersions[section.ordinal()] > knownVersion; }
+  boolean hasSectionChangeAfter(Section section, long knownVersion) {
+    return sectionVersions[section.ordinal()] > knownVersion;
+  }
 
-  List<Integer> getTopicNumbersAfter(long knownVersion) { return topicNumbers.getKeysAfter(knownVersion); }
+  List<Integer> getTopicNumbersAfter(long knownVersion) {
+    return topicNumbers.getKeysAfter(knownVersion);
+  }
 
   Set<Long> getPartitionIdsAfter(int brokerId, long knownVersion) {
     Set<Long> partitionIds = new LinkedHashSet<>(routedPartitionIds.getKeysAfter(knownVersion));
     BrokerChanges changes = changesByBrokerId.get(brokerId);
-    if (changes != null) { partitionIds.addAll(changes.partitionIds.getKeysAfter(knownVersion)); }
+    if (changes != null) {
+      partitionIds.addAll(changes.partitionIds.getKeysAfter(knownVersion));
+    }
     return partitionIds;
   }
 
-  private BrokerChanges getBrokerChanges(int brokerId) { return changesByBrokerId.computeIfAbsent(brokerId, _ -> new BrokerChanges()); }
+  private BrokerChanges getBrokerChanges(int brokerId) {
+    return changesByBrokerId.computeIfAbsent(brokerId, _ -> new BrokerChanges());
+  }
 }

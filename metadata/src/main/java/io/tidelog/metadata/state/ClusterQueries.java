@@ -1,5 +1,7 @@
 package io.tidelog.metadata.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Wal;
@@ -8,13 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
 
 /** Answers {@link ClusterQuery}s. */
 final class ClusterQueries {
   private final Tables tables;
 
-  ClusterQueries(Tables tables) { this.tables = tables; }
+  ClusterQueries(Tables tables) {
+    this.tables = tables;
+  }
 
   Object answerQuery(ClusterQuery<?> query) {
     return switch (query) {
@@ -25,10 +28,18 @@ final class ClusterQueries {
 
   private ClusterQuery.Reassignments listReassignments() {
     Map<Long, Integer> pending = new TreeMap<>();
-    tables.partitions.getPinnedBrokerIds().forEach((partitionId, brokerId) -> {
-      Wal owner = requireNonNull(tables.findWal(tables.partitions.getPartition(partitionId).walEpoch()));
-      if (owner.holderBrokerId() != brokerId || owner.phase() == Wal.Phase.REVOKED) { pending.put(partitionId, brokerId); }
-    });
+    tables
+        .partitions
+        .getPinnedBrokerIds()
+        .forEach(
+            (partitionId, brokerId) -> {
+              Wal owner =
+                  requireNonNull(
+                      tables.fleet.findWal(tables.partitions.getPartition(partitionId).walEpoch()));
+              if (owner.holderBrokerId() != brokerId || owner.phase() == Wal.Phase.REVOKED) {
+                pending.put(partitionId, brokerId);
+              }
+            });
     return new ClusterQuery.Reassignments(pending);
   }
 
@@ -40,16 +51,41 @@ final class ClusterQueries {
       int ownedCount = getOwnedCount(wal);
       unavailableCount += wal.phase() == Wal.Phase.OPEN ? 0 : ownedCount;
       movingCount += tables.partitions.getIncomingIds(wal.walEpoch()).size();
-      wals.add(new ClusterStatus.WalStatus(wal, ownedCount, tables.partitions.getTailIds(wal.walEpoch()).size() - ownedCount, tables.fleet.getStandbys(wal).stream().map(Broker::brokerId).toList()));
+      wals.add(
+          new ClusterStatus.WalStatus(
+              wal,
+              ownedCount,
+              tables.partitions.getTailIds(wal.walEpoch()).size() - ownedCount,
+              tables.fleet.getStandbys(wal).stream().map(Broker::brokerId).toList()));
     }
-    return new ClusterStatus(tables.getClusterId(), tables.changes.getVersion(), tables.getTopics().size(), tables.partitions.getPartitionCount(), unavailableCount, movingCount,
-        tables.fleet.getActiveBrokers().size(), tables.fleet.getBrokers().stream().map(this::describeBroker).toList(), wals, List.copyOf(tables.fleet.getVolumes()), List.of());
+    return new ClusterStatus(
+        tables.fleet.getClusterId(),
+        tables.changes.getVersion(),
+        tables.topics.getTopics().size(),
+        tables.partitions.getPartitionCount(),
+        unavailableCount,
+        movingCount,
+        tables.fleet.getActiveBrokers().size(),
+        tables.fleet.getBrokers().stream().map(this::describeBroker).toList(),
+        wals,
+        List.copyOf(tables.fleet.getVolumes()),
+        List.of());
   }
 
   private ClusterStatus.BrokerStatus describeBroker(Broker broker) {
     List<Wal> heldWals = tables.fleet.getHeldWals(broker.brokerId());
-    return new ClusterStatus.BrokerStatus(broker, heldWals.stream().anyMatch(wal -> wal.phase() == Wal.Phase.OPEN), heldWals.stream().mapToInt(this::getOwnedCount).sum(), 0, 0, 0, 0, 0);
+    return new ClusterStatus.BrokerStatus(
+        broker,
+        heldWals.stream().anyMatch(wal -> wal.phase() == Wal.Phase.OPEN),
+        heldWals.stream().mapToInt(this::getOwnedCount).sum(),
+        0,
+        0,
+        0,
+        0,
+        0);
   }
 
-  private int getOwnedCount(Wal wal) { return tables.partitions.getOwnedIds(wal.walEpoch()).size(); }
+  private int getOwnedCount(Wal wal) {
+    return tables.partitions.getOwnedIds(wal.walEpoch()).size();
+  }
 }

@@ -1,5 +1,7 @@
 package io.tidelog.metadata.state;
 
+import static io.tidelog.common.Invariants.checkState;
+
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
@@ -21,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import static io.tidelog.common.Invariants.checkState;
 
 /**
  * The controller's replicated state machine. Deterministic, without I/O or a clock, and not
@@ -31,25 +32,36 @@ public final class ClusterState {
   private Tables tables = new Tables();
 
   /** Returns the version of the last command, or 0. */
-  public long getVersion() { return tables.changes.getVersion(); }
+  public long getVersion() {
+    return tables.changes.getVersion();
+  }
 
   /** Returns a read-only view, valid until the next {@link #loadSnapshot}. */
-  public FleetTable getFleet() { return tables.fleet; }
+  public FleetTable getFleet() {
+    return tables.fleet;
+  }
 
   /** Returns a read-only view, valid until the next {@link #loadSnapshot}. */
-  public PartitionTable getPartitions() { return tables.partitions; }
+  public PartitionTable getPartitions() {
+    return tables.partitions;
+  }
 
   /** Applies the command of {@code version}, which must exceed the current version. */
   public CommandResult apply(long version, Command command) {
-    checkState(version > getVersion(), "version=%d does not exceed the current version=%d", version, getVersion());
+    checkState(
+        version > getVersion(),
+        "version=%d does not exceed the current version=%d",
+        version,
+        getVersion());
     tables.changes.beginVersion(version);
     try {
       return switch (command) {
         case BrokerCommand brokerCommand -> tables.createResult(applyBrokerCommand(brokerCommand));
-        case SupervisorCommand supervisorCommand -> tables.createResult(applySupervisorCommand(supervisorCommand));
+        case SupervisorCommand supervisorCommand ->
+            tables.createResult(applySupervisorCommand(supervisorCommand));
         case OperatorCommand operatorCommand -> applyOperatorCommand(operatorCommand);
         case TopicCommand topicCommand -> new TopicTransitions(tables).applyCommand(topicCommand);
-        case HistoryCommand historyCommand -> tables.history.apply(version, historyCommand);
+        case HistoryCommand historyCommand -> applyHistoryCommand(historyCommand);
       };
     } catch (CommandRefusedException e) {
       CommandResult.Item refusal = e.toItem();
@@ -59,13 +71,16 @@ public final class ClusterState {
 
   public <R> R query(Query<R> query) {
     return switch (query) {
-      case ClusterQuery<R> clusterQuery -> query.getResultType().cast(new ClusterQueries(tables).answerQuery(clusterQuery));
+      case ClusterQuery<R> clusterQuery ->
+          query.getResultType().cast(new ClusterQueries(tables).answerQuery(clusterQuery));
       case HistoryQuery<R> historyQuery -> tables.history.query(historyQuery);
     };
   }
 
   /** Returns, in O(1), whether a change after {@code knownVersion} concerns the broker. */
-  public boolean hasUpdate(int brokerId, long knownVersion) { return tables.changes.hasChangeAfter(brokerId, knownVersion); }
+  public boolean hasUpdate(int brokerId, long knownVersion) {
+    return tables.changes.hasChangeAfter(brokerId, knownVersion);
+  }
 
   /**
    * Returns the changes after {@code knownVersion} that concern the broker, in O(their number). The
@@ -78,60 +93,107 @@ public final class ClusterState {
     List<Integer> deletedTopicNumbers = new ArrayList<>();
     List<Partition> partitions = new ArrayList<>();
     if (full) {
-      topics.addAll(tables.getTopics());
-      topics.forEach(topic -> tables.getRows(topic).forEach(row -> partitions.add(row.partition())));
+      topics.addAll(tables.topics.getTopics());
+      topics.forEach(
+          topic -> tables.getRows(topic).forEach(row -> partitions.add(row.partition())));
     } else {
       for (int topicNumber : changes.getTopicNumbersAfter(knownVersion)) {
         Topic topic = tables.findTopic(topicNumber);
-        if (topic == null) { deletedTopicNumbers.add(topicNumber); } else { topics.add(topic); }
+        if (topic == null) {
+          deletedTopicNumbers.add(topicNumber);
+        } else {
+          topics.add(topic);
+        }
       }
-      changes.getPartitionIdsAfter(brokerId, knownVersion).stream().map(tables::findPartition).filter(Objects::nonNull).forEach(partitions::add);
+      changes.getPartitionIdsAfter(brokerId, knownVersion).stream()
+          .map(tables::findPartition)
+          .filter(Objects::nonNull)
+          .forEach(partitions::add);
     }
-    Predicate<Section> isIncluded = section -> full || changes.hasSectionChangeAfter(section, knownVersion);
-    return new ClusterUpdate(getVersion(), full, tables.getClusterId(),
+    Predicate<Section> isIncluded =
+        section -> full || changes.hasSectionChangeAfter(section, knownVersion);
+    return new ClusterUpdate(
+        getVersion(),
+        full,
+        tables.fleet.getClusterId(),
         isIncluded.test(Section.BROKERS) ? List.copyOf(tables.fleet.getBrokers()) : null,
         isIncluded.test(Section.WALS) ? List.copyOf(tables.getWals()) : null,
-        topics, deletedTopicNumbers, partitions,
+        topics,
+        deletedTopicNumbers,
+        partitions,
         isIncluded.test(Section.ENTRIES) ? tables.topics.getEntries() : null);
   }
 
   /** Writes all state. The stream should be buffered, and stays open. */
-  public void writeSnapshot(OutputStream stream) throws IOException { Snapshots.writeTables(tables, stream); }
+  public void writeSnapshot(OutputStream stream) throws IOException {
+    Snapshots.writeTables(tables, stream);
+  }
 
   /** Replaces all state, or changes nothing if the snapshot cannot be read. */
-  public void loadSnapshot(InputStream stream) throws IOException { tables = Snapshots.readTables(stream); }
+  public void loadSnapshot(InputStream stream) throws IOException {
+    tables = Snapshots.readTables(stream);
+  }
 
   private long applyBrokerCommand(BrokerCommand command) {
     switch (command) {
-      case BrokerCommand.RegisterBroker register -> { return new BrokerTransitions(tables).registerBroker(register); }
-      case BrokerCommand.AllocateProducerIds(int count) -> { return new BrokerTransitions(tables).allocateProducerIds(count); }
-      case BrokerCommand.CommitWalEnd commit -> { return new WalTransitions(tables).commitWalEnd(commit); }
-      case BrokerCommand.CommitHandoffs commit -> { return new HandoffTransitions(tables).commitHandoffs(commit); }
+      case BrokerCommand.RegisterBroker register -> {
+        return new BrokerTransitions(tables).registerBroker(register);
+      }
+      case BrokerCommand.AllocateProducerIds(int count) -> {
+        return new BrokerTransitions(tables).allocateProducerIds(count);
+      }
+      case BrokerCommand.CommitWalEnd commit -> {
+        return new WalTransitions(tables).commitWalEnd(commit);
+      }
+      case BrokerCommand.CommitHandoffs commit -> {
+        return new HandoffTransitions(tables).commitHandoffs(commit);
+      }
       case BrokerCommand.OpenWal(long walEpoch) -> new WalTransitions(tables).openWal(walEpoch);
-      case BrokerCommand.RetireWal(long walEpoch, boolean failed) -> new WalTransitions(tables).retireWal(walEpoch, failed);
-      case BrokerCommand.AbortHandoffs abort -> new HandoffTransitions(tables).abortHandoffs(abort.handoffs());
+      case BrokerCommand.RetireWal(long walEpoch, boolean failed) ->
+          new WalTransitions(tables).retireWal(walEpoch, failed);
+      case BrokerCommand.AbortHandoffs abort ->
+          new HandoffTransitions(tables).abortHandoffs(abort.handoffs());
     }
     return 0;
   }
 
   private long applySupervisorCommand(SupervisorCommand command) {
     switch (command) {
-      case SupervisorCommand.VolumeCommand volumeCommand -> { return new VolumeTransitions(tables).applyCommand(volumeCommand); }
-      case SupervisorCommand.AssignWal assign -> { return new WalTransitions(tables).assignWal(assign); }
-      case SupervisorCommand.BeginHandoffs begin -> { return new HandoffTransitions(tables).beginHandoffs(begin.moves()); }
-      case SupervisorCommand.FenceBroker(int brokerId, long brokerEpoch) -> new BrokerTransitions(tables).fenceBroker(brokerId, brokerEpoch);
-      case SupervisorCommand.CompleteDrain(int brokerId, long brokerEpoch) -> new BrokerTransitions(tables).completeDrain(brokerId, brokerEpoch);
-      case SupervisorCommand.RemoveBroker(int brokerId, long brokerEpoch) -> new BrokerTransitions(tables).removeBroker(brokerId, brokerEpoch);
-      case SupervisorCommand.AssignRecoverer assign -> new WalTransitions(tables).assignRecoverer(assign);
-      case SupervisorCommand.RemoveWal(long walEpoch) -> new WalTransitions(tables).removeWal(walEpoch);
+      case SupervisorCommand.VolumeCommand volumeCommand -> {
+        return new VolumeTransitions(tables).applyCommand(volumeCommand);
+      }
+      case SupervisorCommand.AssignWal assign -> {
+        return new WalTransitions(tables).assignWal(assign);
+      }
+      case SupervisorCommand.BeginHandoffs begin -> {
+        return new HandoffTransitions(tables).beginHandoffs(begin.moves());
+      }
+      case SupervisorCommand.FenceBroker(int brokerId, long brokerEpoch) ->
+          new BrokerTransitions(tables).fenceBroker(brokerId, brokerEpoch);
+      case SupervisorCommand.CompleteDrain(int brokerId, long brokerEpoch) ->
+          new BrokerTransitions(tables).completeDrain(brokerId, brokerEpoch);
+      case SupervisorCommand.RemoveBroker(int brokerId, long brokerEpoch) ->
+          new BrokerTransitions(tables).removeBroker(brokerId, brokerEpoch);
+      case SupervisorCommand.AssignRecoverer assign ->
+          new WalTransitions(tables).assignRecoverer(assign);
+      case SupervisorCommand.RemoveWal(long walEpoch) ->
+          new WalTransitions(tables).removeWal(walEpoch);
     }
     return 0;
   }
 
   private CommandResult applyOperatorCommand(OperatorCommand command) {
     switch (command) {
-      case OperatorCommand.DrainBrokers(List<Integer> brokerIds) -> new BrokerTransitions(tables).drainBrokers(brokerIds);
+      case OperatorCommand.DrainBrokers(List<Integer> brokerIds) ->
+          new BrokerTransitions(tables).drainBrokers(brokerIds);
     }
     return tables.createResult(0);
+  }
+
+  private CommandResult applyHistoryCommand(HistoryCommand command) {
+    if (command instanceof HistoryCommand.CommitFlush flush) {
+      tables.fleet.requireHeldWal(flush.walEpoch(), flush.holderEpoch());
+    }
+    return tables.history.apply(command, getVersion());
   }
 }

@@ -1,5 +1,8 @@
 package io.tidelog.metadata.state;
 
+import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
@@ -14,13 +17,18 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import static io.tidelog.metadata.state.CommandRefusedException.require;
-import static java.util.Objects.requireNonNull;
 
 /** The brokers, WALs and volumes. Collections are live views in key order. Only commands mutate. */
 public final class FleetTable {
   /** The contents of the table. */
-  record Snapshot(String clusterId, long lastEpoch, long nextProducerId, List<Broker> brokers, Map<Integer, List<UUID>> registrationIds, List<Wal> wals, List<Volume> volumes) {}
+  record Snapshot(
+      String clusterId,
+      long lastEpoch,
+      long nextProducerId,
+      List<Broker> brokers,
+      Map<Integer, List<UUID>> registrationIds,
+      List<Wal> wals,
+      List<Volume> volumes) {}
 
   private static final int REGISTRATION_HISTORY_SIZE = 32;
 
@@ -34,25 +42,45 @@ public final class FleetTable {
   private long lastEpoch;
   private long nextProducerId;
 
-  FleetTable(ChangeTracker changes) { this.changes = changes; }
+  FleetTable(ChangeTracker changes) {
+    this.changes = changes;
+  }
 
   /** Returns the cluster id, which is empty until the first broker registers. */
-  public String getClusterId() { return clusterId; }
+  public String getClusterId() {
+    return clusterId;
+  }
 
-  public Collection<Broker> getBrokers() { return Collections.unmodifiableCollection(brokers.values()); }
+  public Collection<Broker> getBrokers() {
+    return Collections.unmodifiableCollection(brokers.values());
+  }
 
-  public List<Broker> getActiveBrokers() { return brokers.values().stream().filter(broker -> broker.phase() == Broker.Phase.ACTIVE).toList(); }
+  public List<Broker> getActiveBrokers() {
+    return brokers.values().stream()
+        .filter(broker -> broker.phase() == Broker.Phase.ACTIVE)
+        .toList();
+  }
 
-  public @Nullable Broker findBroker(int brokerId) { return brokers.get(brokerId); }
+  public @Nullable Broker findBroker(int brokerId) {
+    return brokers.get(brokerId);
+  }
 
-  public Collection<Wal> getWals() { return Collections.unmodifiableCollection(wals.values()); }
+  public Collection<Wal> getWals() {
+    return Collections.unmodifiableCollection(wals.values());
+  }
 
-  public @Nullable Wal findWal(long walEpoch) { return wals.get(walEpoch); }
+  public @Nullable Wal findWal(long walEpoch) {
+    return wals.get(walEpoch);
+  }
 
-  public List<Wal> getHeldWals(int brokerId) { return wals.values().stream().filter(wal -> wal.holderBrokerId() == brokerId).toList(); }
+  public List<Wal> getHeldWals(int brokerId) {
+    return wals.values().stream().filter(wal -> wal.holderBrokerId() == brokerId).toList();
+  }
 
   /** Returns whether the broker has an ASSIGNED or OPEN WAL. */
-  public boolean hasWritableWal(int brokerId) { return getHeldWals(brokerId).stream().anyMatch(Wal::isWritable); }
+  public boolean hasWritableWal(int brokerId) {
+    return getHeldWals(brokerId).stream().anyMatch(Wal::isWritable);
+  }
 
   /** Returns whether the holder of {@code wal} is a broker in {@code phase}. */
   public boolean isHolderInPhase(Wal wal, Broker.Phase phase) {
@@ -62,51 +90,86 @@ public final class FleetTable {
 
   /** Returns the OPEN WALs of ACTIVE brokers, which are those that should receive partitions. */
   public List<Wal> getTargetWals() {
-    return wals.values().stream().filter(wal -> wal.phase() == Wal.Phase.OPEN && isHolderInPhase(wal, Broker.Phase.ACTIVE)).toList();
+    return wals.values().stream()
+        .filter(wal -> wal.phase() == Wal.Phase.OPEN && isHolderInPhase(wal, Broker.Phase.ACTIVE))
+        .toList();
   }
 
   /** Returns the running brokers, other than the holder, to which the WAL's volume is attached. */
   public List<Broker> getStandbys(Wal wal) {
     Volume volume = getVolume(wal);
-    return brokers.values().stream().filter(broker -> broker.isRunning() && broker.brokerId() != wal.holderBrokerId() && volume.isAttached(broker.hostId())).toList();
+    return brokers.values().stream()
+        .filter(
+            broker ->
+                broker.isRunning()
+                    && broker.brokerId() != wal.holderBrokerId()
+                    && volume.isAttached(broker.hostId()))
+        .toList();
   }
 
-  public Collection<Volume> getVolumes() { return Collections.unmodifiableCollection(volumes.values()); }
+  public Collection<Volume> getVolumes() {
+    return Collections.unmodifiableCollection(volumes.values());
+  }
 
-  public @Nullable Volume findVolume(long volumeNumber) { return volumes.get(volumeNumber); }
+  public @Nullable Volume findVolume(long volumeNumber) {
+    return volumes.get(volumeNumber);
+  }
 
-  public Volume getVolume(Wal wal) { return requireNonNull(volumesById.get(wal.volumeId())); }
+  public Volume getVolume(Wal wal) {
+    return requireNonNull(volumesById.get(wal.volumeId()));
+  }
 
   public @Nullable Volume findSpareVolume(String hostId) {
-    return volumes.values().stream().filter(volume -> volume.phase() == Volume.Phase.SPARE && volume.writerHostId().equals(hostId)).findFirst().orElse(null);
+    return volumes.values().stream()
+        .filter(
+            volume -> volume.phase() == Volume.Phase.SPARE && volume.writerHostId().equals(hostId))
+        .findFirst()
+        .orElse(null);
   }
 
-  boolean hasVolumeId(String volumeId) { return volumesById.containsKey(volumeId); }
+  boolean hasVolumeId(String volumeId) {
+    return volumesById.containsKey(volumeId);
+  }
 
   /** Returns the registration with {@code brokerEpoch}, or refuses the command. */
   Broker requireBroker(int brokerId, long brokerEpoch) {
     Broker broker = brokers.get(brokerId);
-    require(broker != null && broker.brokerEpoch() == brokerEpoch, Status.STALE_EPOCH, "brokerId=%d is not registered with brokerEpoch=%d", brokerId, brokerEpoch);
+    require(
+        broker != null && broker.brokerEpoch() == brokerEpoch,
+        Status.STALE_EPOCH,
+        "brokerId=%d is not registered with brokerEpoch=%d",
+        brokerId,
+        brokerEpoch);
     return requireNonNull(broker);
   }
 
-  /** Returns the WAL if {@code holderEpoch} holds it, or refuses the command. */
+  /**
+   * Returns the WAL if {@code holderEpoch} holds it, or refuses the command. The holder's view will
+   * reach the version of the command, even if the command changes nothing.
+   */
   Wal requireHeldWal(long walEpoch, long holderEpoch) {
-    require(verifyHolder(walEpoch, holderEpoch), Status.STALE_EPOCH, "walEpoch=%d is not held by holderEpoch=%d", walEpoch, holderEpoch);
-    return requireNonNull(wals.get(walEpoch));
-  }
-
-  /** See {@link HistoryContext#verifyHolder}. */
-  boolean verifyHolder(long walEpoch, long holderEpoch) {
     Wal wal = wals.get(walEpoch);
-    if (wal == null || wal.holderEpoch() != holderEpoch || wal.holderBrokerId() == Broker.NO_BROKER) { return false; }
-    changes.notifyBroker(wal.holderBrokerId());
-    return true;
+    require(
+        wal != null && wal.holderEpoch() == holderEpoch && wal.holderBrokerId() != Broker.NO_BROKER,
+        Status.STALE_EPOCH,
+        "walEpoch=%d is not held by holderEpoch=%d",
+        walEpoch,
+        holderEpoch);
+    changes.notifyBroker(requireNonNull(wal).holderBrokerId());
+    return wal;
   }
 
-  void setClusterId(String newClusterId) { clusterId = newClusterId; }
+  long getLastEpoch() {
+    return lastEpoch;
+  }
 
-  long allocateEpoch() { return ++lastEpoch; }
+  void setClusterId(String newClusterId) {
+    clusterId = newClusterId;
+  }
+
+  long allocateEpoch() {
+    return ++lastEpoch;
+  }
 
   long allocateProducerIds(int count) {
     long firstProducerId = nextProducerId;
@@ -115,16 +178,23 @@ public final class FleetTable {
   }
 
   /** Returns the broker's recent registration ids, the current one last. */
-  List<UUID> getRegistrationIds(int brokerId) { return registrationIds.getOrDefault(brokerId, List.of()); }
+  List<UUID> getRegistrationIds(int brokerId) {
+    return registrationIds.getOrDefault(brokerId, List.of());
+  }
 
   void addRegistrationId(int brokerId, UUID registrationId) {
     List<UUID> recentIds = new ArrayList<>(getRegistrationIds(brokerId));
     recentIds.add(registrationId);
-    if (recentIds.size() > REGISTRATION_HISTORY_SIZE) { recentIds.removeFirst(); }
+    if (recentIds.size() > REGISTRATION_HISTORY_SIZE) {
+      recentIds.removeFirst();
+    }
     registrationIds.put(brokerId, recentIds);
   }
 
-  void putBroker(Broker broker) { brokers.put(broker.brokerId(), broker); changes.recordSectionChange(Section.BROKERS); }
+  void putBroker(Broker broker) {
+    brokers.put(broker.brokerId(), broker);
+    changes.recordSectionChange(Section.BROKERS);
+  }
 
   void removeBroker(int brokerId) {
     brokers.remove(brokerId);
@@ -133,19 +203,37 @@ public final class FleetTable {
     changes.recordSectionChange(Section.BROKERS);
   }
 
-  void putWal(Wal wal) { wals.put(wal.walEpoch(), wal); changes.recordSectionChange(Section.WALS); }
+  void putWal(Wal wal) {
+    wals.put(wal.walEpoch(), wal);
+    changes.recordSectionChange(Section.WALS);
+  }
 
-  void removeWal(long walEpoch) { wals.remove(walEpoch); changes.recordSectionChange(Section.WALS); }
+  void removeWal(long walEpoch) {
+    wals.remove(walEpoch);
+    changes.recordSectionChange(Section.WALS);
+  }
 
   void putVolume(Volume volume) {
     volumes.put(volume.volumeNumber(), volume);
-    if (volume.volumeId() != null) { volumesById.put(volume.volumeId(), volume); }
+    if (volume.volumeId() != null) {
+      volumesById.put(volume.volumeId(), volume);
+    }
   }
 
-  void removeVolume(Volume volume) { volumes.remove(volume.volumeNumber()); volumesById.remove(volume.volumeId()); }
+  void removeVolume(Volume volume) {
+    volumes.remove(volume.volumeNumber());
+    volumesById.remove(volume.volumeId());
+  }
 
   Snapshot createSnapshot() {
-    return new Snapshot(clusterId, lastEpoch, nextProducerId, List.copyOf(brokers.values()), registrationIds, List.copyOf(wals.values()), List.copyOf(volumes.values()));
+    return new Snapshot(
+        clusterId,
+        lastEpoch,
+        nextProducerId,
+        List.copyOf(brokers.values()),
+        registrationIds,
+        List.copyOf(wals.values()),
+        List.copyOf(volumes.values()));
   }
 
   void loadSnapshot(Snapshot snapshot) {

@@ -1,5 +1,8 @@
 package io.tidelog.metadata.state;
 
+import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Attempt;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
@@ -13,8 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import static io.tidelog.metadata.state.CommandRefusedException.require;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Begins, commits and aborts attempts. An attempt exists only while its target is OPEN and its
@@ -24,7 +25,10 @@ final class HandoffTransitions {
   private final FleetTable fleet;
   private final PartitionTable partitions;
 
-  HandoffTransitions(Tables tables) { fleet = tables.fleet; partitions = tables.partitions; }
+  HandoffTransitions(Tables tables) {
+    fleet = tables.fleet;
+    partitions = tables.partitions;
+  }
 
   /** Returns the number of attempts begun. */
   int beginHandoffs(List<Move> moves) {
@@ -33,9 +37,14 @@ final class HandoffTransitions {
       Partition partition = partitions.findPartition(move.partitionId());
       Wal source = fleet.findWal(move.sourceWalEpoch());
       Wal target = fleet.findWal(move.targetWalEpoch());
-      if (partition != null && partition.attempt() == null && partition.walEpoch() == move.sourceWalEpoch()
-          && source != null && source.holderBrokerId() != Broker.NO_BROKER
-          && target != null && target.phase() == Wal.Phase.OPEN && target.walEpoch() != source.walEpoch()) {
+      if (partition != null
+          && partition.attempt() == null
+          && partition.walEpoch() == move.sourceWalEpoch()
+          && source != null
+          && source.holderBrokerId() != Broker.NO_BROKER
+          && target != null
+          && target.phase() == Wal.Phase.OPEN
+          && target.walEpoch() != source.walEpoch()) {
         int leaderEpoch = partitions.getRow(move.partitionId()).lastLeaderEpoch() + 1;
         setAttempt(partition, new Attempt(leaderEpoch, target.walEpoch()));
         begunCount++;
@@ -47,19 +56,35 @@ final class HandoffTransitions {
   /** Returns the number of attempts committed. */
   int commitHandoffs(CommitHandoffs command) {
     Wal source = fleet.requireHeldWal(command.sourceWalEpoch(), command.holderEpoch());
-    require(source.phase() != Wal.Phase.REVOKED || source.endPosition() != Wal.UNKNOWN_END, Status.INVALID, "walEpoch=%d is revoked and has no committed end", source.walEpoch());
+    require(
+        source.phase() != Wal.Phase.REVOKED || source.endPosition() != Wal.UNKNOWN_END,
+        Status.INVALID,
+        "walEpoch=%d is revoked and has no committed end",
+        source.walEpoch());
     for (Handoff handoff : command.handoffs()) {
       Partition partition = findAttemptedPartition(handoff);
       if (partition != null) {
         long startOffset = partition.tails().getLast().startOffset();
-        require(partition.walEpoch() == source.walEpoch() && handoff.endOffset() >= startOffset && handoff.endOffset() < Tail.OPEN_END, Status.INVALID,
-            "partitionId=%d has walEpoch=%d and startOffset=%d, but the handoff has sourceWalEpoch=%d and endOffset=%d", handoff.partitionId(), partition.walEpoch(), startOffset, source.walEpoch(), handoff.endOffset());
+        require(
+            partition.walEpoch() == source.walEpoch()
+                && handoff.endOffset() >= startOffset
+                && handoff.endOffset() < Tail.OPEN_END,
+            Status.INVALID,
+            "partitionId=%d has walEpoch=%d and startOffset=%d, but the handoff has sourceWalEpoch=%d and endOffset=%d",
+            handoff.partitionId(),
+            partition.walEpoch(),
+            startOffset,
+            source.walEpoch(),
+            handoff.endOffset());
       }
     }
     int committedCount = 0;
     for (Handoff handoff : command.handoffs()) {
       Partition partition = findAttemptedPartition(handoff);
-      if (partition != null) { commitAttempt(partition, handoff.endOffset()); committedCount++; }
+      if (partition != null) {
+        commitAttempt(partition, handoff.endOffset());
+        committedCount++;
+      }
     }
     return committedCount;
   }
@@ -67,33 +92,64 @@ final class HandoffTransitions {
   void abortHandoffs(List<Handoff> handoffs) {
     for (Handoff handoff : handoffs) {
       Partition partition = findAttemptedPartition(handoff);
-      if (partition != null) { setAttempt(partition, null); }
+      if (partition != null) {
+        setAttempt(partition, null);
+      }
     }
   }
 
-  void abortAttemptsTo(long walEpoch) { abortAttempts(partitions.getIncomingIds(walEpoch)); }
+  void abortAttemptsTo(long walEpoch) {
+    abortAttempts(partitions.getIncomingIds(walEpoch));
+  }
 
-  void abortAttemptsFrom(long walEpoch) { abortAttempts(partitions.getOwnedIds(walEpoch)); }
+  void abortAttemptsFrom(long walEpoch) {
+    abortAttempts(partitions.getOwnedIds(walEpoch));
+  }
 
   private void abortAttempts(Set<Long> partitionIds) {
-    partitionIds.stream().map(partitions::getPartition).filter(partition -> partition.attempt() != null).toList().forEach(partition -> setAttempt(partition, null));
+    partitionIds.stream()
+        .map(partitions::getPartition)
+        .filter(partition -> partition.attempt() != null)
+        .toList()
+        .forEach(partition -> setAttempt(partition, null));
   }
 
   private @Nullable Partition findAttemptedPartition(Handoff handoff) {
     Partition partition = partitions.findPartition(handoff.partitionId());
-    return partition != null && partition.attempt() != null && partition.attempt().leaderEpoch() == handoff.leaderEpoch() ? partition : null;
+    return partition != null
+            && partition.attempt() != null
+            && partition.attempt().leaderEpoch() == handoff.leaderEpoch()
+        ? partition
+        : null;
   }
 
   private void commitAttempt(Partition partition, long endOffset) {
     Attempt attempt = requireNonNull(partition.attempt());
     List<Tail> tails = new ArrayList<>(partition.tails());
     Tail openTail = tails.removeLast();
-    if (openTail.startOffset() < endOffset) { tails.add(new Tail(openTail.leaderEpoch(), openTail.walEpoch(), openTail.startOffset(), endOffset)); }
+    if (openTail.startOffset() < endOffset) {
+      tails.add(
+          new Tail(openTail.leaderEpoch(), openTail.walEpoch(), openTail.startOffset(), endOffset));
+    }
     tails.add(new Tail(attempt.leaderEpoch(), attempt.targetWalEpoch(), endOffset, Tail.OPEN_END));
-    partitions.putPartition(new Partition(partition.partitionId(), attempt.leaderEpoch(), attempt.targetWalEpoch(), null, partition.logStartOffset(), List.copyOf(tails)));
+    partitions.putPartition(
+        new Partition(
+            partition.partitionId(),
+            attempt.leaderEpoch(),
+            attempt.targetWalEpoch(),
+            null,
+            partition.logStartOffset(),
+            List.copyOf(tails)));
   }
 
   private void setAttempt(Partition partition, @Nullable Attempt attempt) {
-    partitions.putPartition(new Partition(partition.partitionId(), partition.leaderEpoch(), partition.walEpoch(), attempt, partition.logStartOffset(), partition.tails()));
+    partitions.putPartition(
+        new Partition(
+            partition.partitionId(),
+            partition.leaderEpoch(),
+            partition.walEpoch(),
+            attempt,
+            partition.logStartOffset(),
+            partition.tails()));
   }
 }

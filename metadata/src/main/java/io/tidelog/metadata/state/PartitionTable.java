@@ -1,5 +1,7 @@
 package io.tidelog.metadata.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Attempt;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
@@ -15,7 +17,6 @@ import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The partitions, indexed by the WALs that they involve. Sets are live views in id order. Only
@@ -26,7 +27,11 @@ public final class PartitionTable {
   record Row(Partition partition, int lastLeaderEpoch) {}
 
   /** The relation of a partition to a WAL. A partition has a tail in the WAL that owns it. */
-  private enum Role { OWNER, TARGET, TAIL }
+  private enum Role {
+    OWNER,
+    TARGET,
+    TAIL
+  }
 
   private record IndexKey(long walEpoch, Role role) {}
 
@@ -36,36 +41,59 @@ public final class PartitionTable {
   private final Map<IndexKey, Set<Long>> index = new HashMap<>();
   private final Map<Long, Integer> pinnedBrokerIds = new TreeMap<>();
 
-  PartitionTable(ChangeTracker changes, FleetTable fleet) { this.changes = changes; this.fleet = fleet; }
+  PartitionTable(ChangeTracker changes, FleetTable fleet) {
+    this.changes = changes;
+    this.fleet = fleet;
+  }
 
-  public int getPartitionCount() { return rows.size(); }
+  public int getPartitionCount() {
+    return rows.size();
+  }
 
   public @Nullable Partition findPartition(long partitionId) {
     Row row = rows.get(partitionId);
     return row == null ? null : row.partition();
   }
 
-  public Partition getPartition(long partitionId) { return getRow(partitionId).partition(); }
-
-  /** Returns the partitions that the WAL owns. */
-  public Set<Long> getOwnedIds(long walEpoch) { return getIds(walEpoch, Role.OWNER); }
-
-  /** Returns the partitions whose attempt targets the WAL. */
-  public Set<Long> getIncomingIds(long walEpoch) { return getIds(walEpoch, Role.TARGET); }
-
-  /** Returns the partitions that have an open or a sealed tail in the WAL. */
-  public Set<Long> getTailIds(long walEpoch) { return getIds(walEpoch, Role.TAIL); }
-
-  /** Returns the broker of each manually reassigned partition. */
-  public Map<Long, Integer> getPinnedBrokerIds() { return Collections.unmodifiableMap(pinnedBrokerIds); }
-
-  Row getRow(long partitionId) { return requireNonNull(rows.get(partitionId)); }
-
-  void pinPartition(long partitionId, int brokerId) {
-    if (brokerId == Broker.NO_BROKER) { pinnedBrokerIds.remove(partitionId); } else { pinnedBrokerIds.put(partitionId, brokerId); }
+  public Partition getPartition(long partitionId) {
+    return getRow(partitionId).partition();
   }
 
-  void unpinBroker(int brokerId) { pinnedBrokerIds.values().removeIf(pinnedId -> pinnedId == brokerId); }
+  /** Returns the partitions that the WAL owns. */
+  public Set<Long> getOwnedIds(long walEpoch) {
+    return getIds(walEpoch, Role.OWNER);
+  }
+
+  /** Returns the partitions whose attempt targets the WAL. */
+  public Set<Long> getIncomingIds(long walEpoch) {
+    return getIds(walEpoch, Role.TARGET);
+  }
+
+  /** Returns the partitions that have an open or a sealed tail in the WAL. */
+  public Set<Long> getTailIds(long walEpoch) {
+    return getIds(walEpoch, Role.TAIL);
+  }
+
+  /** Returns the broker of each manually reassigned partition. */
+  public Map<Long, Integer> getPinnedBrokerIds() {
+    return Collections.unmodifiableMap(pinnedBrokerIds);
+  }
+
+  Row getRow(long partitionId) {
+    return requireNonNull(rows.get(partitionId));
+  }
+
+  void pinPartition(long partitionId, int brokerId) {
+    if (brokerId == Broker.NO_BROKER) {
+      pinnedBrokerIds.remove(partitionId);
+    } else {
+      pinnedBrokerIds.put(partitionId, brokerId);
+    }
+  }
+
+  void unpinBroker(int brokerId) {
+    pinnedBrokerIds.values().removeIf(pinnedId -> pinnedId == brokerId);
+  }
 
   /** Adds a row from a snapshot. */
   void loadRow(Row row) {
@@ -77,16 +105,21 @@ public final class PartitionTable {
     long partitionId = partition.partitionId();
     Row previous = rows.get(partitionId);
     Attempt attempt = partition.attempt();
-    int lastLeaderEpoch = attempt != null ? attempt.leaderEpoch() : previous == null ? 0 : previous.lastLeaderEpoch();
+    int lastLeaderEpoch =
+        attempt != null ? attempt.leaderEpoch() : previous == null ? 0 : previous.lastLeaderEpoch();
     rows.put(partitionId, new Row(partition, lastLeaderEpoch));
     List<IndexKey> oldKeys = previous == null ? List.of() : getIndexKeys(previous.partition());
     List<IndexKey> newKeys = getIndexKeys(partition);
-    if (!oldKeys.equals(newKeys)) { updateIndex(partitionId, oldKeys, newKeys); }
+    if (!oldKeys.equals(newKeys)) {
+      updateIndex(partitionId, oldKeys, newKeys);
+    }
     if (previous == null || previous.partition().leaderEpoch() != partition.leaderEpoch()) {
       changes.recordRouteChange(partitionId);
     } else {
       notifyHolders(partitionId, oldKeys);
-      if (attempt != null) { notifyHolders(partitionId, newKeys); }
+      if (attempt != null) {
+        notifyHolders(partitionId, newKeys);
+      }
     }
   }
 
@@ -100,27 +133,44 @@ public final class PartitionTable {
     getTailIds(walEpoch).forEach(partitionId -> changes.recordDetailChange(brokerId, partitionId));
   }
 
-  /** See {@link HistoryContext#raiseTailStartOffset}. */
+  /**
+   * Raises the startOffset of a tail if it exists, and removes a sealed tail that becomes empty.
+   */
   void raiseTailStartOffset(long partitionId, int leaderEpoch, long offset) {
     Partition partition = findPartition(partitionId);
-    if (partition != null) { raiseOffsets(partition, partition.logStartOffset(), tail -> tail.leaderEpoch() == leaderEpoch ? offset : 0); }
+    if (partition != null) {
+      raiseOffsets(
+          partition,
+          partition.logStartOffset(),
+          tail -> tail.leaderEpoch() == leaderEpoch ? offset : 0);
+    }
   }
 
-  /** Raises logStartOffset and the tails' startOffset, and returns whether the former changed. */
-  boolean raiseLogStartOffset(long partitionId, long offset) {
+  /** Raises logStartOffset and the tails' startOffset. */
+  void raiseLogStartOffset(long partitionId, long offset) {
     Partition partition = findPartition(partitionId);
-    if (partition == null || offset <= partition.logStartOffset()) { return false; }
-    raiseOffsets(partition, offset, _ -> offset);
-    return true;
+    if (partition != null && offset > partition.logStartOffset()) {
+      raiseOffsets(partition, offset, _ -> offset);
+    }
   }
 
-  private void raiseOffsets(Partition partition, long logStartOffset, ToLongFunction<Tail> getMinStartOffset) {
+  private void raiseOffsets(
+      Partition partition, long logStartOffset, ToLongFunction<Tail> getMinStartOffset) {
     List<Tail> tails = new ArrayList<>(partition.tails().size());
     for (Tail tail : partition.tails()) {
       long startOffset = Math.max(tail.startOffset(), getMinStartOffset.applyAsLong(tail));
-      if (startOffset < tail.endOffset() || tail.endOffset() == Tail.OPEN_END) { tails.add(new Tail(tail.leaderEpoch(), tail.walEpoch(), startOffset, tail.endOffset())); }
+      if (startOffset < tail.endOffset() || tail.endOffset() == Tail.OPEN_END) {
+        tails.add(new Tail(tail.leaderEpoch(), tail.walEpoch(), startOffset, tail.endOffset()));
+      }
     }
-    putPartition(new Partition(partition.partitionId(), partition.leaderEpoch(), partition.walEpoch(), partition.attempt(), logStartOffset, List.copyOf(tails)));
+    putPartition(
+        new Partition(
+            partition.partitionId(),
+            partition.leaderEpoch(),
+            partition.walEpoch(),
+            partition.attempt(),
+            logStartOffset,
+            List.copyOf(tails)));
   }
 
   private Set<Long> getIds(long walEpoch, Role role) {
@@ -129,22 +179,31 @@ public final class PartitionTable {
 
   private void notifyHolders(long partitionId, List<IndexKey> keys) {
     for (IndexKey key : keys) {
-      if (key.role() != Role.OWNER) { changes.recordDetailChange(requireNonNull(fleet.findWal(key.walEpoch())).holderBrokerId(), partitionId); }
+      if (key.role() != Role.OWNER) {
+        changes.recordDetailChange(
+            requireNonNull(fleet.findWal(key.walEpoch())).holderBrokerId(), partitionId);
+      }
     }
   }
 
   private void updateIndex(Long partitionId, List<IndexKey> oldKeys, List<IndexKey> newKeys) {
     for (IndexKey key : oldKeys) {
       Set<Long> ids = index.get(key);
-      if (ids != null && !newKeys.contains(key) && ids.remove(partitionId) && ids.isEmpty()) { index.remove(key); }
+      if (ids != null && !newKeys.contains(key) && ids.remove(partitionId) && ids.isEmpty()) {
+        index.remove(key);
+      }
     }
-    for (IndexKey key : newKeys) { index.computeIfAbsent(key, _ -> new TreeSet<>()).add(partitionId); }
+    for (IndexKey key : newKeys) {
+      index.computeIfAbsent(key, _ -> new TreeSet<>()).add(partitionId);
+    }
   }
 
   private static List<IndexKey> getIndexKeys(Partition partition) {
     List<IndexKey> keys = new ArrayList<>(partition.tails().size() + 2);
     keys.add(new IndexKey(partition.walEpoch(), Role.OWNER));
-    if (partition.attempt() != null) { keys.add(new IndexKey(partition.attempt().targetWalEpoch(), Role.TARGET)); }
+    if (partition.attempt() != null) {
+      keys.add(new IndexKey(partition.attempt().targetWalEpoch(), Role.TARGET));
+    }
     partition.tails().forEach(tail -> keys.add(new IndexKey(tail.walEpoch(), Role.TAIL)));
     return keys;
   }

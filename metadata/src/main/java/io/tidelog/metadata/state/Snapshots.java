@@ -1,6 +1,8 @@
 package io.tidelog.metadata.state;
 
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.metadata.history.HistorySnapshot;
+import io.tidelog.metadata.history.HistoryState;
 import io.tidelog.metadata.model.Topic;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -17,46 +19,72 @@ import java.util.Map;
 final class Snapshots {
   private static final int FORMAT_VERSION = 1;
 
-  record Header(long version, FleetTable.Snapshot fleet, TopicTable.Snapshot topics, Map<Long, Integer> pinnedBrokerIds) {}
+  record Header(
+      long version,
+      FleetTable.Snapshot fleet,
+      TopicTable.Snapshot topics,
+      Map<Long, Integer> pinnedBrokerIds) {}
 
   record TopicRows(List<PartitionTable.Row> rows) {}
 
   private static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
   private static final RecordCodec<TopicRows> ROWS_CODEC = RecordCodec.of(TopicRows.class);
 
+  private static final RecordCodec<HistorySnapshot> HISTORY_CODEC =
+      RecordCodec.of(HistorySnapshot.class);
+
   private Snapshots() {}
 
   static void writeTables(Tables tables, OutputStream stream) throws IOException {
     var output = new DataOutputStream(stream);
     output.writeInt(FORMAT_VERSION);
-    writeRecord(output, HEADER_CODEC.encode(new Header(tables.changes.getVersion(), tables.fleet.createSnapshot(), tables.topics.createSnapshot(), tables.partitions.getPinnedBrokerIds())));
-    for (Topic topic : tables.getTopics()) { writeRecord(output, ROWS_CODEC.encode(new TopicRows(tables.getRows(topic)))); }
-    tables.history.writeSnapshot(output);
+    writeRecord(
+        output,
+        HEADER_CODEC.encode(
+            new Header(
+                tables.changes.getVersion(),
+                tables.fleet.createSnapshot(),
+                tables.topics.createSnapshot(),
+                tables.partitions.getPinnedBrokerIds())));
+    for (Topic topic : tables.topics.getTopics()) {
+      writeRecord(output, ROWS_CODEC.encode(new TopicRows(tables.getRows(topic))));
+    }
+    writeRecord(output, HISTORY_CODEC.encode(tables.history.createSnapshot()));
     output.flush();
   }
 
   static Tables readTables(InputStream stream) throws IOException {
     var input = new DataInputStream(stream);
     int formatVersion = input.readInt();
-    if (formatVersion != FORMAT_VERSION) { throw new IOException("The snapshot has formatVersion=" + formatVersion + "; expected " + FORMAT_VERSION); }
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "The snapshot has formatVersion=" + formatVersion + "; expected " + FORMAT_VERSION);
+    }
     Header header = HEADER_CODEC.decode(readRecord(input));
     var tables = new Tables();
     tables.changes.beginVersion(header.version());
     tables.fleet.loadSnapshot(header.fleet());
     tables.topics.loadSnapshot(header.topics());
     header.pinnedBrokerIds().forEach(tables.partitions::pinPartition);
-    for (int index = 0; index < header.topics().topics().size(); index++) { ROWS_CODEC.decode(readRecord(input)).rows().forEach(tables.partitions::loadRow); }
-    tables.history.loadSnapshot(input);
+    for (int index = 0; index < header.topics().topics().size(); index++) {
+      ROWS_CODEC.decode(readRecord(input)).rows().forEach(tables.partitions::loadRow);
+    }
+    tables.history = new HistoryState(tables, HISTORY_CODEC.decode(readRecord(input)));
     tables.changes.markSnapshotLoaded();
     return tables;
   }
 
-  private static void writeRecord(DataOutputStream output, byte[] bytes) throws IOException { output.writeInt(bytes.length); output.write(bytes); }
+  private static void writeRecord(DataOutputStream output, byte[] bytes) throws IOException {
+    output.writeInt(bytes.length);
+    output.write(bytes);
+  }
 
   private static byte[] readRecord(DataInputStream input) throws IOException {
     int sizeBytes = input.readInt();
     byte[] bytes = input.readNBytes(Math.max(0, sizeBytes));
-    if (bytes.length != sizeBytes) { throw new IOException("The snapshot ends within a record of sizeBytes=" + sizeBytes); }
+    if (bytes.length != sizeBytes) {
+      throw new IOException("The snapshot ends within a record of sizeBytes=" + sizeBytes);
+    }
     return bytes;
   }
 }

@@ -24,17 +24,29 @@ final class TopicTable {
   private Map<String, byte[]> entries = Map.of();
   private int lastTopicNumber;
 
-  TopicTable(ChangeTracker changes) { this.changes = changes; }
+  TopicTable(ChangeTracker changes) {
+    this.changes = changes;
+  }
 
-  Collection<Topic> getTopics() { return Collections.unmodifiableCollection(topicsByNumber.values()); }
+  Collection<Topic> getTopics() {
+    return Collections.unmodifiableCollection(topicsByNumber.values());
+  }
 
-  @Nullable Topic findTopic(int topicNumber) { return topicsByNumber.get(topicNumber); }
+  @Nullable Topic findTopic(int topicNumber) {
+    return topicsByNumber.get(topicNumber);
+  }
 
-  @Nullable Topic findTopicById(UUID topicId) { return topicsById.get(topicId); }
+  @Nullable Topic findTopicById(UUID topicId) {
+    return topicsById.get(topicId);
+  }
 
-  boolean hasName(String name) { return names.contains(name); }
+  boolean hasName(String name) {
+    return names.contains(name);
+  }
 
-  int allocateTopicNumber() { return ++lastTopicNumber; }
+  int allocateTopicNumber() {
+    return ++lastTopicNumber;
+  }
 
   void putTopic(Topic topic) {
     topicsByNumber.put(topic.topicNumber(), topic);
@@ -51,14 +63,18 @@ final class TopicTable {
   }
 
   /** Returns an immutable map. */
-  Map<String, byte[]> getEntries() { return entries; }
+  Map<String, byte[]> getEntries() {
+    return entries;
+  }
 
   void replaceEntries(Map<String, byte[]> newEntries) {
     entries = Collections.unmodifiableMap(new TreeMap<>(newEntries));
     changes.recordSectionChange(ChangeTracker.Section.ENTRIES);
   }
 
-  Snapshot createSnapshot() { return new Snapshot(lastTopicNumber, List.copyOf(getTopics()), entries); }
+  Snapshot createSnapshot() {
+    return new Snapshot(lastTopicNumber, List.copyOf(getTopics()), entries);
+  }
 
   void loadSnapshot(Snapshot snapshot) {
     lastTopicNumber = snapshot.lastTopicNumber();

@@ -1,13 +1,17 @@
 package io.tidelog.metadata.state;
 
+import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
+
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.CommandResult.Status;
+import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.protocol.TopicCommand.AdvanceLogStartOffsets;
 import io.tidelog.metadata.protocol.TopicCommand.AlterTopicConfigs;
 import io.tidelog.metadata.protocol.TopicCommand.CreatePartitions;
@@ -16,7 +20,6 @@ import io.tidelog.metadata.protocol.TopicCommand.DeleteTopics;
 import io.tidelog.metadata.protocol.TopicCommand.NewTopic;
 import io.tidelog.metadata.protocol.TopicCommand.ReassignPartitions;
 import io.tidelog.metadata.protocol.TopicCommand.UpdateEntries;
-import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,8 +28,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import static io.tidelog.metadata.state.CommandRefusedException.require;
-import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 
 /** Applies {@link TopicCommand}s. */
 final class TopicTransitions {
@@ -44,7 +45,11 @@ final class TopicTransitions {
   /** Bounds the time of the one command that this instance applies. */
   private int createdPartitionCount;
 
-  TopicTransitions(Tables tables) { this.tables = tables; topics = tables.topics; partitions = tables.partitions; }
+  TopicTransitions(Tables tables) {
+    this.tables = tables;
+    topics = tables.topics;
+    partitions = tables.partitions;
+  }
 
   CommandResult applyCommand(TopicCommand command) {
     if (!(command instanceof AdvanceLogStartOffsets)) {
@@ -53,12 +58,14 @@ final class TopicTransitions {
     }
     List<CommandResult.Item> items = new ArrayList<>();
     switch (command) {
-      case CreateTopics(List<NewTopic> newTopics) -> newTopics.forEach(newTopic -> items.add(tryCreateTopic(newTopic)));
+      case CreateTopics(List<NewTopic> newTopics) ->
+          newTopics.forEach(newTopic -> items.add(tryCreateTopic(newTopic)));
       case DeleteTopics(List<UUID> topicIds) -> topicIds.forEach(this::deleteTopic);
       case CreatePartitions create -> createPartitions(create);
       case AlterTopicConfigs alter -> alterConfigs(alter);
       case ReassignPartitions(Map<Long, Integer> brokerIds) -> reassignPartitions(brokerIds);
-      case AdvanceLogStartOffsets(Map<Long, Long> offsets) -> new TreeMap<>(offsets).forEach(tables::raiseLogStartOffset);
+      case AdvanceLogStartOffsets(Map<Long, Long> offsets) ->
+          new TreeMap<>(offsets).forEach(partitions::raiseLogStartOffset);
       case UpdateEntries update -> updateEntries(update);
     }
     return new CommandResult(Status.OK, "", tables.changes.getVersion(), 0, items);
@@ -66,7 +73,9 @@ final class TopicTransitions {
 
   private CommandResult.Item tryCreateTopic(NewTopic newTopic) {
     try {
-      if (topics.findTopicById(newTopic.topicId()) == null) { createTopic(newTopic); }
+      if (topics.findTopicById(newTopic.topicId()) == null) {
+        createTopic(newTopic);
+      }
       return new CommandResult.Item(Status.OK, "");
     } catch (CommandRefusedException e) {
       return e.toItem();
@@ -75,34 +84,78 @@ final class TopicTransitions {
 
   private void createTopic(NewTopic newTopic) {
     String name = newTopic.name();
-    require(!name.isEmpty() && name.length() <= MAX_NAME_LENGTH, Status.INVALID, "A topic name must have 1 to %d characters", MAX_NAME_LENGTH);
+    require(
+        !name.isEmpty() && name.length() <= MAX_NAME_LENGTH,
+        Status.INVALID,
+        "A topic name must have 1 to %d characters",
+        MAX_NAME_LENGTH);
     require(!topics.hasName(name), Status.ALREADY_EXISTS, "Topic '%s' already exists.", name);
-    require(topics.getTopics().size() < MAX_TOPIC_COUNT, Status.INVALID, "The cluster has the maximum of %d topics", MAX_TOPIC_COUNT);
+    require(
+        topics.getTopics().size() < MAX_TOPIC_COUNT,
+        Status.INVALID,
+        "The cluster has the maximum of %d topics",
+        MAX_TOPIC_COUNT);
     Map<String, String> configs = mergeConfigs(Map.of(), newTopic.configs(), List.of());
     List<Long> owners = chooseOwners(newTopic.partitionCount(), newTopic.brokerIds());
-    addPartitions(new Topic(topics.allocateTopicNumber(), newTopic.topicId(), name, newTopic.partitionCount(), configs), owners);
+    addPartitions(
+        new Topic(
+            topics.allocateTopicNumber(),
+            newTopic.topicId(),
+            name,
+            newTopic.partitionCount(),
+            configs),
+        owners);
   }
 
   private void createPartitions(CreatePartitions command) {
     Topic topic = requireTopic(command.topicId());
     if (command.partitionCount() > topic.partitionCount()) {
-      List<Long> owners = chooseOwners(command.partitionCount() - topic.partitionCount(), command.brokerIds());
-      addPartitions(new Topic(topic.topicNumber(), topic.topicId(), topic.name(), command.partitionCount(), topic.configs()), owners);
+      List<Long> owners =
+          chooseOwners(command.partitionCount() - topic.partitionCount(), command.brokerIds());
+      addPartitions(
+          new Topic(
+              topic.topicNumber(),
+              topic.topicId(),
+              topic.name(),
+              command.partitionCount(),
+              topic.configs()),
+          owners);
     }
   }
 
   /** Returns a walEpoch per new partition: round robin, from the WAL with the fewest partitions. */
   private List<Long> chooseOwners(int count, List<Integer> preferredBrokerIds) {
-    require(count > 0 && count <= MAX_CREATED_PARTITION_COUNT - createdPartitionCount, Status.INVALID, "partitionCount=%d is invalid: one request creates 1 to %d partitions", count, MAX_CREATED_PARTITION_COUNT);
-    require(partitions.getPartitionCount() + count <= MAX_CLUSTER_PARTITION_COUNT, Status.INVALID, "partitionCount=%d exceeds the cluster's maximum of %d partitions", count, MAX_CLUSTER_PARTITION_COUNT);
-    require(preferredBrokerIds.isEmpty() || preferredBrokerIds.size() == count, Status.INVALID, "%d brokerIds were given for %d new partitions", preferredBrokerIds.size(), count);
-    List<Wal> targets = tables.fleet.getTargetWals().stream().sorted(Comparator.comparingInt(wal -> partitions.getOwnedIds(wal.walEpoch()).size())).toList();
+    require(
+        count > 0 && count <= MAX_CREATED_PARTITION_COUNT - createdPartitionCount,
+        Status.INVALID,
+        "partitionCount=%d is invalid: one request creates 1 to %d partitions",
+        count,
+        MAX_CREATED_PARTITION_COUNT);
+    require(
+        partitions.getPartitionCount() + count <= MAX_CLUSTER_PARTITION_COUNT,
+        Status.INVALID,
+        "partitionCount=%d exceeds the cluster's maximum of %d partitions",
+        count,
+        MAX_CLUSTER_PARTITION_COUNT);
+    require(
+        preferredBrokerIds.isEmpty() || preferredBrokerIds.size() == count,
+        Status.INVALID,
+        "%d brokerIds were given for %d new partitions",
+        preferredBrokerIds.size(),
+        count);
+    List<Wal> targets =
+        tables.fleet.getTargetWals().stream()
+            .sorted(Comparator.comparingInt(wal -> partitions.getOwnedIds(wal.walEpoch()).size()))
+            .toList();
     require(!targets.isEmpty(), Status.UNAVAILABLE, "No ACTIVE broker has an OPEN WAL");
-    Map<Integer, Wal> targetsByBrokerId = targets.stream().collect(Collectors.toMap(Wal::holderBrokerId, wal -> wal));
+    Map<Integer, Wal> targetsByBrokerId =
+        targets.stream().collect(Collectors.toMap(Wal::holderBrokerId, wal -> wal));
     List<Long> owners = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
-      int brokerId = preferredBrokerIds.isEmpty() ? Broker.NO_BROKER : preferredBrokerIds.get(index);
-      owners.add(targetsByBrokerId.getOrDefault(brokerId, targets.get(index % targets.size())).walEpoch());
+      int brokerId =
+          preferredBrokerIds.isEmpty() ? Broker.NO_BROKER : preferredBrokerIds.get(index);
+      owners.add(
+          targetsByBrokerId.getOrDefault(brokerId, targets.get(index % targets.size())).walEpoch());
     }
     return owners;
   }
@@ -113,50 +166,91 @@ final class TopicTransitions {
     createdPartitionCount += owners.size();
     int index = topic.partitionCount() - owners.size();
     for (long walEpoch : owners) {
-      partitions.putPartition(new Partition(PartitionIds.of(topic.topicNumber(), index++), 0, walEpoch, null, 0, List.of(new Tail(0, walEpoch, 0, Tail.OPEN_END))));
+      partitions.putPartition(
+          new Partition(
+              PartitionIds.of(topic.topicNumber(), index++),
+              0,
+              walEpoch,
+              null,
+              0,
+              List.of(new Tail(0, walEpoch, 0, Tail.OPEN_END))));
     }
   }
 
   private void deleteTopic(UUID topicId) {
     Topic topic = topics.findTopicById(topicId);
     if (topic != null) {
-      tables.history.onTopicDeleted(topic);
-      for (int index = 0; index < topic.partitionCount(); index++) { partitions.removePartition(PartitionIds.of(topic.topicNumber(), index)); }
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        partitions.removePartition(PartitionIds.of(topic.topicNumber(), index));
+      }
       topics.removeTopic(topic);
     }
   }
 
   private void alterConfigs(AlterTopicConfigs command) {
     Topic topic = requireTopic(command.topicId());
-    topics.putTopic(new Topic(topic.topicNumber(), topic.topicId(), topic.name(), topic.partitionCount(), mergeConfigs(topic.configs(), command.updates(), command.removedKeys())));
+    topics.putTopic(
+        new Topic(
+            topic.topicNumber(),
+            topic.topicId(),
+            topic.name(),
+            topic.partitionCount(),
+            mergeConfigs(topic.configs(), command.updates(), command.removedKeys())));
   }
 
   private void reassignPartitions(Map<Long, Integer> brokerIdByPartitionId) {
-    brokerIdByPartitionId.forEach((partitionId, brokerId) -> {
-      requireFound(partitions.findPartition(partitionId), "partitionId", partitionId);
-      Broker broker = tables.findBroker(brokerId);
-      require(brokerId == Broker.NO_BROKER || (broker != null && broker.phase() == Broker.Phase.ACTIVE), Status.INVALID, "brokerId=%d is not an ACTIVE broker", brokerId);
-    });
+    brokerIdByPartitionId.forEach(
+        (partitionId, brokerId) -> {
+          requireFound(partitions.findPartition(partitionId), "partitionId", partitionId);
+          Broker broker = tables.fleet.findBroker(brokerId);
+          require(
+              brokerId == Broker.NO_BROKER
+                  || (broker != null && broker.phase() == Broker.Phase.ACTIVE),
+              Status.INVALID,
+              "brokerId=%d is not an ACTIVE broker",
+              brokerId);
+        });
     brokerIdByPartitionId.forEach(partitions::pinPartition);
   }
 
   private void updateEntries(UpdateEntries command) {
-    Map<String, byte[]> entries = mergeMaps(topics.getEntries(), command.updates(), command.removedKeys());
-    long sizeBytes = entries.entrySet().stream().mapToLong(entry -> entry.getKey().length() + entry.getValue().length).sum();
-    require(sizeBytes <= MAX_ENTRIES_SIZE_BYTES, Status.INVALID, "ACLs, credentials, quotas and configs would take %d bytes; the maximum is %d", sizeBytes, MAX_ENTRIES_SIZE_BYTES);
+    Map<String, byte[]> entries =
+        mergeMaps(topics.getEntries(), command.updates(), command.removedKeys());
+    long sizeBytes =
+        entries.entrySet().stream()
+            .mapToLong(entry -> entry.getKey().length() + entry.getValue().length)
+            .sum();
+    require(
+        sizeBytes <= MAX_ENTRIES_SIZE_BYTES,
+        Status.INVALID,
+        "ACLs, credentials, quotas and configs would take %d bytes; the maximum is %d",
+        sizeBytes,
+        MAX_ENTRIES_SIZE_BYTES);
     topics.replaceEntries(entries);
   }
 
-  private Topic requireTopic(UUID topicId) { return requireFound(topics.findTopicById(topicId), "topicId", topicId); }
+  private Topic requireTopic(UUID topicId) {
+    return requireFound(topics.findTopicById(topicId), "topicId", topicId);
+  }
 
-  private static Map<String, String> mergeConfigs(Map<String, String> configs, Map<String, String> updates, List<String> removedKeys) {
+  private static Map<String, String> mergeConfigs(
+      Map<String, String> configs, Map<String, String> updates, List<String> removedKeys) {
     Map<String, String> merged = mergeMaps(configs, updates, removedKeys);
-    long length = merged.entrySet().stream().mapToLong(entry -> entry.getKey().length() + entry.getValue().length()).sum();
-    require(length <= MAX_CONFIG_LENGTH, Status.INVALID, "The topic's configs have %d characters; the maximum is %d", length, MAX_CONFIG_LENGTH);
+    long length =
+        merged.entrySet().stream()
+            .mapToLong(entry -> entry.getKey().length() + entry.getValue().length())
+            .sum();
+    require(
+        length <= MAX_CONFIG_LENGTH,
+        Status.INVALID,
+        "The topic's configs have %d characters; the maximum is %d",
+        length,
+        MAX_CONFIG_LENGTH);
     return merged;
   }
 
-  private static <V> Map<String, V> mergeMaps(Map<String, V> current, Map<String, V> updates, List<String> removedKeys) {
+  private static <V> Map<String, V> mergeMaps(
+      Map<String, V> current, Map<String, V> updates, List<String> removedKeys) {
     Map<String, V> merged = new TreeMap<>(current);
     removedKeys.forEach(merged::remove);
     merged.putAll(updates);

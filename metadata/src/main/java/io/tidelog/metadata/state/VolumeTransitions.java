@@ -1,67 +1,135 @@
 package io.tidelog.metadata.state;
 
+import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
+
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.protocol.CommandResult.Status;
+import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.RecordVolumeId;
 import io.tidelog.metadata.protocol.SupervisorCommand.ReleaseVolume;
 import io.tidelog.metadata.protocol.SupervisorCommand.RemoveVolume;
 import io.tidelog.metadata.protocol.SupervisorCommand.RequestVolume;
 import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
-import io.tidelog.metadata.protocol.SupervisorCommand;
 import java.util.Map;
 import java.util.TreeMap;
-import static io.tidelog.metadata.state.CommandRefusedException.require;
-import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 
 /** The life cycle of volumes and their attachments. */
 final class VolumeTransitions {
   private final FleetTable fleet;
 
-  VolumeTransitions(Tables tables) { fleet = tables.fleet; }
+  VolumeTransitions(Tables tables) {
+    fleet = tables.fleet;
+  }
 
   /** Returns the number of the volume that the command concerns. */
   long applyCommand(SupervisorCommand.VolumeCommand command) {
-    Volume volume = switch (command) {
-      case RequestVolume request -> requestVolume(request);
-      case RecordVolumeId(long volumeNumber, String volumeId) -> recordVolumeId(requireVolume(volumeNumber), volumeId);
-      case UpdateAttachment update -> updateAttachment(requireVolume(update.volumeNumber()), update);
-      case ReleaseVolume(long volumeNumber) -> requirePhase(volumeNumber, Volume.Phase.SPARE).withPhase(Volume.Phase.RELEASED);
-      case RemoveVolume(long volumeNumber) -> requirePhase(volumeNumber, Volume.Phase.RELEASED);
-    };
-    if (command instanceof RemoveVolume) { fleet.removeVolume(volume); } else { fleet.putVolume(volume); }
+    Volume volume =
+        switch (command) {
+          case RequestVolume request -> requestVolume(request);
+          case RecordVolumeId(long volumeNumber, String volumeId) ->
+              recordVolumeId(requireVolume(volumeNumber), volumeId);
+          case UpdateAttachment update ->
+              updateAttachment(requireVolume(update.volumeNumber()), update);
+          case ReleaseVolume(long volumeNumber) ->
+              requirePhase(volumeNumber, Volume.Phase.SPARE).withPhase(Volume.Phase.RELEASED);
+          case RemoveVolume(long volumeNumber) -> requirePhase(volumeNumber, Volume.Phase.RELEASED);
+        };
+    if (command instanceof RemoveVolume) {
+      fleet.removeVolume(volume);
+    } else {
+      fleet.putVolume(volume);
+    }
     return volume.volumeNumber();
   }
 
   private Volume requestVolume(RequestVolume command) {
-    require(command.capacityBytes() > 0, Status.INVALID, "capacityBytes=%d is not positive", command.capacityBytes());
+    require(
+        command.capacityBytes() > 0,
+        Status.INVALID,
+        "capacityBytes=%d is not positive",
+        command.capacityBytes());
     Volume spare = fleet.findSpareVolume(command.hostId());
-    return spare != null ? spare : new Volume(fleet.allocateEpoch(), null, command.capacityBytes(), command.hostId(), Volume.Phase.SPARE, Map.of(command.hostId(), Volume.Attachment.ATTACHING));
+    return spare != null
+        ? spare
+        : new Volume(
+            fleet.allocateEpoch(),
+            null,
+            command.capacityBytes(),
+            command.hostId(),
+            Volume.Phase.SPARE,
+            Map.of(command.hostId(), Volume.Attachment.ATTACHING));
   }
 
   private Volume recordVolumeId(Volume volume, String volumeId) {
-    require(volumeId.equals(volume.volumeId()) || (volume.volumeId() == null && !fleet.hasVolumeId(volumeId)), Status.ALREADY_EXISTS, "volumeNumber=%d has another id, or volumeId=%s is in use", volume.volumeNumber(), volumeId);
-    return new Volume(volume.volumeNumber(), volumeId, volume.capacityBytes(), volume.writerHostId(), volume.phase(), volume.attachments());
+    require(
+        volumeId.equals(volume.volumeId())
+            || (volume.volumeId() == null && !fleet.hasVolumeId(volumeId)),
+        Status.ALREADY_EXISTS,
+        "volumeNumber=%d has another id, or volumeId=%s is in use",
+        volume.volumeNumber(),
+        volumeId);
+    return new Volume(
+        volume.volumeNumber(),
+        volumeId,
+        volume.capacityBytes(),
+        volume.writerHostId(),
+        volume.phase(),
+        volume.attachments());
   }
 
   private Volume updateAttachment(Volume volume, UpdateAttachment command) {
     String hostId = command.hostId();
     Map<String, Volume.Attachment> attachments = new TreeMap<>(volume.attachments());
-    require(attachments.get(hostId) == command.expected(), Status.STALE_EPOCH, "The attachment of volumeNumber=%d to hostId=%s is %s, not %s", volume.volumeNumber(), hostId, attachments.get(hostId), command.expected());
-    require(command.updated() != Volume.Attachment.ATTACHED || volume.volumeId() != null, Status.INVALID, "volumeNumber=%d has not been created", volume.volumeNumber());
-    require(command.expected() != Volume.Attachment.ATTACHED || !isHolderHost(volume, hostId), Status.INVALID, "hostId=%s holds the WAL on volumeId=%s", hostId, volume.volumeId());
+    require(
+        attachments.get(hostId) == command.expected(),
+        Status.STALE_EPOCH,
+        "The attachment of volumeNumber=%d to hostId=%s is %s, not %s",
+        volume.volumeNumber(),
+        hostId,
+        attachments.get(hostId),
+        command.expected());
+    require(
+        command.updated() != Volume.Attachment.ATTACHED || volume.volumeId() != null,
+        Status.INVALID,
+        "volumeNumber=%d has not been created",
+        volume.volumeNumber());
+    require(
+        command.expected() != Volume.Attachment.ATTACHED || !isHolderHost(volume, hostId),
+        Status.INVALID,
+        "hostId=%s holds the WAL on volumeId=%s",
+        hostId,
+        volume.volumeId());
     attachments.compute(hostId, (_, _) -> command.updated());
-    return new Volume(volume.volumeNumber(), volume.volumeId(), volume.capacityBytes(), volume.writerHostId(), volume.phase(), attachments);
+    return new Volume(
+        volume.volumeNumber(),
+        volume.volumeId(),
+        volume.capacityBytes(),
+        volume.writerHostId(),
+        volume.phase(),
+        attachments);
   }
 
   private boolean isHolderHost(Volume volume, String hostId) {
-    return fleet.getWals().stream().filter(wal -> wal.volumeId().equals(volume.volumeId())).map(wal -> fleet.findBroker(wal.holderBrokerId())).anyMatch(holder -> holder != null && holder.hostId().equals(hostId));
+    return fleet.getWals().stream()
+        .filter(wal -> wal.volumeId().equals(volume.volumeId()))
+        .map(wal -> fleet.findBroker(wal.holderBrokerId()))
+        .anyMatch(holder -> holder != null && holder.hostId().equals(hostId));
   }
 
   private Volume requirePhase(long volumeNumber, Volume.Phase phase) {
     Volume volume = requireVolume(volumeNumber);
-    require(volume.phase() == phase, Status.INVALID, "volumeNumber=%d is %s, not %s", volumeNumber, volume.phase(), phase);
+    require(
+        volume.phase() == phase,
+        Status.INVALID,
+        "volumeNumber=%d is %s, not %s",
+        volumeNumber,
+        volume.phase(),
+        phase);
     return volume;
   }
 
-  private Volume requireVolume(long volumeNumber) { return requireFound(fleet.findVolume(volumeNumber), "volumeNumber", volumeNumber); }
+  private Volume requireVolume(long volumeNumber) {
+    return requireFound(fleet.findVolume(volumeNumber), "volumeNumber", volumeNumber);
+  }
 }

@@ -1,5 +1,9 @@
 package io.tidelog.metadata.state;
 
+import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
@@ -7,9 +11,6 @@ import io.tidelog.metadata.protocol.BrokerCommand.CommitWalEnd;
 import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.SupervisorCommand.AssignRecoverer;
 import io.tidelog.metadata.protocol.SupervisorCommand.AssignWal;
-import static io.tidelog.metadata.state.CommandRefusedException.require;
-import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
-import static java.util.Objects.requireNonNull;
 
 /** The life cycle of WALs. */
 final class WalTransitions {
@@ -17,43 +18,85 @@ final class WalTransitions {
   private final PartitionTable partitions;
   private final HandoffTransitions handoffs;
 
-  WalTransitions(Tables tables) { fleet = tables.fleet; partitions = tables.partitions; handoffs = new HandoffTransitions(tables); }
+  WalTransitions(Tables tables) {
+    fleet = tables.fleet;
+    partitions = tables.partitions;
+    handoffs = new HandoffTransitions(tables);
+  }
 
   long assignWal(AssignWal command) {
     Broker broker = fleet.requireBroker(command.brokerId(), command.brokerEpoch());
-    require(broker.phase() == Broker.Phase.ACTIVE && !fleet.hasWritableWal(broker.brokerId()), Status.INVALID, "brokerId=%d is not ACTIVE or already has a WAL", broker.brokerId());
-    Volume volume = requireFound(fleet.findVolume(command.volumeNumber()), "volumeNumber", command.volumeNumber());
-    require(volume.phase() == Volume.Phase.SPARE && volume.isAttached(broker.hostId()), Status.INVALID, "volumeNumber=%d is not SPARE or not attached to hostId=%s", volume.volumeNumber(), broker.hostId());
+    require(
+        broker.phase() == Broker.Phase.ACTIVE && !fleet.hasWritableWal(broker.brokerId()),
+        Status.INVALID,
+        "brokerId=%d is not ACTIVE or already has a WAL",
+        broker.brokerId());
+    Volume volume =
+        requireFound(
+            fleet.findVolume(command.volumeNumber()), "volumeNumber", command.volumeNumber());
+    require(
+        volume.phase() == Volume.Phase.SPARE && volume.isAttached(broker.hostId()),
+        Status.INVALID,
+        "volumeNumber=%d is not SPARE or not attached to hostId=%s",
+        volume.volumeNumber(),
+        broker.hostId());
     long walEpoch = fleet.allocateEpoch();
     fleet.putVolume(volume.withPhase(Volume.Phase.IN_USE));
-    fleet.putWal(new Wal(walEpoch, requireNonNull(volume.volumeId()), volume.capacityBytes(), Wal.Phase.ASSIGNED, broker.brokerId(), walEpoch, Wal.UNKNOWN_END));
+    fleet.putWal(
+        new Wal(
+            walEpoch,
+            requireNonNull(volume.volumeId()),
+            volume.capacityBytes(),
+            Wal.Phase.ASSIGNED,
+            broker.brokerId(),
+            walEpoch,
+            Wal.UNKNOWN_END));
     return walEpoch;
   }
 
   void openWal(long walEpoch) {
     Wal wal = fleet.requireHeldWal(walEpoch, walEpoch);
     require(wal.isWritable(), Status.STALE_EPOCH, "walEpoch=%d is %s", walEpoch, wal.phase());
-    if (wal.phase() == Wal.Phase.ASSIGNED) { setPhase(wal, Wal.Phase.OPEN); }
+    if (wal.phase() == Wal.Phase.ASSIGNED) {
+      setPhase(wal, Wal.Phase.OPEN);
+    }
   }
 
   void retireWal(long walEpoch, boolean failed) {
     Wal wal = fleet.requireHeldWal(walEpoch, walEpoch);
     if (wal.isWritable()) {
-      require(failed || fleet.getTargetWals().stream().anyMatch(other -> other.walEpoch() != walEpoch), Status.UNAVAILABLE, "No WAL other than walEpoch=%d can take partitions", walEpoch);
+      require(
+          failed || fleet.getTargetWals().stream().anyMatch(other -> other.walEpoch() != walEpoch),
+          Status.UNAVAILABLE,
+          "No WAL other than walEpoch=%d can take partitions",
+          walEpoch);
       handoffs.abortAttemptsTo(walEpoch);
       setPhase(wal, Wal.Phase.RETIRED);
     }
   }
 
   void revokeHeldWals(int brokerId) {
-    fleet.getHeldWals(brokerId).forEach(wal -> replaceHolder(wal, Broker.NO_BROKER, wal.endPosition()));
+    fleet
+        .getHeldWals(brokerId)
+        .forEach(wal -> replaceHolder(wal, Broker.NO_BROKER, wal.endPosition()));
   }
 
   void assignRecoverer(AssignRecoverer command) {
     Broker broker = fleet.requireBroker(command.brokerId(), command.brokerEpoch());
     Wal wal = requireRevokedWal(command.walEpoch());
-    require(wal.holderEpoch() == command.holderEpoch(), Status.STALE_EPOCH, "walEpoch=%d has holderEpoch=%d, not %d", wal.walEpoch(), wal.holderEpoch(), command.holderEpoch());
-    require(broker.isRunning() && fleet.getVolume(wal).isAttached(broker.hostId()), Status.INVALID, "brokerId=%d is not running or not attached to volumeId=%s", broker.brokerId(), wal.volumeId());
+    require(
+        wal.holderEpoch() == command.holderEpoch(),
+        Status.STALE_EPOCH,
+        "walEpoch=%d has holderEpoch=%d, not %d",
+        wal.walEpoch(),
+        wal.holderEpoch(),
+        command.holderEpoch());
+    require(
+        broker.isRunning() && fleet.getVolume(wal).isAttached(broker.hostId()),
+        Status.INVALID,
+        "brokerId=%d is not running or not attached to volumeId=%s",
+        broker.brokerId(),
+        wal.volumeId());
     replaceHolder(wal, broker.brokerId(), wal.endPosition());
   }
 
@@ -61,22 +104,45 @@ final class WalTransitions {
   long commitWalEnd(CommitWalEnd command) {
     fleet.requireHeldWal(command.walEpoch(), command.holderEpoch());
     Wal wal = requireRevokedWal(command.walEpoch());
-    require(command.endPosition() >= 0, Status.INVALID, "endPosition=%d is negative", command.endPosition());
-    if (wal.endPosition() != Wal.UNKNOWN_END) { return wal.endPosition(); }
-    fleet.putWal(new Wal(wal.walEpoch(), wal.volumeId(), wal.capacityBytes(), wal.phase(), wal.holderBrokerId(), wal.holderEpoch(), command.endPosition()));
+    require(
+        command.endPosition() >= 0,
+        Status.INVALID,
+        "endPosition=%d is negative",
+        command.endPosition());
+    if (wal.endPosition() != Wal.UNKNOWN_END) {
+      return wal.endPosition();
+    }
+    fleet.putWal(
+        new Wal(
+            wal.walEpoch(),
+            wal.volumeId(),
+            wal.capacityBytes(),
+            wal.phase(),
+            wal.holderBrokerId(),
+            wal.holderEpoch(),
+            command.endPosition()));
     return command.endPosition();
   }
 
   void removeWal(long walEpoch) {
     Wal wal = requireFound(fleet.findWal(walEpoch), "walEpoch", walEpoch);
-    require(wal.phase() != Wal.Phase.OPEN && partitions.getTailIds(walEpoch).isEmpty(), Status.INVALID, "walEpoch=%d is OPEN or has tails", walEpoch);
+    require(
+        wal.phase() != Wal.Phase.OPEN && partitions.getTailIds(walEpoch).isEmpty(),
+        Status.INVALID,
+        "walEpoch=%d is OPEN or has tails",
+        walEpoch);
     fleet.putVolume(fleet.getVolume(wal).withPhase(Volume.Phase.RELEASED));
     fleet.removeWal(walEpoch);
   }
 
   private Wal requireRevokedWal(long walEpoch) {
     Wal wal = requireFound(fleet.findWal(walEpoch), "walEpoch", walEpoch);
-    require(wal.phase() == Wal.Phase.REVOKED, Status.INVALID, "walEpoch=%d is %s, not REVOKED", walEpoch, wal.phase());
+    require(
+        wal.phase() == Wal.Phase.REVOKED,
+        Status.INVALID,
+        "walEpoch=%d is %s, not REVOKED",
+        walEpoch,
+        wal.phase());
     return wal;
   }
 
@@ -84,11 +150,27 @@ final class WalTransitions {
   private void replaceHolder(Wal wal, int brokerId, long endPosition) {
     handoffs.abortAttemptsTo(wal.walEpoch());
     handoffs.abortAttemptsFrom(wal.walEpoch());
-    fleet.putWal(new Wal(wal.walEpoch(), wal.volumeId(), wal.capacityBytes(), Wal.Phase.REVOKED, brokerId, fleet.allocateEpoch(), endPosition));
+    fleet.putWal(
+        new Wal(
+            wal.walEpoch(),
+            wal.volumeId(),
+            wal.capacityBytes(),
+            Wal.Phase.REVOKED,
+            brokerId,
+            fleet.allocateEpoch(),
+            endPosition));
     partitions.resendPartitions(wal.walEpoch(), brokerId);
   }
 
   private void setPhase(Wal wal, Wal.Phase phase) {
-    fleet.putWal(new Wal(wal.walEpoch(), wal.volumeId(), wal.capacityBytes(), phase, wal.holderBrokerId(), wal.holderEpoch(), wal.endPosition()));
+    fleet.putWal(
+        new Wal(
+            wal.walEpoch(),
+            wal.volumeId(),
+            wal.capacityBytes(),
+            phase,
+            wal.holderBrokerId(),
+            wal.holderEpoch(),
+            wal.endPosition()));
   }
 }
