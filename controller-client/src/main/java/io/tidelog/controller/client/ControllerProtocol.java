@@ -1,0 +1,59 @@
+package io.tidelog.controller.client;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.rpc.RpcMethod;
+import org.jspecify.annotations.Nullable;
+
+/** The RPC methods between the controllers and their clients. Only the leader serves state. */
+public final class ControllerProtocol {
+  /** The largest encoded command. */
+  public static final int MAX_COMMAND_SIZE_BYTES = 4 << 20;
+
+  /** The leader term of a controller that is not the leader. */
+  public static final long NOT_LEADER = 0;
+
+  /** The longest time for which a controller holds {@link #AWAIT_LEADER_TERM}. */
+  public static final long LEADER_TERM_POLL_MS = 5000;
+
+  /** Returns the term in which the controller leads, once that differs from the given one. */
+  public static final RpcMethod<Long, Long> AWAIT_LEADER_TERM =
+      new RpcMethod<>("controller.awaitLeaderTerm.v1", Long.class, Long.class);
+
+  public static final RpcMethod<Command, CommandResult> SUBMIT =
+      new RpcMethod<>("controller.submit.v1", Command.class, CommandResult.class);
+  public static final RpcMethod<QueryRequest, QueryResponse> QUERY =
+      new RpcMethod<>("controller.query.v1", QueryRequest.class, QueryResponse.class);
+  public static final RpcMethod<Heartbeat, Void> HEARTBEAT =
+      new RpcMethod<>("controller.heartbeat.v1", Heartbeat.class, Void.class);
+  public static final RpcMethod<UpdatePoll, ClusterUpdate> POLL_UPDATE =
+      new RpcMethod<>("controller.pollUpdate.v1", UpdatePoll.class, ClusterUpdate.class);
+
+  /** Served by brokers: returns whether this broker can reach the given registration. */
+  public static final RpcMethod<Broker, Boolean> PROBE =
+      new RpcMethod<>("broker.probe.v1", Broker.class, Boolean.class);
+
+  /** Served by brokers: returns the brokerEpoch of the current registration. */
+  static final RpcMethod<Void, Long> PING =
+      new RpcMethod<>("broker.ping.v1", Void.class, Long.class);
+
+  /** An encoded {@link Query}. */
+  public record QueryRequest(byte[] query) {}
+
+  /** The encoded result, or the reason why the query is invalid. */
+  public record QueryResponse(byte[] result, @Nullable String error) {}
+
+  /** A sign of life. {@code load} is null if it was not measured again. */
+  public record Heartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {}
+
+  /**
+   * A long poll for the changes after {@code knownVersion}, or for the full state if that is 0. The
+   * answer has at least {@code minVersion}, also if it comes from a leader that has been replaced.
+   */
+  public record UpdatePoll(int brokerId, long knownVersion, long minVersion) {}
+
+  private ControllerProtocol() {}
+}

@@ -1,0 +1,186 @@
+package io.tidelog.controller.client;
+
+import static io.tidelog.common.Invariants.checkState;
+
+import io.tidelog.common.Address;
+import io.tidelog.common.Scheduler;
+import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
+import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.protocol.BrokerCommand.RegisterBroker;
+import io.tidelog.metadata.protocol.CommandResult;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A broker's membership: registers, sends heartbeats, delivers updates in order, and registers
+ * again once its registration is fenced. Confined to the broker's scheduler.
+ */
+public final class ControllerSession implements AutoCloseable {
+  /** The brokerEpoch while the broker has no registration. */
+  public static final long NO_EPOCH = -1;
+
+  /** What a broker registers. */
+  public record Identity(int brokerId, String hostId, Address kafkaAddress, Address rpcAddress) {}
+
+  /** Receives the controller's state on the broker's scheduler. */
+  public interface Listener {
+    /**
+     * Versions never decrease. A registration's first update is full and includes the registration;
+     * its last one shows it FENCED, replaced or absent.
+     */
+    void onUpdate(long brokerEpoch, ClusterUpdate update);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerSession.class);
+  private static final long HEARTBEAT_INTERVAL_MS = 200;
+  private static final int HEARTBEATS_PER_LOAD_REPORT = 5;
+
+  /** Limits the damage when two processes have the same id and replace each other. */
+  private static final long REGISTRATION_RETRY_DELAY_MS = 3000;
+
+  private final Identity identity;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final SessionClient client;
+  private final Supplier<BrokerLoad> measureLoad;
+  private final Listener listener;
+  private long brokerEpoch = NO_EPOCH;
+  private long heartbeatCount;
+  private boolean closed;
+
+  /** {@code random} must differ between processes, since it yields the registration ids. */
+  public ControllerSession(
+      Identity identity,
+      Scheduler scheduler,
+      RandomGenerator random,
+      SessionClient client,
+      Supplier<BrokerLoad> measureLoad,
+      Listener listener) {
+    this.identity = identity;
+    this.scheduler = scheduler;
+    this.random = random;
+    this.client = client;
+    this.measureLoad = measureLoad;
+    this.listener = listener;
+  }
+
+  /** Starts to register. May be called from any thread. */
+  public void start() {
+    scheduler.execute(this::registerBroker);
+  }
+
+  public long getBrokerEpoch() {
+    return brokerEpoch;
+  }
+
+  /** Stops heartbeats and updates. May be called from any thread. */
+  @Override
+  public void close() {
+    scheduler.execute(
+        () -> {
+          closed = true;
+          brokerEpoch = NO_EPOCH;
+        });
+  }
+
+  private void registerBroker() {
+    if (closed) {
+      return;
+    }
+    var registrationId = new UUID(random.nextLong(), random.nextLong());
+    awaitResponse(
+        client.submit(
+            new RegisterBroker(
+                identity.brokerId(),
+                registrationId,
+                identity.hostId(),
+                identity.kafkaAddress(),
+                identity.rpcAddress())),
+        this::handleRegistration);
+  }
+
+  private void handleRegistration(CommandResult result) {
+    if (result.status() != CommandResult.Status.OK) {
+      LOG.warn(
+          "The registration of brokerId={} was refused: {}", identity.brokerId(), result.message());
+      scheduler.scheduleMs(REGISTRATION_RETRY_DELAY_MS, this::registerBroker);
+      return;
+    }
+    brokerEpoch = result.value();
+    LOG.info("Registered brokerId={} with brokerEpoch={}", identity.brokerId(), brokerEpoch);
+    sendHeartbeat(brokerEpoch);
+    pollUpdate(0, result.version());
+  }
+
+  private void sendHeartbeat(long epoch) {
+    if (epoch != brokerEpoch) {
+      return;
+    }
+    BrokerLoad load = heartbeatCount++ % HEARTBEATS_PER_LOAD_REPORT == 0 ? measureLoad.get() : null;
+    awaitResponse(
+        client.sendHeartbeat(new Heartbeat(identity.brokerId(), epoch, load)),
+        _ -> scheduler.scheduleMs(HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(epoch)));
+  }
+
+  private void pollUpdate(long knownVersion, long minVersion) {
+    awaitResponse(
+        client.pollUpdate(new UpdatePoll(identity.brokerId(), knownVersion, minVersion)),
+        update -> {
+          checkState(
+              update.version() >= minVersion,
+              "An update has version=%d below minVersion=%d",
+              update.version(),
+              minVersion);
+          listener.onUpdate(brokerEpoch, update);
+          if (update.brokers() == null || verifyRegistration(update.brokers())) {
+            pollUpdate(update.version(), update.version());
+          }
+        });
+  }
+
+  /** Returns whether the registration is current, and otherwise starts a new one. */
+  private boolean verifyRegistration(List<Broker> brokers) {
+    Broker current =
+        brokers.stream()
+            .filter(broker -> broker.brokerId() == identity.brokerId())
+            .findAny()
+            .orElse(null);
+    if (current != null && current.brokerEpoch() != brokerEpoch) {
+      LOG.error(
+          "Another process registered brokerId={} from hostId={}; node.id must be unique",
+          identity.brokerId(),
+          current.hostId());
+      scheduler.scheduleMs(REGISTRATION_RETRY_DELAY_MS, this::registerBroker);
+    } else if (current == null || current.phase() == Broker.Phase.FENCED) {
+      LOG.warn(
+          "The controller fenced brokerId={} with brokerEpoch={}",
+          identity.brokerId(),
+          brokerEpoch);
+      registerBroker();
+    } else {
+      return true;
+    }
+    brokerEpoch = NO_EPOCH;
+    return false;
+  }
+
+  private <T> void awaitResponse(CompletableFuture<T> response, Consumer<T> onResponse) {
+    scheduler.onCompletion(
+        response,
+        value -> {
+          if (!closed) {
+            onResponse.accept(value);
+          }
+        },
+        error -> LOG.debug("The controller client is closed", error));
+  }
+}

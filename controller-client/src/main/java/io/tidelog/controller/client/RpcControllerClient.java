@@ -1,0 +1,218 @@
+package io.tidelog.controller.client;
+
+import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
+
+import io.netty.channel.EventLoop;
+import io.tidelog.common.Address;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.codec.CodecException;
+import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
+import io.tidelog.controller.client.ControllerProtocol.QueryRequest;
+import io.tidelog.controller.client.ControllerProtocol.QueryResponse;
+import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
+import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.Query;
+import io.tidelog.rpc.EventLoopScheduler;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcException;
+import io.tidelog.rpc.RpcMethod;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends each call to the controller that leads in the highest term. Thread-safe; its state is
+ * confined to the event loop, on which futures complete.
+ *
+ * <p>The client keeps a long poll open to every controller, which answers when it gains or loses
+ * the leadership. A new leader therefore gets all unanswered calls at once, even if the old one is
+ * frozen, and a slow command is not repeated because of a short timeout.
+ */
+public final class RpcControllerClient implements SessionClient, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RpcControllerClient.class);
+  private static final long CALL_TIMEOUT_MS = 15_000;
+  private static final long RETRY_DELAY_MS = 100;
+
+  private final List<Address> addresses;
+  private final RpcClient rpcClient;
+  private final Scheduler scheduler;
+  private final long[] leaderTerms;
+  private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
+  private @Nullable Address leader;
+  private long leaderTerm = NOT_LEADER;
+  private volatile @Nullable String lastError;
+  private boolean closed;
+
+  /** {@code eventLoop} belongs to a group from {@link Transport#createGroup}. */
+  public RpcControllerClient(Settings settings, EventLoop eventLoop) {
+    addresses = settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES);
+    if (addresses.isEmpty()) {
+      throw new ConfigurationException("Setting controller.addresses has no address");
+    }
+    rpcClient = new RpcClient(eventLoop, settings);
+    scheduler = new EventLoopScheduler(eventLoop, new Object());
+    leaderTerms = new long[addresses.size()];
+    scheduler.execute(() -> IntStream.range(0, addresses.size()).forEach(this::pollLeaderTerm));
+  }
+
+  @Override
+  public CompletableFuture<CommandResult> submit(Command command) {
+    return callLeader(ControllerProtocol.SUBMIT, command, result -> result);
+  }
+
+  /** Fails with IllegalArgumentException if the leader rejects the query's arguments. */
+  @Override
+  public <R> CompletableFuture<R> query(Query<R> query) {
+    var request = new QueryRequest(RecordCodec.of(Query.class).encode(query));
+    return callLeader(ControllerProtocol.QUERY, request, response -> decodeResult(query, response));
+  }
+
+  @Override
+  public CompletableFuture<Void> sendHeartbeat(Heartbeat heartbeat) {
+    return callLeader(ControllerProtocol.HEARTBEAT, heartbeat, Function.identity());
+  }
+
+  @Override
+  public CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {
+    return callLeader(ControllerProtocol.POLL_UPDATE, poll, update -> update);
+  }
+
+  /** Returns the latest failure to reach a controller, to explain a call that does not complete. */
+  public @Nullable String getLastError() {
+    return lastError;
+  }
+
+  /** Closes the connections and cancels the unanswered calls, asynchronously. */
+  @Override
+  public void close() {
+    scheduler.execute(
+        () -> {
+          closed = true;
+          rpcClient.close();
+          List.copyOf(calls).forEach(call -> call.result.cancel(false));
+        });
+  }
+
+  private static <R> R decodeResult(Query<R> query, QueryResponse response) {
+    if (response.error() != null) {
+      throw new IllegalArgumentException(response.error());
+    }
+    return RecordCodec.of(query.getResultType()).decode(response.result());
+  }
+
+  private <Q, R, T> CompletableFuture<T> callLeader(
+      RpcMethod<Q, R> method, Q request, Function<R, T> convertResponse) {
+    var call =
+        new Call<R, T>(
+            address -> rpcClient.call(address, method, request, CALL_TIMEOUT_MS), convertResponse);
+    scheduler.execute(
+        () -> {
+          if (closed) {
+            call.result.cancel(false);
+            return;
+          }
+          calls.add(call);
+          scheduler.onCompletion(call.result, _ -> calls.remove(call), _ -> calls.remove(call));
+          call.sendRequest();
+        });
+    return call.result;
+  }
+
+  private void pollLeaderTerm(int index) {
+    if (closed) {
+      return;
+    }
+    scheduler.onCompletion(
+        rpcClient.call(
+            addresses.get(index),
+            ControllerProtocol.AWAIT_LEADER_TERM,
+            leaderTerms[index],
+            2 * ControllerProtocol.LEADER_TERM_POLL_MS),
+        term -> {
+          updateLeaderTerm(index, term);
+          pollLeaderTerm(index);
+        },
+        error -> {
+          recordError(error);
+          updateLeaderTerm(index, NOT_LEADER);
+          scheduler.scheduleMs(RETRY_DELAY_MS, () -> pollLeaderTerm(index));
+        });
+  }
+
+  private void recordError(Throwable error) {
+    String message = String.valueOf(error.getMessage());
+    if (lastError == null
+        && error instanceof RpcException rpcError
+        && rpcError.getKind() == RpcException.Kind.HANDSHAKE_FAILED) {
+      LOG.warn("{}", message);
+    }
+    lastError = message;
+  }
+
+  private void updateLeaderTerm(int index, long term) {
+    leaderTerms[index] = term;
+    int leaderIndex = 0;
+    for (int candidate = 1; candidate < leaderTerms.length; candidate++) {
+      if (leaderTerms[candidate] > leaderTerms[leaderIndex]) {
+        leaderIndex = candidate;
+      }
+    }
+    if (leaderTerms[leaderIndex] != leaderTerm) {
+      leaderTerm = leaderTerms[leaderIndex];
+      leader = leaderTerm == NOT_LEADER ? null : addresses.get(leaderIndex);
+      LOG.debug("The controller leader is {} in term={}", leader, leaderTerm);
+      List.copyOf(calls).forEach(Call::sendRequest);
+    }
+  }
+
+  private final class Call<R, T> {
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    private final Function<Address, CompletableFuture<R>> send;
+    private final Function<R, T> convertResponse;
+    private int attemptCount;
+
+    Call(Function<Address, CompletableFuture<R>> send, Function<R, T> convertResponse) {
+      this.send = send;
+      this.convertResponse = convertResponse;
+    }
+
+    /** Replaces the current attempt. Without a leader, the call waits for the next one. */
+    void sendRequest() {
+      int attempt = ++attemptCount;
+      if (leader != null && !result.isDone()) {
+        scheduler.onCompletion(
+            send.apply(leader), this::completeCall, error -> scheduleRetry(attempt, error));
+      }
+    }
+
+    private void completeCall(R response) {
+      try {
+        result.complete(convertResponse.apply(response));
+      } catch (IllegalArgumentException | CodecException e) {
+        result.completeExceptionally(e);
+      }
+    }
+
+    private void scheduleRetry(int attempt, Throwable error) {
+      recordError(error);
+      scheduler.scheduleMs(
+          RETRY_DELAY_MS,
+          () -> {
+            if (attempt == attemptCount) {
+              sendRequest();
+            }
+          });
+    }
+  }
+}
