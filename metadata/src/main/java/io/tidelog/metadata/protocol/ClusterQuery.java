@@ -1,6 +1,7 @@
 package io.tidelog.metadata.protocol;
 
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.ClusterUpdate;
 import java.util.Map;
 
 /** Queries about ownership and the fleet. */
@@ -14,6 +15,14 @@ public sealed interface ClusterQuery<R> extends Query<R> {
   }
 
   record Reassignments(Map<Long, Integer> brokerIdByPartitionId) {}
+
+  /** Returns the changes after {@code knownVersion} that every broker receives; all state for 0. */
+  record GetUpdate(long knownVersion) implements ClusterQuery<ClusterUpdate> {
+    @Override
+    public Class<ClusterUpdate> getResultType() {
+      return ClusterUpdate.class;
+    }
+  }
 
   /** Summarizes brokers, WALs, volumes and recent ownership changes. */
   record DescribeCluster() implements ClusterQuery<ClusterStatus> {

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /** Answers {@link ClusterQuery}s. */
 final class ClusterQueries {
@@ -19,10 +21,11 @@ final class ClusterQueries {
     this.tables = tables;
   }
 
-  Object answerQuery(ClusterQuery<?> query) {
+  Object answerQuery(ClusterQuery<?> query, LongFunction<ClusterUpdate> getUpdate) {
     return switch (query) {
       case ClusterQuery.ListReassignments _ -> listReassignments();
       case ClusterQuery.DescribeCluster _ -> describeCluster();
+      case ClusterQuery.GetUpdate(long knownVersion) -> getUpdate.apply(knownVersion);
     };
   }
 

@@ -2,6 +2,7 @@ package io.tidelog.metadata.state;
 
 import static io.tidelog.common.Invariants.checkState;
 
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
@@ -72,7 +73,12 @@ public final class ClusterState {
   public <R> R query(Query<R> query) {
     return switch (query) {
       case ClusterQuery<R> clusterQuery ->
-          query.getResultType().cast(new ClusterQueries(tables).answerQuery(clusterQuery));
+          query
+              .getResultType()
+              .cast(
+                  new ClusterQueries(tables)
+                      .answerQuery(
+                          clusterQuery, knownVersion -> getUpdate(Broker.NO_BROKER, knownVersion)));
       case HistoryQuery<R> historyQuery -> tables.history.query(historyQuery);
     };
   }
