@@ -6,7 +6,6 @@ import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import java.io.File;
-import java.net.InetSocketAddress;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +49,7 @@ final class RpcSecurity {
 
   static void verifyListenerIsProtected(Settings settings) {
     String host = settings.get(NodeSettings.BIND_HOST);
-    var address = new InetSocketAddress(host, 0);
-    if (!address.isUnresolved()
-        && !address.getAddress().isLoopbackAddress()
+    if (Transport.isBeyondLoopback(host)
         && settings.get(RpcSettings.CLUSTER_SECRET).isEmpty()
         && !settings.get(RpcSettings.ALLOW_UNAUTHENTICATED)) {
       throw new ConfigurationException(

@@ -33,6 +33,12 @@ public final class Transport {
         .awaitUninterruptibly(SHUTDOWN_TIMEOUT_MS);
   }
 
+  /** Returns whether a listener bound to {@code host} is reachable from other machines. */
+  public static boolean isBeyondLoopback(String host) {
+    var address = new InetSocketAddress(host, 0);
+    return !address.isUnresolved() && !address.getAddress().isLoopbackAddress();
+  }
+
   /** Binds a listener, or throws a ConfigurationException that names {@code portKey}. */
   public static Channel bindListener(
       ServerBootstrap bootstrap, String host, int port, String portKey) {

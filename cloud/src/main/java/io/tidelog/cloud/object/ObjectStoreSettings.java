@@ -32,9 +32,9 @@ public final class ObjectStoreSettings {
           "object.sdk.credentials",
           false,
           "Whether to take credentials from the AWS SDK's default provider chain instead of object.access.key and object.secret.key.");
-  public static final Setting<String> TRUSTED_CERTIFICATES =
+  public static final Setting<String> TLS_TRUST_FILE =
       Setting.ofString(
-          "object.tls.trusted.certificates",
+          "object.tls.trust.file",
           "",
           "A PEM file with the certificates to trust for https endpoints. If empty, the JDK's trust store is used.");
   public static final Setting<Integer> TIMEOUT_MS =

@@ -48,7 +48,7 @@ public final class S3Clients {
     region = Region.of(settings.get(ObjectStoreSettings.REGION));
     credentials = createCredentials(settings);
     timeout = Duration.ofMillis(settings.get(ObjectStoreSettings.TIMEOUT_MS));
-    String certificateFile = settings.get(ObjectStoreSettings.TRUSTED_CERTIFICATES);
+    String certificateFile = settings.get(ObjectStoreSettings.TLS_TRUST_FILE);
     trustManagers = certificateFile.isEmpty() ? null : loadTrustManagers(Path.of(certificateFile));
   }
 
@@ -144,7 +144,7 @@ public final class S3Clients {
       return factory.getTrustManagers();
     } catch (IOException | GeneralSecurityException e) {
       throw new ConfigurationException(
-          "Invalid setting object.tls.trusted.certificates=" + certificateFile + ": " + e);
+          "Invalid setting object.tls.trust.file=" + certificateFile + ": " + e);
     }
   }
 }

@@ -1,0 +1,131 @@
+package io.tidelog.emulator.object;
+
+import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.emulator.DirectIo;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * Writes the file of one object, and reads its trailer. Direct I/O keeps uploads out of the page
+ * cache, whose write-back bursts would delay volumes on the same disk.
+ *
+ * <pre>
+ * content | zeros | Metadata (RecordCodec) | metadata size, int32 | format version, int32
+ * </pre>
+ */
+final class ObjectFile {
+  /** The attributes of a stored object. */
+  record Metadata(String key, long sizeBytes, String etag, long modifiedTimeMs) {}
+
+  /** Observes the progress of an upload, and may delay it. */
+  interface ProgressListener {
+    void onProgress(long receivedBytes) throws InterruptedException;
+  }
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int BLOCK_BYTES = 4096;
+  private static final int CHUNK_BYTES = 2 << 20;
+  private static final int SUFFIX_BYTES = 2 * Integer.BYTES;
+  private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
+
+  private ObjectFile() {}
+
+  /** Copies {@code body} to a new file and makes it durable. */
+  static Metadata writeObject(
+      Path file,
+      String key,
+      ReadableByteChannel body,
+      long expectedBytes,
+      ProgressListener listener)
+      throws IOException, InterruptedException {
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel =
+            FileChannel.open(
+                file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, DirectIo.OPTION)) {
+      int chunkBytes =
+          Math.min(CHUNK_BYTES, roundUpToBlock((int) Math.min(expectedBytes + 1, CHUNK_BYTES)));
+      ByteBuffer buffer =
+          arena.allocate(chunkBytes + BLOCK_BYTES, BLOCK_BYTES).asByteBuffer().limit(chunkBytes);
+      long sizeBytes = 0;
+      for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
+        sizeBytes += count;
+        if (sizeBytes > expectedBytes) {
+          break;
+        }
+        if (!buffer.hasRemaining()) {
+          writeBuffer(channel, buffer);
+          buffer.clear().limit(chunkBytes);
+          listener.onProgress(sizeBytes);
+        }
+      }
+      if (sizeBytes != expectedBytes) {
+        throw new S3Error(
+            400,
+            "IncompleteBody",
+            "The body does not have the declared length of " + expectedBytes);
+      }
+      listener.onProgress(sizeBytes);
+      var metadata =
+          new Metadata(
+              key,
+              sizeBytes,
+              '"' + UUID.randomUUID().toString().replace("-", "") + '"',
+              System.currentTimeMillis());
+      byte[] encoded = METADATA_CODEC.encode(metadata);
+      buffer.limit(roundUpToBlock(buffer.position() + encoded.length + SUFFIX_BYTES));
+      buffer
+          .put(new byte[buffer.remaining() - encoded.length - SUFFIX_BYTES])
+          .put(encoded)
+          .putInt(encoded.length)
+          .putInt(FORMAT_VERSION);
+      writeBuffer(channel, buffer);
+      channel.force(false);
+      return metadata;
+    }
+  }
+
+  static Metadata readMetadata(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      long position = Math.max(0, channel.size() - BLOCK_BYTES);
+      byte[] bytes = readFully(channel, position, BLOCK_BYTES);
+      ByteBuffer block = ByteBuffer.wrap(bytes);
+      int endIndex = BLOCK_BYTES - SUFFIX_BYTES;
+      int metadataBytes = block.getInt(endIndex);
+      int version = block.getInt(endIndex + Integer.BYTES);
+      if (version != FORMAT_VERSION || metadataBytes < 0 || metadataBytes > endIndex) {
+        throw new IOException(
+            "Invalid trailer in %s: version=%d, metadataBytes=%d"
+                .formatted(file, version, metadataBytes));
+      }
+      return METADATA_CODEC.decode(Arrays.copyOfRange(bytes, endIndex - metadataBytes, endIndex));
+    }
+  }
+
+  static byte[] readFully(FileChannel channel, long position, int sizeBytes) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, position + buffer.position()) < 0) {
+        throw new IOException("Object file ends before position=" + (position + sizeBytes));
+      }
+    }
+    return buffer.array();
+  }
+
+  private static void writeBuffer(FileChannel channel, ByteBuffer buffer) throws IOException {
+    buffer.flip();
+    while (buffer.hasRemaining()) {
+      channel.write(buffer);
+    }
+  }
+
+  private static int roundUpToBlock(int sizeBytes) {
+    return Math.ceilDiv(sizeBytes, BLOCK_BYTES) * BLOCK_BYTES;
+  }
+}
