@@ -1,0 +1,36 @@
+package io.tidelog.controller;
+
+import io.tidelog.controller.client.ControllerProtocol;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Tells clients when this controller gains or loses the leadership. Thread-safe. */
+final class LeaderTermPolls {
+  private final Map<Long, CompletableFuture<Long>> pollsByNumber = new ConcurrentHashMap<>();
+  private long nextPollNumber;
+  private long leaderTerm = ControllerProtocol.NOT_LEADER;
+
+  synchronized long getLeaderTerm() {
+    return leaderTerm;
+  }
+
+  synchronized void setLeaderTerm(long term) {
+    leaderTerm = term;
+    pollsByNumber.values().forEach(poll -> poll.complete(term));
+  }
+
+  /** Returns the leader term once it differs from {@code knownTerm}, or after a timeout. */
+  synchronized CompletableFuture<Long> awaitChange(long knownTerm) {
+    if (knownTerm != leaderTerm) {
+      return CompletableFuture.completedFuture(leaderTerm);
+    }
+    var poll = new CompletableFuture<Long>();
+    long number = nextPollNumber++;
+    pollsByNumber.put(number, poll);
+    return poll.completeOnTimeout(
+            knownTerm, ControllerProtocol.LEADER_TERM_POLL_MS, TimeUnit.MILLISECONDS)
+        .whenComplete((_, _) -> pollsByNumber.remove(number));
+  }
+}

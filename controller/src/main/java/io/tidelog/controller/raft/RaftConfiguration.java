@@ -1,0 +1,88 @@
+package io.tidelog.controller.raft;
+
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.ControllerSettings;
+import io.tidelog.controller.client.ControllerProtocol;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Ratis's settings and directory layout. journal/controller-consensus.md explains the choices. */
+final class RaftConfiguration {
+  static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  static final long HEARTBEAT_INTERVAL_MS = 100;
+
+  private RaftConfiguration() {}
+
+  static Path getGroupDirectory(Path dataDirectory) {
+    return dataDirectory.resolve(GROUP_ID.getUuid().toString());
+  }
+
+  static Path getLogDirectory(Path dataDirectory) {
+    return getGroupDirectory(dataDirectory).resolve("current");
+  }
+
+  static RaftProperties createProperties(Path dataDirectory, Settings settings) {
+    var properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new RaftRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(dataDirectory.toFile()));
+    configureElections(properties, settings.get(ControllerSettings.ELECTION_TIMEOUT_MS));
+    configureLog(properties);
+    configureSnapshots(properties, settings.get(ControllerSettings.SNAPSHOT_INTERVAL_ENTRIES));
+    return properties;
+  }
+
+  private static void configureElections(RaftProperties properties, long timeoutMs) {
+    Rpc.setTimeoutMin(properties, toDuration(timeoutMs));
+    Rpc.setTimeoutMax(properties, toDuration(timeoutMs * 3 / 2));
+    LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(timeoutMs));
+    // By default a long pause of the process closes the server.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+  }
+
+  private static void configureLog(RaftProperties properties) {
+    // A torn last entry was never acknowledged, and the recovery gate covers any other lost suffix.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    // Commit index entries would double the fsyncs. They only guard against an empty voter, as the
+    // recovery gate does.
+    Log.setLogMetadataEnabled(properties, false);
+    // Requests arrive one at a time, so a follower need not queue appends on another thread.
+    Log.setAppendEntriesComposeEnabled(properties, false);
+    int maxEntrySizeBytes = ControllerProtocol.MAX_COMMAND_SIZE_BYTES + 1024;
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(maxEntrySizeBytes));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(maxEntrySizeBytes + 1024));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("32MB"));
+    RaftServerConfigKeys.Write.setElementLimit(properties, 1024);
+    RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("32MB"));
+    // Commands are idempotent, and no request is repeated under the same call id.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(1000));
+  }
+
+  private static void configureSnapshots(RaftProperties properties, int intervalEntries) {
+    Snapshot.setAutoTriggerEnabled(properties, true);
+    Snapshot.setAutoTriggerThreshold(properties, intervalEntries);
+    Snapshot.setRetentionFileNum(properties, 2);
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
+    // A controller that is down must not keep the others from purging their logs.
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgePreservationLogNum(properties, intervalEntries / 2);
+    Log.setPurgeGap(properties, 1);
+  }
+
+  private static TimeDuration toDuration(long durationMs) {
+    return TimeDuration.valueOf(durationMs, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,134 @@
+package io.tidelog.controller.raft;
+
+import io.tidelog.controller.raft.RecoveryGate.PeerReport;
+import io.tidelog.rpc.RpcMethod;
+import io.tidelog.rpc.RpcServer;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.function.CheckedFunction;
+
+/**
+ * Passes the peers' requests through the recovery gate to Ratis, one at a time on the given
+ * executor, and answers only once their effects are durable.
+ */
+final class RaftEndpoints {
+  private final RaftServer.Division division;
+  private final RecoveryGate gate;
+  private final StorageSync storageSync;
+  private final Executor executor;
+
+  RaftEndpoints(
+      RaftServer.Division division, RecoveryGate gate, StorageSync storageSync, Executor executor) {
+    this.division = division;
+    this.gate = gate;
+    this.storageSync = storageSync;
+    this.executor = executor;
+  }
+
+  void addHandlers(RpcServer server) {
+    addBlockingHandler(server, RaftProtocol.REQUEST_VOTE, this::handleVoteRequest);
+    addBlockingHandler(server, RaftProtocol.APPEND_ENTRIES, this::handleAppendRequest);
+    addBlockingHandler(server, RaftProtocol.INSTALL_SNAPSHOT, this::handleSnapshotRequest);
+    addBlockingHandler(server, RaftProtocol.REPORT_STATE, this::reportState);
+    server.addHandler(
+        RaftProtocol.CONFIRM_TERM,
+        term ->
+            CompletableFuture.completedFuture(
+                gate.permitsLeader(term) && division.getInfo().getCurrentTerm() <= term));
+  }
+
+  private <Q, R> void addBlockingHandler(
+      RpcServer server, RpcMethod<Q, R> method, CheckedFunction<Q, R, IOException> handler) {
+    server.addHandler(
+        method,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> {
+                  try {
+                    return handler.apply(request);
+                  } catch (IOException e) {
+                    throw new CompletionException(e);
+                  }
+                },
+                executor));
+  }
+
+  private byte[] handleVoteRequest(byte[] bytes) throws IOException {
+    var request = RequestVoteRequestProto.parseFrom(bytes);
+    verifyRecipient(request.getServerRequest());
+    RaftTransport.verifyVoteRequest(gate, request);
+    var reply = division.getRaftServer().requestVote(request);
+    if (!request.getPreVote()) {
+      storageSync.syncVote();
+    }
+    return reply.toByteArray();
+  }
+
+  private byte[] handleAppendRequest(byte[] bytes) throws IOException {
+    var request = AppendEntriesRequestProto.parseFrom(bytes);
+    verifyLeader(request.getServerRequest(), request.getLeaderTerm());
+    AppendEntriesReplyProto reply = division.getRaftServer().appendEntries(request);
+    if (request.getEntriesCount() > 0
+        && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      // Ratis does not wait for entries that a former leader has in its own write queue.
+      if (division.getRaftLog().getFlushIndex() < reply.getMatchIndex()) {
+        throw new IOException(
+            "The entry at index=" + reply.getMatchIndex() + " is not durable yet");
+      }
+      storageSync.syncLogDirectory(reply.getTerm(), request.getEntriesList().getLast().getTerm());
+    }
+    return reply.toByteArray();
+  }
+
+  private byte[] handleSnapshotRequest(byte[] bytes) throws IOException {
+    var request = InstallSnapshotRequestProto.parseFrom(bytes);
+    verifyLeader(request.getServerRequest(), request.getLeaderTerm());
+    var reply = division.getRaftServer().installSnapshot(request);
+    if (request.getSnapshotChunk().getDone()) {
+      StorageSync.syncTree(division.getRaftStorage().getStorageDir().getRoot().toPath());
+    }
+    return reply.toByteArray();
+  }
+
+  private PeerReport reportState(int expectedNodeId) throws IOException {
+    verifyNodeId(Integer.toString(expectedNodeId));
+    // The log is read first: a purge follows the snapshot that replaces the entries.
+    LogPosition lastEntry = LogPosition.of(division.getRaftLog().getLastEntryTermIndex());
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    LogPosition snapshotEnd = LogPosition.of(snapshot == null ? null : snapshot.getTermIndex());
+    return new PeerReport(
+        division.getInfo().getCurrentTerm(),
+        lastEntry.isBelow(snapshotEnd) ? snapshotEnd : lastEntry);
+  }
+
+  private void verifyLeader(RaftRpcRequestProto header, long leaderTerm) throws IOException {
+    verifyRecipient(header);
+    if (!gate.permitsLeader(leaderTerm)) {
+      throw new IOException(
+          "The recovery gate refused the leader of term=%d; awaitedPeerIds=%s"
+              .formatted(leaderTerm, gate.getAwaitedPeerIds()));
+    }
+  }
+
+  private void verifyRecipient(RaftRpcRequestProto header) throws IOException {
+    verifyNodeId(header.getReplyId().toStringUtf8());
+  }
+
+  /** A wrong order in controller.addresses must not let one controller count as two. */
+  private void verifyNodeId(String expectedNodeId) throws IOException {
+    if (!division.getId().toString().equals(expectedNodeId)) {
+      throw new IOException(
+          "This controller has node.id=%s, expected %s; check controller.addresses"
+              .formatted(division.getId(), expectedNodeId));
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.tidelog.controller.raft;
+
+import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
+
+import io.tidelog.common.Scheduler;
+import java.util.List;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Collects the peers' reports for the recovery gate, reports changes of the leadership, and stops
+ * the process if Ratis has failed. Confined to its scheduler, except where noted.
+ */
+final class RaftMonitor implements AutoCloseable {
+  private record Member(RaftServer.Division division, RaftStateMachine stateMachine) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMonitor.class);
+  private static final long CHECK_INTERVAL_MS = 250;
+  private static final long REPORT_INTERVAL_MS = 100;
+  private static final long REPORT_TIMEOUT_MS = 2000;
+  private static final int FAILED_REPORTS_PER_WARNING = 100;
+
+  private final Scheduler scheduler;
+  private final Peers peers;
+  private final RecoveryGate gate;
+  private final Runnable leaderTermListener;
+  private volatile @Nullable Member member;
+  private long reportedLeaderTerm = NOT_LEADER;
+  private long failedReportCount;
+
+  RaftMonitor(Scheduler scheduler, Peers peers, RecoveryGate gate, Runnable leaderTermListener) {
+    this.scheduler = scheduler;
+    this.peers = peers;
+    this.gate = gate;
+    this.leaderTermListener = leaderTermListener;
+  }
+
+  /** Thread-safe. */
+  void start(RaftServer.Division division, RaftStateMachine stateMachine) {
+    member = new Member(division, stateMachine);
+    scheduler.execute(
+        () -> {
+          peers.getRemoteIds().forEach(this::requestReport);
+          checkPeriodically();
+        });
+  }
+
+  /** Thread-safe. */
+  void requestCheck() {
+    scheduler.execute(this::checkMember);
+  }
+
+  /** Thread-safe. */
+  void overrideGate() {
+    List<Integer> awaitedPeerIds = gate.getAwaitedPeerIds();
+    gate.applyOverride();
+    if (!awaitedPeerIds.isEmpty() && gate.getAwaitedPeerIds().isEmpty()) {
+      LOG.warn("An operator opened the recovery gate without controllers {}", awaitedPeerIds);
+    }
+  }
+
+  /** Thread-safe. Takes no lock of Ratis, which holds them during disk writes. */
+  long getLeaderTerm() {
+    Member current = member;
+    if (current == null) {
+      return NOT_LEADER;
+    }
+    // Terms only grow, so the role that is read between two equal terms belongs to that term.
+    long appliedTerm = current.stateMachine().getLastAppliedTermIndex().getTerm();
+    DivisionInfo info = current.division().getInfo();
+    return info.isLeaderReady() && info.getCurrentTerm() == appliedTerm ? appliedTerm : NOT_LEADER;
+  }
+
+  /** Thread-safe. */
+  @Override
+  public void close() {
+    member = null;
+  }
+
+  private void checkPeriodically() {
+    if (member != null) {
+      checkMember();
+      scheduler.scheduleMs(CHECK_INTERVAL_MS, this::checkPeriodically);
+    }
+  }
+
+  private void checkMember() {
+    Member current = member;
+    if (current == null) {
+      return;
+    }
+    Throwable logFailure = current.stateMachine().getLogFailure();
+    if ((logFailure != null || !current.division().getInfo().isAlive()) && member != null) {
+      throw new IllegalStateException(
+          "Ratis has stopped after the error that it logged", logFailure);
+    }
+    long leaderTerm = getLeaderTerm();
+    if (leaderTerm != reportedLeaderTerm) {
+      reportedLeaderTerm = leaderTerm;
+      leaderTermListener.run();
+    }
+  }
+
+  /** Repeats until this member has applied the floor, since a later report may lower that. */
+  private void requestReport(int peerId) {
+    Member current = member;
+    if (current == null
+        || gate.reachesFloor(LogPosition.of(current.stateMachine().getLastAppliedTermIndex()))) {
+      return;
+    }
+    Runnable repeat = () -> scheduler.scheduleMs(REPORT_INTERVAL_MS, () -> requestReport(peerId));
+    scheduler.onCompletion(
+        peers.call(peerId, RaftProtocol.REPORT_STATE, peerId, REPORT_TIMEOUT_MS),
+        report -> {
+          gate.recordReport(peerId, report);
+          repeat.run();
+        },
+        error -> {
+          if (gate.getAwaitedPeerIds().contains(peerId)
+              && ++failedReportCount % FAILED_REPORTS_PER_WARNING == 0) {
+            LOG.warn("The recovery gate waits for controller {}: {}", peerId, error.getMessage());
+          }
+          repeat.run();
+        });
+  }
+}

@@ -1,0 +1,165 @@
+package io.tidelog.controller.raft;
+
+import io.tidelog.metadata.protocol.CommandResult;
+import java.io.BufferedInputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Applies committed entries to a {@link ReplicatedState} and keeps its snapshot files. */
+final class RaftStateMachine extends BaseStateMachine {
+  /** The reply to a command. It never leaves the process, so it has no content. */
+  record ResultMessage(CommandResult result) implements Message {
+    @Override
+    public ByteString getContent() {
+      return ByteString.EMPTY;
+    }
+  }
+
+  private final ReplicatedState state;
+  private final Path dataDirectory;
+  private final StorageSync storageSync;
+  private final Runnable onTermApplied;
+  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
+  private volatile @Nullable Throwable logFailure;
+
+  /** {@code onTermApplied} runs once the first entry of a term has been applied. */
+  RaftStateMachine(
+      ReplicatedState state, Path dataDirectory, StorageSync storageSync, Runnable onTermApplied) {
+    this.state = state;
+    this.dataDirectory = dataDirectory;
+    this.storageSync = storageSync;
+    this.onTermApplied = onTermApplied;
+  }
+
+  /** Durably writes a snapshot file and, before it, the file with its checksum. */
+  static MD5Hash writeSnapshotFile(File file, byte[] snapshot) throws IOException {
+    MD5Hash checksum = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(snapshot));
+    MD5FileUtil.saveMD5File(file, checksum);
+    try (OutputStream output = new AtomicFileOutputStream(file)) {
+      output.write(snapshot);
+    }
+    StorageSync.syncTree(file.getParentFile().toPath());
+    return checksum;
+  }
+
+  /** Returns the error after which Ratis writes no more entries, such as a full disk. */
+  @Nullable Throwable getLogFailure() {
+    return logFailure;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, groupId, storage);
+    snapshots.init(storage);
+    StorageSync.syncTree(dataDirectory);
+    reinitialize();
+  }
+
+  /** Runs before Ratis publishes a received snapshot and purges the log. */
+  @Override
+  public void pause() {
+    try {
+      StorageSync.syncTree(dataDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    lifeCycleState = LifeCycle.State.PAUSED;
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    lifeCycleState = LifeCycle.State.RUNNING;
+    SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
+    if (snapshot == null) {
+      return;
+    }
+    Path file = snapshot.getFile().getPath();
+    if (!MD5FileUtil.computeMd5ForFile(file.toFile()).equals(snapshot.getFile().getFileDigest())) {
+      throw new IOException("The snapshot " + file + " does not match its checksum");
+    }
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+      state.loadSnapshot(input);
+    }
+    setLastAppliedTermIndex(snapshot.getTermIndex());
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    if (transaction.getClientRequest() != null) {
+      syncLeaderLog(entry.getTerm());
+    }
+    CommandResult result =
+        state.applyCommand(
+            entry.getIndex(),
+            LogEntryCodec.decodeCommand(entry.getStateMachineLogEntry().getLogData()));
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(new ResultMessage(result));
+  }
+
+  /** The leader's own copy counts toward the commit, so its segment must have a durable name. */
+  private void syncLeaderLog(long term) {
+    try {
+      storageSync.syncLogDirectory(term, term);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex last = getLastAppliedTermIndex();
+    File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
+    MD5Hash checksum = writeSnapshotFile(file, state.encodeSnapshot());
+    snapshots.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), last));
+    return last.getIndex();
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    super.notifyTermIndexUpdated(term, index);
+    onTermApplied.run();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    logFailure = cause;
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return lifeCycleState;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+}

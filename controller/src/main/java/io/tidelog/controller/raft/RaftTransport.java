@@ -1,0 +1,148 @@
+package io.tidelog.controller.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.common.Address;
+import io.tidelog.rpc.RpcMethod;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+
+/**
+ * Sends Ratis's requests over the cluster's authenticated RPC; {@link RaftEndpoints} receives them.
+ * Each call blocks the Ratis thread that makes it.
+ */
+final class RaftTransport implements ServerFactory, RaftServerRpc {
+  private static final long REQUEST_TIMEOUT_MS = 10_000;
+
+  private final Peers peers;
+  private final RecoveryGate gate;
+  private final StorageSync storageSync;
+
+  RaftTransport(Peers peers, RecoveryGate gate, StorageSync storageSync) {
+    this.peers = peers;
+    this.gate = gate;
+    this.storageSync = storageSync;
+  }
+
+  /** Throws unless the recovery gate permits {@code request}. */
+  static void verifyVoteRequest(RecoveryGate gate, RequestVoteRequestProto request)
+      throws IOException {
+    var lastEntry =
+        LogPosition.of(
+            request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
+    if (!gate.permitsVote(request.getCandidateTerm(), lastEntry, request.getPreVote())) {
+      throw new IOException(
+          "The recovery gate refused a vote for term=%d, lastEntry=%s"
+              .formatted(request.getCandidateTerm(), lastEntry));
+    }
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    verifyVoteRequest(gate, request);
+    if (!request.getPreVote()) {
+      storageSync.syncVote();
+    }
+    byte[] reply =
+        callPeer(request.getServerRequest(), RaftProtocol.REQUEST_VOTE, request.toByteArray());
+    // Ratis ignores the vote of an empty log, which would block an election after an override of
+    // the gate. The voter's gate has already compared this log with the floor.
+    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), RaftProtocol.APPEND_ENTRIES, request.toByteArray()));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), RaftProtocol.INSTALL_SNAPSHOT, request.toByteArray()));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("Controllers do not transfer the leadership");
+  }
+
+  private byte[] callPeer(
+      RaftRpcRequestProto header, RpcMethod<byte[], byte[]> method, byte[] request)
+      throws IOException {
+    try {
+      return peers
+          .call(
+              Peers.toNodeId(RaftPeerId.valueOf(header.getReplyId())),
+              method,
+              request,
+              REQUEST_TIMEOUT_MS)
+          .get();
+    } catch (ExecutionException e) {
+      throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted during a call of " + method.name());
+    }
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+    return new FollowerAppender(division, leaderState, follower);
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new RaftRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    Address address = peers.addresses().get(peers.localId());
+    return InetSocketAddress.createUnresolved(address.host(), address.port());
+  }
+
+  // The controller owns the listener and the connections, and the members never change.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> addedPeers) {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception error, boolean reconnect) {}
+}

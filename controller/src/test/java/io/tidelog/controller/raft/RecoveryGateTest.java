@@ -1,0 +1,58 @@
+package io.tidelog.controller.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.controller.raft.RecoveryGate.PeerReport;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RecoveryGateTest {
+  private static final LogPosition FLOOR = new LogPosition(4, 20);
+
+  private final RecoveryGate gate = new RecoveryGate(List.of(1, 2));
+
+  @BeforeEach
+  void recordFirstReport() {
+    gate.recordReport(1, new PeerReport(5, new LogPosition(3, 30)));
+  }
+
+  @Test
+  void refusesEverythingUntilBothPeersHaveReported() {
+    assertFalse(gate.permitsVote(9, new LogPosition(8, 99), true));
+    assertFalse(gate.permitsLeader(9));
+    assertEquals(List.of(2), gate.getAwaitedPeerIds());
+  }
+
+  @Test
+  void refusesLogsAndTermsBelowTheFloor() {
+    gate.recordReport(2, new PeerReport(4, FLOOR));
+    assertTrue(gate.permitsVote(6, FLOOR, false));
+    assertFalse(gate.permitsVote(6, new LogPosition(4, 19), false));
+    assertFalse(gate.permitsVote(6, new LogPosition(3, 30), true));
+    assertFalse(gate.permitsVote(5, FLOOR, false));
+    assertTrue(gate.permitsVote(4, FLOOR, true));
+    assertTrue(gate.permitsLeader(5));
+    assertFalse(gate.permitsLeader(4));
+  }
+
+  @Test
+  void laterReportLowersTheFloorAndNeverRaisesIt() {
+    gate.recordReport(2, new PeerReport(4, new LogPosition(4, 21)));
+    gate.recordReport(2, new PeerReport(4, FLOOR));
+    gate.recordReport(2, new PeerReport(7, new LogPosition(7, 50)));
+    assertTrue(gate.permitsVote(6, FLOOR, false));
+  }
+
+  @Test
+  void overrideNeedsOneReportAndKeepsItsFloor() {
+    var isolated = new RecoveryGate(List.of(1, 2));
+    isolated.applyOverride();
+    assertFalse(isolated.permitsLeader(9));
+    gate.applyOverride();
+    assertTrue(gate.permitsVote(6, new LogPosition(3, 30), false));
+    assertFalse(gate.permitsVote(6, new LogPosition(3, 29), false));
+  }
+}

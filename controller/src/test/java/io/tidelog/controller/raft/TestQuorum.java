@@ -1,0 +1,161 @@
+package io.tidelog.controller.raft;
+
+import static io.tidelog.controller.QuorumFixtures.awaitResult;
+import static io.tidelog.controller.QuorumFixtures.waitUntil;
+
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.QuorumFixtures;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.TopicCommand.UpdateEntries;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.rpc.Transport;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/** Raft members with real sockets and disks, whose state is the set of keys that were written. */
+final class TestQuorum implements AutoCloseable {
+  /** One running member. */
+  static final class Member implements ReplicatedState {
+    final Set<String> keys = new CopyOnWriteArraySet<>();
+    final AtomicInteger loadedSnapshotCount = new AtomicInteger();
+    final EventLoopGroup group = Transport.createGroup("test-member", 1);
+    final RpcServer server;
+    final RaftMember raft;
+
+    Member(Settings settings) {
+      server = new RpcServer(group, settings);
+      raft = new RaftMember(settings, group.next(), server, this, () -> {});
+      server.start();
+    }
+
+    @Override
+    public CommandResult applyCommand(long index, Command command) {
+      keys.addAll(((UpdateEntries) command).updates().keySet());
+      return new CommandResult(CommandResult.Status.OK, "", index, 0, List.of());
+    }
+
+    @Override
+    public byte[] encodeSnapshot() {
+      return String.join(",", keys).getBytes(StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public void loadSnapshot(InputStream snapshot) throws IOException {
+      keys.clear();
+      keys.addAll(
+          List.of(new String(snapshot.readAllBytes(), StandardCharsets.UTF_8).split(",", -1)));
+      loadedSnapshotCount.incrementAndGet();
+    }
+  }
+
+  final List<Address> addresses;
+  private final Path root;
+  private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+  private final Map<Integer, Path> directories = new HashMap<>();
+
+  TestQuorum(Path root, int memberCount) {
+    this.root = root;
+    addresses = QuorumFixtures.createAddresses(memberCount);
+  }
+
+  Member getMember(int nodeId) {
+    return members.get(nodeId);
+  }
+
+  Path getDirectory(int nodeId) {
+    return directories.computeIfAbsent(nodeId, _ -> root.resolve(UUID.randomUUID().toString()));
+  }
+
+  Settings getSettings(int nodeId) {
+    return new Settings(QuorumFixtures.createSettings(addresses, nodeId, getDirectory(nodeId)));
+  }
+
+  void startMembers(int... nodeIds) {
+    Arrays.stream(nodeIds).forEach(nodeId -> members.put(nodeId, new Member(getSettings(nodeId))));
+  }
+
+  void stopMembers(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      Member member = members.remove(nodeId);
+      member.server.close();
+      member.raft.close();
+      Transport.closeGroup(member.group);
+    }
+  }
+
+  /** Copies the disk of a stopped member. */
+  Path copyDisk(int nodeId) throws IOException {
+    Path source = getDirectory(nodeId);
+    Path copy = root.resolve(UUID.randomUUID().toString());
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(source.relativize(file)));
+      }
+    }
+    return copy;
+  }
+
+  /** Gives a stopped member {@code disk}, or an empty disk if that is null. */
+  void replaceDisk(int nodeId, Path disk) {
+    directories.compute(nodeId, (_, _) -> disk);
+  }
+
+  /** Returns the id of a member that leads, or -1. */
+  int findLeader() {
+    return members.entrySet().stream()
+        .filter(entry -> entry.getValue().raft.getLeaderTerm() != 0)
+        .mapToInt(Map.Entry::getKey)
+        .findAny()
+        .orElse(-1);
+  }
+
+  int awaitLeader() {
+    var leaderId = new AtomicInteger();
+    waitUntil(() -> leaderId.updateAndGet(_ -> findLeader()) >= 0);
+    return leaderId.get();
+  }
+
+  static Command createCommand(String key, int sizeBytes) {
+    return new UpdateEntries(Map.of(key, new byte[sizeBytes]), List.of());
+  }
+
+  void commitKey(String key, int sizeBytes) {
+    waitUntil(
+        () ->
+            awaitResult(
+                getMember(awaitLeader())
+                    .raft
+                    .submitCommand(createCommand(key, sizeBytes))
+                    .handle((_, error) -> error == null)));
+  }
+
+  /** Waits until every running member has caught up and has {@code key}. */
+  void awaitKey(String key) {
+    waitUntil(
+        () ->
+            members.values().stream()
+                .allMatch(
+                    member -> member.keys.contains(key) && member.raft.getStatus().caughtUp()));
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(members.keySet()).forEach(this::stopMembers);
+  }
+}
