@@ -1,0 +1,73 @@
+package io.tidelog.cloud.volume;
+
+import io.tidelog.cloud.volume.protocol.VolumeRequest;
+import io.tidelog.cloud.volume.protocol.VolumeResponse;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.rpc.RpcClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The management API of the volume service. The client token selects a new volume's node. */
+public class RemoteVolumeManager implements VolumeManager {
+  /** Well above an attachment's usual 1 to 4 s, since a call may hang. */
+  static final long CALL_TIMEOUT_MS = 8000;
+
+  private final VolumeRouter router;
+
+  public RemoteVolumeManager(Settings settings, RpcClient client) {
+    this(
+        VolumeRouter.fromSettings(
+            settings,
+            address ->
+                request -> client.call(address, VolumeRequest.METHOD, request, CALL_TIMEOUT_MS)));
+  }
+
+  RemoteVolumeManager(VolumeRouter router) {
+    this.router = router;
+  }
+
+  @Override
+  public CompletableFuture<String> createVolume(String clientToken, long capacityBytes) {
+    int nodeIndex = Math.floorMod(clientToken.hashCode(), router.getChannels().size());
+    var request =
+        new VolumeRequest.CreateVolume(
+            clientToken, VolumeRouter.formatIdPrefix(nodeIndex), capacityBytes);
+    return router
+        .getChannels()
+        .get(nodeIndex)
+        .call(request, VolumeResponse.Created.class, VolumeResponse.Created::volumeId);
+  }
+
+  @Override
+  public CompletableFuture<Void> attachVolume(String volumeId, String hostId) {
+    return router.getChannel(volumeId).call(new VolumeRequest.AttachVolume(volumeId, hostId));
+  }
+
+  @Override
+  public CompletableFuture<Void> detachVolume(String volumeId, String hostId) {
+    return router.getChannel(volumeId).call(new VolumeRequest.DetachVolume(volumeId, hostId));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteVolume(String volumeId) {
+    return router.getChannel(volumeId).call(new VolumeRequest.DeleteVolume(volumeId));
+  }
+
+  /** Fails if any node does, since a partial list would make existing volumes look deleted. */
+  @Override
+  public CompletableFuture<List<VolumeDescription>> listVolumes() {
+    CompletableFuture<List<VolumeDescription>> result =
+        CompletableFuture.completedFuture(List.of());
+    for (VolumeChannel channel : router.getChannels()) {
+      result =
+          result.thenCombine(
+              channel.call(
+                  new VolumeRequest.ListVolumes(),
+                  VolumeResponse.Listed.class,
+                  VolumeResponse.Listed::volumes),
+              (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+    }
+    return result;
+  }
+}

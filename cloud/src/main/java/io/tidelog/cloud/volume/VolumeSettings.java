@@ -1,0 +1,35 @@
+package io.tidelog.cloud.volume;
+
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
+import java.util.List;
+
+/** The settings of the volume service's clients. */
+public final class VolumeSettings {
+  public static final Setting<List<Address>> SERVICE_ADDRESSES =
+      Setting.ofList(
+          "volume.service.addresses",
+          null,
+          "The RPC addresses of the volume service nodes, in the same order on every node. A volume id contains an index into this list, so only append to it.",
+          Address::parse);
+  public static final Setting<String> HOST_ID =
+      Setting.ofString(
+          "host.id",
+          "",
+          "The identity under which volumes are attached to this broker's host. Defaults to broker-<node.id>. It must not be in use on two machines at once.");
+  public static final Setting<String> LOCK_DIRECTORY =
+      Setting.ofString(
+          "volume.lock.directory",
+          "/tmp",
+          "The directory of the empty file whose locks keep two processes of one host from opening the same volume.");
+
+  private VolumeSettings() {}
+
+  /** Returns host.id, or its default. */
+  public static String getHostId(Settings settings) {
+    String hostId = settings.get(HOST_ID);
+    return hostId.isEmpty() ? "broker-" + settings.get(NodeSettings.NODE_ID) : hostId;
+  }
+}

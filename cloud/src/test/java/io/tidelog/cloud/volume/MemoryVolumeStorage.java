@@ -1,0 +1,100 @@
+package io.tidelog.cloud.volume;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.volume.service.VolumeState;
+import io.tidelog.cloud.volume.service.VolumeStorage;
+import io.tidelog.common.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** Sparse in-memory volumes. A write takes effect after a short random delay. */
+public final class MemoryVolumeStorage implements VolumeStorage {
+  private static final int BLOCK_SIZE_BYTES = BlockVolume.BLOCK_SIZE_BYTES;
+  private static final long MAX_WRITE_DELAY_NS = 300_000;
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Map<String, NavigableMap<Long, byte[]>> blocksByVolumeId = new HashMap<>();
+  private long readCount;
+  private long readBytes;
+  private long writeCount;
+  private long writtenBytes;
+
+  MemoryVolumeStorage(Scheduler scheduler, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  public long getReadCount() {
+    return readCount;
+  }
+
+  public long getReadBytes() {
+    return readBytes;
+  }
+
+  public long getWriteCount() {
+    return writeCount;
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /** Returns the live blocks of a volume by position, which a test may inspect or corrupt. */
+  public Map<Long, byte[]> getBlocks(String volumeId) {
+    return blocksByVolumeId.getOrDefault(volumeId, new TreeMap<>());
+  }
+
+  @Override
+  public void saveState(VolumeState state) {
+    blocksByVolumeId.putIfAbsent(state.volumeId(), new TreeMap<>());
+  }
+
+  @Override
+  public void deleteVolume(String volumeId) {
+    blocksByVolumeId.remove(volumeId);
+  }
+
+  @Override
+  public CompletableFuture<Void> write(String volumeId, long position, ByteBuf data) {
+    writeCount++;
+    writtenBytes += data.readableBytes();
+    return CompletableFuture.runAsync(
+        () -> {
+          for (int offset = 0; offset < data.readableBytes(); offset += BLOCK_SIZE_BYTES) {
+            byte[] block = new byte[BLOCK_SIZE_BYTES];
+            data.getBytes(data.readerIndex() + offset, block);
+            getExistingBlocks(volumeId).put(position + offset, block);
+          }
+        },
+        task -> scheduler.schedule(random.nextLong(MAX_WRITE_DELAY_NS), task));
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> read(String volumeId, long position, int sizeBytes) {
+    readCount++;
+    readBytes += sizeBytes;
+    return CompletableFuture.supplyAsync(
+        () -> {
+          ByteBuf data = Unpooled.wrappedBuffer(new byte[sizeBytes]);
+          getExistingBlocks(volumeId)
+              .subMap(position, position + sizeBytes)
+              .forEach(
+                  (blockPosition, block) -> data.setBytes((int) (blockPosition - position), block));
+          return data;
+        },
+        scheduler);
+  }
+
+  private NavigableMap<Long, byte[]> getExistingBlocks(String volumeId) {
+    return requireNonNull(blocksByVolumeId.get(volumeId), "The volume has been deleted");
+  }
+}
