@@ -1,17 +1,114 @@
 package io.tidelog.cli;
 
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.command.DownCommand;
+import io.tidelog.cli.command.DrainCommand;
+import io.tidelog.cli.command.FaultCommand;
+import io.tidelog.cli.command.MoveCommand;
+import io.tidelog.cli.command.RestartCommand;
+import io.tidelog.cli.command.ScaleCommand;
+import io.tidelog.cli.command.StatusCommand;
+import io.tidelog.cli.command.UpCommand;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.config.SettingsReference;
+import io.tidelog.cli.node.NodeCommand;
+import io.tidelog.common.settings.ConfigurationException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point of the command line. */
 @Command(
     name = "tidelog",
-    description = "A Kafka-protocol log whose brokers have no disks.",
-    mixinStandardHelpOptions = true)
+    header = "A Kafka-protocol log whose brokers have no disks.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      StatusCommand.class,
+      ScaleCommand.class,
+      DrainCommand.class,
+      MoveCommand.class,
+      RestartCommand.class,
+      FaultCommand.class,
+      SettingsReference.class
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Success",
+      "1:The operation failed or timed out",
+      "2:An invalid argument or setting, or a port in use"
+    },
+    footer =
+        "%nIn a checkout, `tidelog test` runs the linters and all tests, and `tidelog archive` builds the archive.")
 public final class TidelogCommand {
+  /** Read by the logging library whenever it creates a logger. */
+  public static final String LOG_LEVEL_PROPERTY = "org.slf4j.simpleLogger.log.io.tidelog";
+
+  private static final int HELP_WIDTH = 100;
+
   private TidelogCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new TidelogCommand()).execute(arguments));
+    System.getProperties().putIfAbsent(LOG_LEVEL_PROPERTY, "warn");
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    var commandLine = new CommandLine(new TidelogCommand());
+    for (Role role : List.of(Role.values()).reversed()) {
+      var nodeCommand = new CommandLine(new NodeCommand(role));
+      nodeCommand
+          .getCommandSpec()
+          .usageMessage()
+          .description("Runs one " + role.toString().replace('-', ' ') + " in the foreground.");
+      commandLine.addSubcommand(role.toString(), nodeCommand);
+    }
+    addHelpOptions(commandLine);
+    return commandLine
+        .addSubcommand(new HelpCommand())
+        .registerConverter(Role.class, Role::parse)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(HELP_WIDTH)
+        .setParameterExceptionHandler((exception, _) -> reportInvalidArguments(exception))
+        .setExecutionExceptionHandler(
+            (exception, failedCommand, _) -> reportFailure(exception, failedCommand));
+  }
+
+  private static void addHelpOptions(CommandLine commandLine) {
+    var specification = commandLine.getCommandSpec();
+    specification.version(
+        "tidelog "
+            + Objects.requireNonNullElse(
+                TidelogCommand.class.getPackage().getImplementationVersion(), "(not packaged)"));
+    if (specification.findOption("--help") == null) {
+      specification.mixinStandardHelpOptions(true);
+    }
+    specification.usageMessage().sortOptions(false).sortSynopsis(false);
+    commandLine.getSubcommands().values().forEach(TidelogCommand::addHelpOptions);
+  }
+
+  private static int reportInvalidArguments(ParameterException exception) {
+    CommandLine command = exception.getCommandLine();
+    command.getErr().println("tidelog: " + exception.getMessage());
+    UnmatchedArgumentException.printSuggestions(exception, command.getErr());
+    command.getErr().println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception exception, CommandLine command) throws Exception {
+    if (!(exception instanceof ConfigurationException
+        || exception instanceof OperationException
+        || exception instanceof UncheckedIOException)) {
+      throw exception;
+    }
+    command.getErr().println("tidelog: " + exception.getMessage());
+    return exception instanceof ConfigurationException ? ExitCode.USAGE : ExitCode.SOFTWARE;
   }
 }

@@ -1,0 +1,187 @@
+package io.tidelog.cli.admin;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.RpcControllerClient;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.ControllerClient;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.Query;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/**
+ * Blocking administrative operations on a cluster's controllers. Thread-safe. Failures are
+ * OperationExceptions.
+ */
+public final class ClusterAdmin implements AutoCloseable {
+  private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofSeconds(30);
+
+  private final EventLoopGroup group = Transport.createGroup("admin", 1);
+  private final RpcControllerClient client;
+  private final Duration callTimeout;
+  private ClusterView view = ClusterView.EMPTY;
+
+  public ClusterAdmin(Settings settings) {
+    this(settings, DEFAULT_CALL_TIMEOUT);
+  }
+
+  /** {@code callTimeout} limits how long each call waits for a controller leader's answer. */
+  public ClusterAdmin(Settings settings, Duration callTimeout) {
+    this.callTimeout = callTimeout;
+    client = new RpcControllerClient(settings, group.next());
+  }
+
+  public ControllerClient getClient() {
+    return client;
+  }
+
+  public <R> R query(Query<R> query) {
+    return awaitResult(client.query(query));
+  }
+
+  /** Returns the result of {@code command}, or throws if the controller refuses it. */
+  @CanIgnoreReturnValue
+  public CommandResult submit(Command command) {
+    CommandResult result = awaitResult(client.submit(command));
+    if (result.status() != CommandResult.Status.OK) {
+      throw new OperationException("The controller refused the command: " + result.message() + ".");
+    }
+    return result;
+  }
+
+  public ClusterStatus describeCluster() {
+    return query(new ClusterQuery.DescribeCluster());
+  }
+
+  /** Returns the current topics and owners. Later calls transfer only the changes. */
+  public synchronized ClusterView fetchView() {
+    view = view.applyUpdate(query(new ClusterQuery.GetUpdate(view.version())));
+    return view;
+  }
+
+  /** Starts to drain the brokers, and returns at once. */
+  public void requestDrain(List<Integer> brokerIds) {
+    submit(new OperatorCommand.DrainBrokers(brokerIds));
+  }
+
+  /**
+   * Drains the brokers, and returns once each has drained or failed. The partitions of a failed
+   * broker are taken over, so it needs no drain.
+   *
+   * @param checkCancellation runs between polls, and throws to stop waiting
+   */
+  public void drainBrokers(
+      List<Integer> brokerIds,
+      Duration timeout,
+      Consumer<String> progress,
+      Runnable checkCancellation) {
+    var reporter = new ProgressReporter(progress);
+    Polling.waitUntil(
+        "brokers " + brokerIds + " have drained, which needs the object store",
+        timeout,
+        () -> {
+          checkCancellation.run();
+          List<BrokerStatus> brokers =
+              describeCluster().brokers().stream()
+                  .filter(status -> brokerIds.contains(status.broker().brokerId()))
+                  .toList();
+          // A broker that registers again is ACTIVE again.
+          List<Integer> activeIds = listIds(brokers, Broker.Phase.ACTIVE);
+          if (!activeIds.isEmpty()) {
+            requestDrain(activeIds);
+          }
+          int remainingCount = activeIds.size() + listIds(brokers, Broker.Phase.DRAINING).size();
+          reporter.report(
+              "Draining %d of %d brokers: %d partitions to move, %s to upload"
+                  .formatted(
+                      remainingCount,
+                      brokerIds.size(),
+                      brokers.stream().mapToInt(BrokerStatus::partitionCount).sum(),
+                      TextFormats.formatBytes(
+                          brokers.stream().mapToLong(BrokerStatus::unuploadedBytes).sum())));
+          return remainingCount == 0;
+        });
+  }
+
+  /** Assigns a partition to a broker, and returns its id at once. */
+  @CanIgnoreReturnValue
+  public long requestMove(String topicName, int partitionIndex, int brokerId) {
+    Topic topic = fetchView().topicsByName().get(topicName);
+    if (topic == null) {
+      throw new OperationException("The cluster has no topic '" + topicName + "'.");
+    }
+    if (partitionIndex < 0 || partitionIndex >= topic.partitionCount()) {
+      throw new OperationException(
+          "Topic %s has partitions 0 to %d, not %d."
+              .formatted(topicName, topic.partitionCount() - 1, partitionIndex));
+    }
+    long partitionId = PartitionIds.of(topic.topicNumber(), partitionIndex);
+    submit(new TopicCommand.ReassignPartitions(Map.of(partitionId, brokerId)));
+    return partitionId;
+  }
+
+  /** Moves a partition, and returns once {@code brokerId} owns it. */
+  public void movePartition(String topicName, int partitionIndex, int brokerId, Duration timeout) {
+    long partitionId = requestMove(topicName, partitionIndex, brokerId);
+    Polling.waitUntil(
+        "broker " + brokerId + " owns " + topicName + "-" + partitionIndex,
+        timeout,
+        () -> {
+          ClusterView current = fetchView();
+          Partition partition = current.findPartition(partitionId);
+          if (partition == null) {
+            throw new OperationException("Topic " + topicName + " was deleted during the move.");
+          }
+          return current.getLeaderId(partition) == brokerId;
+        });
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    Transport.closeGroup(group);
+  }
+
+  private static List<Integer> listIds(List<BrokerStatus> brokers, Broker.Phase phase) {
+    return brokers.stream()
+        .map(BrokerStatus::broker)
+        .filter(broker -> broker.phase() == phase)
+        .map(Broker::brokerId)
+        .toList();
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.orTimeout(callTimeout.toMillis(), TimeUnit.MILLISECONDS).join();
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof TimeoutException)) {
+        throw new OperationException("The controller rejected the request: " + e.getMessage());
+      }
+      String lastError = client.getLastError();
+      throw new OperationException(
+          "No controller leader answered within "
+              + callTimeout.toSeconds()
+              + " s."
+              + (lastError == null ? "" : " Last error: " + lastError));
+    }
+  }
+}

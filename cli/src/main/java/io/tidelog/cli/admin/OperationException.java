@@ -1,0 +1,10 @@
+package io.tidelog.cli.admin;
+
+/** An administrative operation failed for a reason that its message explains to the operator. */
+public final class OperationException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public OperationException(String message) {
+    super(message);
+  }
+}

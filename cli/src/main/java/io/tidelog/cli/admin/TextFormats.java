@@ -1,0 +1,40 @@
+package io.tidelog.cli.admin;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Formats values for a terminal. */
+public final class TextFormats {
+  private static final List<String> BYTE_UNITS = List.of("KiB", "MiB", "GiB", "TiB", "PiB", "EiB");
+
+  private TextFormats() {}
+
+  public static String formatBytes(long sizeBytes) {
+    if (sizeBytes < 1024) {
+      return sizeBytes + " B";
+    }
+    int exponent = (63 - Long.numberOfLeadingZeros(sizeBytes)) / 10;
+    return String.format(
+        Locale.ROOT, "%.1f %s", sizeBytes / Math.pow(1024, exponent), BYTE_UNITS.get(exponent - 1));
+  }
+
+  /** Aligns {@code rows}, which have equal lengths, in columns. */
+  public static String formatTable(List<List<String>> rows) {
+    String rowFormat =
+        IntStream.range(0, rows.getFirst().size())
+            .mapToObj(
+                column ->
+                    "%-"
+                        + rows.stream()
+                            .mapToInt(row -> row.get(column).length())
+                            .max()
+                            .orElseThrow()
+                        + "s")
+            .collect(Collectors.joining("  "));
+    return rows.stream()
+        .map(row -> String.format(rowFormat, row.toArray()).stripTrailing() + "\n")
+        .collect(Collectors.joining());
+  }
+}

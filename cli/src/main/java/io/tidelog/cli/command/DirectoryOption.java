@@ -1,0 +1,29 @@
+package io.tidelog.cli.command;
+
+import io.tidelog.cli.local.ClusterDirectory;
+import io.tidelog.cli.local.LocalCluster;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The option that selects a local cluster. */
+public final class DirectoryOption {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "The directory of the local cluster. Default: .tidelog")
+  private @Nullable Path path;
+
+  boolean isSpecified() {
+    return path != null;
+  }
+
+  ClusterDirectory getDirectory() {
+    return new ClusterDirectory(path == null ? Path.of(".tidelog") : path);
+  }
+
+  /** Opens the cluster, which reports progress on standard error. */
+  LocalCluster openCluster() {
+    return LocalCluster.open(getDirectory().path()).withProgress(System.err::println);
+  }
+}

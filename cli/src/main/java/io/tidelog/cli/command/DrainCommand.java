@@ -1,0 +1,36 @@
+package io.tidelog.cli.command;
+
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.local.LocalCluster;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Retires brokers. */
+@Command(
+    name = "drain",
+    description = "Moves all partitions off the brokers, which then upload their data and exit.")
+public final class DrainCommand implements Runnable {
+  @Parameters(paramLabel = "ID", arity = "1..*", description = "The ids of the brokers.")
+  private List<Integer> brokerIds = new ArrayList<>();
+
+  @Mixin private TargetOptions target = new TargetOptions();
+  @Mixin private TimeoutOption timeoutOption = new TimeoutOption();
+
+  @Override
+  public void run() {
+    LocalCluster cluster = target.findLocalCluster();
+    if (cluster != null) {
+      cluster.drain(brokerIds, timeoutOption.getTimeout());
+    } else {
+      try (var admin = new ClusterAdmin(target.loadSettings())) {
+        // Fails for an unknown id.
+        admin.requestDrain(brokerIds);
+        admin.drainBrokers(brokerIds, timeoutOption.getTimeout(), System.err::println, () -> {});
+      }
+    }
+    System.out.println("Drained brokers " + brokerIds + ".");
+  }
+}

@@ -1,0 +1,11 @@
+package io.tidelog.cli.command;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands that inject faults. */
+@Command(
+    name = "fault",
+    description = "Injects a fault into a stand-in service.",
+    synopsisSubcommandLabel = "SERVICE",
+    subcommands = ObjectFaultCommand.class)
+public final class FaultCommand {}

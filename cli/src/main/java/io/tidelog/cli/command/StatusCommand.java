@@ -1,0 +1,103 @@
+package io.tidelog.cli.command;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.status.StatusCollector;
+import io.tidelog.cli.status.StatusReport;
+import io.tidelog.cloud.object.ObjectStoreSettings;
+import io.tidelog.emulator.object.ObjectUsage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints the state of a cluster. */
+@Command(
+    name = "status",
+    description = "Shows the nodes, their partitions and the object store's usage.")
+public final class StatusCommand implements Callable<Integer> {
+  @Option(names = "--json", description = "Prints JSON.")
+  private boolean json;
+
+  @Option(
+      names = "--check",
+      description =
+          "Exits with code 1 unless every partition is available and every local node is running.")
+  private boolean check;
+
+  @Mixin private TargetOptions target = new TargetOptions();
+
+  @Override
+  public Integer call() throws JsonProcessingException {
+    LocalCluster cluster = target.findLocalCluster();
+    StatusReport report =
+        cluster != null
+            ? StatusCollector.collectLocal(cluster)
+            : StatusCollector.collectRemote(
+                target.loadSettings(), target.hasSetting(ObjectStoreSettings.ENDPOINTS));
+    if (json) {
+      System.out.println(
+          new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(report));
+    } else {
+      printText(report);
+    }
+    boolean isHealthy =
+        report.cluster() != null
+            && report.cluster().unavailablePartitionCount() == 0
+            && (cluster == null
+                || report.nodes().stream()
+                    .allMatch(node -> node.state() == StatusReport.State.RUNNING));
+    return check && !isHealthy ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  private static void printText(StatusReport report) {
+    System.out.println("Bootstrap     " + report.bootstrap());
+    if (report.console() != null) {
+      System.out.println("Console       " + report.console());
+    }
+    StatusReport.Totals totals = report.cluster();
+    if (totals != null) {
+      System.out.printf(
+          "Partitions    %d in %d topics, %d unavailable, %d moving%n",
+          totals.partitionCount(),
+          totals.topicCount(),
+          totals.unavailablePartitionCount(),
+          totals.movingPartitionCount());
+    }
+    ObjectUsage usage = report.objectStore();
+    if (usage != null) {
+      System.out.printf(
+          Locale.ROOT,
+          "Object store  %s in %d objects, %d PUTs, %d GETs, $%.4f%n",
+          TextFormats.formatBytes(usage.storedBytes()),
+          usage.objectCount(),
+          usage.putCount(),
+          usage.getCount(),
+          usage.costUsd());
+    }
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("ROLE", "ID", "PID", "STATE", "ADDRESS", "PARTITIONS", "UNUPLOADED"));
+    for (StatusReport.NodeStatus node : report.nodes()) {
+      rows.add(
+          List.of(
+              node.role(),
+              String.valueOf(node.id()),
+              Objects.toString(node.pid(), "-"),
+              node.state().toString(),
+              node.address(),
+              Objects.toString(node.partitionCount(), "-"),
+              node.unuploadedBytes() == null
+                  ? "-"
+                  : TextFormats.formatBytes(node.unuploadedBytes())));
+    }
+    System.out.print("\n" + TextFormats.formatTable(rows));
+    report.warnings().forEach(System.err::println);
+  }
+}

@@ -1,0 +1,62 @@
+package io.tidelog.cli.command;
+
+import io.tidelog.cli.config.SettingsCatalog;
+import io.tidelog.cli.config.SettingsOptions;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerClientSettings;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that select the local or remote cluster of an administrative command. */
+public final class TargetOptions {
+  private static final String CONTROLLERS_KEY = ControllerClientSettings.CONTROLLER_ADDRESSES.key();
+  @Mixin private DirectoryOption directoryOption = new DirectoryOption();
+
+  @Option(
+      names = "--controllers",
+      paramLabel = "HOST:PORT,...",
+      description =
+          "The controllers of a remote cluster. Its other settings, such as cluster.secret, come from --config, --set or the environment.")
+  private @Nullable String controllerAddresses;
+
+  @Mixin private SettingsOptions settingsOptions = new SettingsOptions();
+
+  /** Returns the local cluster, or null if the options or the environment name a remote one. */
+  public @Nullable LocalCluster findLocalCluster() {
+    if (controllerAddresses != null && directoryOption.isSpecified()) {
+      throw new ConfigurationException(
+          "--dir selects a local cluster and --controllers a remote one. Use only one of them.");
+    }
+    return !directoryOption.isSpecified() && loadEntries().containsKey(CONTROLLERS_KEY)
+        ? null
+        : directoryOption.openCluster();
+  }
+
+  /** Returns the settings with which to reach the selected cluster and its services. */
+  public Settings loadSettings() {
+    LocalCluster cluster = findLocalCluster();
+    Map<String, String> entries =
+        new HashMap<>(cluster == null ? Map.of() : cluster.getClientEntries());
+    entries.putAll(loadEntries());
+    return new Settings(entries);
+  }
+
+  boolean hasSetting(Setting<?> setting) {
+    return loadEntries().containsKey(setting.key());
+  }
+
+  private Map<String, String> loadEntries() {
+    Map<String, String> entries = settingsOptions.loadEntries(System.getenv(), key -> key);
+    if (controllerAddresses != null) {
+      SettingsCatalog.validateEntry(CONTROLLERS_KEY, controllerAddresses, "--controllers");
+      entries.put(CONTROLLERS_KEY, controllerAddresses);
+    }
+    return entries;
+  }
+}

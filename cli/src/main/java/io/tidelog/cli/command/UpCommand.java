@@ -1,0 +1,199 @@
+package io.tidelog.cli.command;
+
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.config.SettingsOptions;
+import io.tidelog.cli.local.AutoscaleRange;
+import io.tidelog.cli.local.ClusterDefinition;
+import io.tidelog.cli.local.ClusterDirectory;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.local.NodeId;
+import io.tidelog.common.settings.ConfigurationException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Starts or resumes a local cluster. */
+@Command(
+    name = "up",
+    description = "Starts or resumes a local cluster on 127.0.0.1.",
+    footer =
+        "%nThe cluster keeps its size and settings for the next `up`. Without --detach, Ctrl-C stops it.")
+public final class UpCommand implements Runnable {
+  private static final int DEFAULT_PORT = 9092;
+  private static final int DEFAULT_NODE_COUNT = 3;
+  private static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
+
+  @Mixin private DirectoryOption directoryOption = new DirectoryOption();
+
+  @Option(names = "--brokers", paramLabel = "N", description = "The number of brokers. Default: 3")
+  private @Nullable Integer brokerCount;
+
+  @Option(
+      names = "--controllers",
+      paramLabel = "N",
+      description = "The number of controllers of a new cluster, 1 or 3. Default: 3")
+  private @Nullable Integer controllerCount;
+
+  @Option(
+      names = "--volume-services",
+      paramLabel = "N",
+      description = "The number of volume services of a new cluster. Default: 1")
+  private @Nullable Integer volumeServiceCount;
+
+  @Option(
+      names = "--object-services",
+      paramLabel = "N",
+      description = "The number of object services of a new cluster. Default: 1")
+  private @Nullable Integer objectServiceCount;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description =
+          "The bootstrap port of a new cluster, which uses only ports P to P+999. Default: 9092")
+  private @Nullable Integer port;
+
+  @Option(
+      names = "--autoscale",
+      paramLabel = "MIN:MAX",
+      description =
+          "Lets the controller start and drain brokers to follow the load. `off` ends that.")
+  private @Nullable String autoscaleText;
+
+  @Option(
+      names = "--detach",
+      description = "Returns once the cluster is ready, and leaves it running.")
+  private boolean detach;
+
+  @Mixin private SettingsOptions settingsOptions = new SettingsOptions();
+
+  @Override
+  public void run() {
+    long startNs = System.nanoTime();
+    ClusterDirectory directory = directoryOption.getDirectory();
+    Map<String, String> settings =
+        settingsOptions.loadEntries(System.getenv(), ClusterDefinition::removeScope);
+    int initialBrokerCount = Objects.requireNonNullElse(brokerCount, DEFAULT_NODE_COUNT);
+    ClusterDefinition.validateNodeCount(Role.BROKER, initialBrokerCount);
+    if (autoscaleText != null) {
+      AutoscaleRange range = AutoscaleRange.parse(autoscaleText);
+      settings.putAll(range.toSettings());
+      initialBrokerCount = range.selectInitialCount(brokerCount, DEFAULT_NODE_COUNT);
+    }
+    LocalCluster cluster =
+        (directory.hasCluster()
+                ? openCluster(settings)
+                : createCluster(directory, initialBrokerCount, settings))
+            .withProgress(System.err::println);
+
+    // A failure or a signal stops the cluster, unless it was already running detached.
+    var stopHook = new Thread(cluster::stop, "shutdown");
+    boolean wasRunning = cluster.getNodes().stream().anyMatch(LocalNode::isRunning);
+    if (!wasRunning) {
+      Runtime.getRuntime().addShutdownHook(stopHook);
+    }
+    cluster.start();
+    if (brokerCount != null && brokerCount != cluster.getNodes(Role.BROKER).size()) {
+      cluster.scale(brokerCount);
+    }
+    printSummary(cluster, Duration.ofNanos(System.nanoTime() - startNs));
+    if (!detach) {
+      if (wasRunning) {
+        Runtime.getRuntime().addShutdownHook(stopHook);
+      }
+      monitorNodes(cluster);
+    }
+    removeHook(stopHook);
+  }
+
+  private LocalCluster createCluster(
+      ClusterDirectory directory, int initialBrokerCount, Map<String, String> settings) {
+    return LocalCluster.create(
+        directory.path(),
+        ClusterDefinition.of(
+                Objects.requireNonNullElse(port, DEFAULT_PORT),
+                initialBrokerCount,
+                Objects.requireNonNullElse(controllerCount, DEFAULT_NODE_COUNT),
+                settings)
+            .withNodeCount(Role.VOLUME_SERVICE, Objects.requireNonNullElse(volumeServiceCount, 1))
+            .withNodeCount(Role.OBJECT_SERVICE, Objects.requireNonNullElse(objectServiceCount, 1)));
+  }
+
+  private LocalCluster openCluster(Map<String, String> settings) {
+    LocalCluster cluster = directoryOption.openCluster();
+    ClusterDefinition definition = cluster.getDefinition();
+    requireUnchanged("--port", port, definition.basePort());
+    requireUnchanged(
+        "--controllers", controllerCount, definition.listNodes(Role.CONTROLLER).size());
+    requireUnchanged(
+        "--volume-services", volumeServiceCount, definition.listNodes(Role.VOLUME_SERVICE).size());
+    requireUnchanged(
+        "--object-services", objectServiceCount, definition.listNodes(Role.OBJECT_SERVICE).size());
+    if (!definition.withSettings(settings).equals(definition)
+        && cluster.getNodes().stream().anyMatch(LocalNode::isRunning)) {
+      System.err.println("Running nodes keep their settings until they restart.");
+    }
+    settings.forEach(cluster::setOverride);
+    return cluster;
+  }
+
+  private void requireUnchanged(String option, @Nullable Integer requested, int stored) {
+    if (requested != null && requested != stored) {
+      throw new ConfigurationException(
+          "The cluster in %s was created with %s %d, which cannot change to %d. Omit the option, or create another cluster with --dir."
+              .formatted(directoryOption.getDirectory().path(), option, stored, requested));
+    }
+  }
+
+  private void printSummary(LocalCluster cluster, Duration elapsed) {
+    System.out.printf(
+        Locale.ROOT,
+        """
+        Tidelog is ready after %.1f s.
+          Bootstrap  %s
+          Console    %s
+          Directory  %s
+        %s stops the cluster and keeps its data.
+        """,
+        elapsed.toMillis() / 1000.0,
+        cluster.getBootstrap(),
+        cluster.getConsoleUrl(),
+        cluster.getDirectory().path(),
+        detach ? "`tidelog down`" : "Ctrl-C");
+  }
+
+  /** Reports the nodes that exit, until the cluster is stopped. */
+  private static void monitorNodes(LocalCluster cluster) {
+    Set<NodeId> runningIds = new HashSet<>();
+    while (!cluster.getDirectory().isStopped()) {
+      for (LocalNode node : cluster.getNodes()) {
+        NodeId id = node.getId();
+        if (node.isRunning()) {
+          runningIds.add(id);
+        } else if (runningIds.remove(id) && !cluster.getDirectory().isStopped()) {
+          System.err.printf(
+              "%s has exited (log: %s). `tidelog restart %s %d` starts it again.%n",
+              id, node.getLogFile(), id.role(), id.id());
+        }
+      }
+      Polling.sleep(MONITOR_INTERVAL);
+    }
+  }
+
+  private static void removeHook(Thread hook) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException e) {
+      // A signal has started the hook, and the JVM exits when it returns.
+    }
+  }
+}

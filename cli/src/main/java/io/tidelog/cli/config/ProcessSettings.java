@@ -1,0 +1,56 @@
+package io.tidelog.cli.config;
+
+import io.tidelog.common.settings.Setting;
+import java.util.List;
+import java.util.Locale;
+
+/** Settings of the process around a node. */
+public final class ProcessSettings {
+  private static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug", "trace");
+  public static final Setting<Integer> HTTP_PORT =
+      Setting.ofInt(
+          "http.port",
+          9094,
+          1,
+          65535,
+          "The port of /metrics and /health, and of a controller's console.");
+  public static final Setting<String> LOG_LEVEL =
+      Setting.of(
+          "log.level",
+          "info",
+          "The lowest level that is logged to standard error: error, warn, info, debug or trace.",
+          ProcessSettings::parseLogLevel);
+  public static final Setting<Long> SHUTDOWN_TIMEOUT_MS =
+      Setting.ofLong(
+          "shutdown.timeout.ms",
+          120_000,
+          0,
+          86_400_000,
+          "How long a node prepares its stop after SIGTERM, which for a broker is a drain, before it exits regardless.");
+  public static final Setting<List<String>> JVM_OPTIONS =
+      Setting.of(
+          "jvm.options",
+          "",
+          "JVM options, separated by spaces. They follow the role's own options, and so override them.",
+          ProcessSettings::splitWords);
+  public static final Setting<List<String>> LAUNCH_PREFIX =
+      Setting.of(
+          "launch.prefix",
+          "",
+          "Local cluster only: a command, separated by spaces, that executes the node's JVM, such as `taskset -c 0-3`.",
+          ProcessSettings::splitWords);
+
+  private ProcessSettings() {}
+
+  private static String parseLogLevel(String text) {
+    String level = text.toLowerCase(Locale.ROOT);
+    if (!LOG_LEVELS.contains(level)) {
+      throw new IllegalArgumentException("expected one of " + LOG_LEVELS);
+    }
+    return level;
+  }
+
+  private static List<String> splitWords(String text) {
+    return text.isEmpty() ? List.of() : List.of(text.split("\\s+", -1));
+  }
+}

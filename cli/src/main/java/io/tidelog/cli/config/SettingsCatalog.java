@@ -1,0 +1,109 @@
+package io.tidelog.cli.config;
+
+import io.tidelog.cloud.object.ObjectStoreSettings;
+import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.cloud.volume.service.VolumeModelSettings;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.ControllerSettings;
+import io.tidelog.controller.client.ControllerClientSettings;
+import io.tidelog.emulator.object.ObjectServiceSettings;
+import io.tidelog.rpc.RpcSettings;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.commons.text.similarity.LevenshteinDistance;
+import org.jspecify.annotations.Nullable;
+
+/** Every setting of every role. All roles accept all keys, so that nodes can share a file. */
+public final class SettingsCatalog {
+  /** A part of the settings reference, with the classes whose constants define its settings. */
+  public record Section(String title, List<Class<?>> definingClasses) {
+    public List<Setting<?>> listSettings() {
+      return definingClasses.stream()
+          .flatMap(type -> Arrays.stream(type.getFields()))
+          .filter(
+              field -> field.getType() == Setting.class && Modifier.isStatic(field.getModifiers()))
+          .<Setting<?>>map(SettingsCatalog::readConstant)
+          .sorted(Comparator.comparing(Setting::key))
+          .toList();
+    }
+  }
+
+  public static final List<Section> SECTIONS =
+      List.of(
+          new Section(
+              "All roles", List.of(NodeSettings.class, ProcessSettings.class, RpcSettings.class)),
+          new Section(
+              "Access to the controllers and the cloud",
+              List.of(
+                  ControllerClientSettings.class, VolumeSettings.class, ObjectStoreSettings.class)),
+          new Section("Controller", List.of(ControllerSettings.class)),
+          new Section("Volume service", List.of(VolumeModelSettings.class)),
+          new Section("Object service", List.of(ObjectServiceSettings.class)));
+
+  private static final int MAX_SUGGESTION_DISTANCE = 3;
+  private static final Map<String, Setting<?>> SETTING_BY_KEY =
+      SECTIONS.stream()
+          .flatMap(section -> section.listSettings().stream())
+          .collect(Collectors.toUnmodifiableMap(Setting::key, setting -> setting));
+
+  private SettingsCatalog() {}
+
+  public static @Nullable Setting<?> findSetting(String key) {
+    return SETTING_BY_KEY.get(key);
+  }
+
+  /** Returns the known key that {@code key} probably misspells or abbreviates. */
+  public static Optional<String> suggestKey(String key) {
+    String normalizedKey = key.toLowerCase(Locale.ROOT).replaceAll("[_-]", ".");
+    Function<String, Integer> getDistance =
+        knownKey -> LevenshteinDistance.getDefaultInstance().apply(normalizedKey, knownKey);
+    return SETTING_BY_KEY.keySet().stream()
+        .filter(
+            knownKey ->
+                getDistance.apply(knownKey) <= MAX_SUGGESTION_DISTANCE
+                    || (normalizedKey.contains(".") && knownKey.startsWith(normalizedKey)))
+        .min(Comparator.comparing(getDistance).thenComparing(Comparator.naturalOrder()));
+  }
+
+  /**
+   * Throws ConfigurationException, prefixed with {@code source}, unless the key is known and the
+   * value valid.
+   */
+  public static void validateEntry(String key, String value, String source) {
+    Setting<?> setting = findSetting(key);
+    if (setting == null) {
+      throw new ConfigurationException(
+          source
+              + ": Unknown setting "
+              + key
+              + ". "
+              + suggestKey(key)
+                  .map(suggestion -> "Did you mean " + suggestion + "?")
+                  .orElse("`tidelog settings` lists all settings."));
+    }
+    try {
+      new Settings(Map.of(key, value)).get(setting);
+    } catch (ConfigurationException e) {
+      throw new ConfigurationException(source + ": " + e.getMessage());
+    }
+  }
+
+  private static Setting<?> readConstant(Field field) {
+    try {
+      return (Setting<?>) field.get(null);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("Cannot read " + field, e);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.tidelog.cli.local;
+
+import io.tidelog.cli.config.Role;
+import io.tidelog.common.settings.ConfigurationException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The nodes and settings of a local cluster, as stored in its directory.
+ *
+ * @param nodeIds the ids of each role's nodes, in ascending order
+ * @param settings keyed by {@code KEY}, {@code ROLE/KEY} or {@code ROLE-ID/KEY}; the narrowest
+ *     scope applies
+ */
+public record ClusterDefinition(
+    int formatVersion,
+    int basePort,
+    Map<Role, List<Integer>> nodeIds,
+    Map<String, String> settings) {
+  private static final int FORMAT_VERSION = 1;
+  private static final int SECRET_SIZE_BYTES = 24;
+
+  public ClusterDefinition {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new ConfigurationException(
+          "The cluster has formatVersion="
+              + formatVersion
+              + ", but this release reads "
+              + FORMAT_VERSION
+              + ".");
+    }
+  }
+
+  /**
+   * Defines a cluster with one node of each service, and with new secrets unless {@code settings}
+   * has them.
+   */
+  public static ClusterDefinition of(
+      int basePort, int brokerCount, int controllerCount, Map<String, String> settings) {
+    Map<String, String> secrets =
+        Map.of(
+            "cluster.secret",
+            generateSecret(),
+            "object.access.key",
+            generateSecret(),
+            "object.secret.key",
+            generateSecret());
+    return new ClusterDefinition(FORMAT_VERSION, basePort, Map.of(), secrets)
+        .withNodeCount(Role.VOLUME_SERVICE, 1)
+        .withNodeCount(Role.OBJECT_SERVICE, 1)
+        .withNodeCount(Role.CONTROLLER, controllerCount)
+        .withNodeCount(Role.BROKER, brokerCount)
+        .withSettings(settings);
+  }
+
+  /** Returns the key of the setting that {@code scopedKey} sets. */
+  public static String removeScope(String scopedKey) {
+    int separatorIndex = scopedKey.indexOf('/');
+    if (separatorIndex >= 0) {
+      try {
+        Role.parse(scopedKey.substring(0, separatorIndex).replaceFirst("-(0|[1-9]\\d{0,2})$", ""));
+      } catch (IllegalArgumentException e) {
+        throw new ConfigurationException(
+            "Invalid scope in " + scopedKey + ": " + e.getMessage() + ".");
+      }
+    }
+    return scopedKey.substring(separatorIndex + 1);
+  }
+
+  /**
+   * Throws ConfigurationException unless a local cluster can have {@code count} nodes of {@code
+   * role}.
+   */
+  public static void validateNodeCount(Role role, int count) {
+    int maxCount = PortLayout.getMaxNodeCount(role);
+    if (count < 1 || count > maxCount) {
+      throw new ConfigurationException(
+          "Invalid number of " + role + "s " + count + ": expected 1 to " + maxCount + ".");
+    }
+  }
+
+  public List<NodeId> listNodes(Role role) {
+    return nodeIds.getOrDefault(role, List.of()).stream().map(id -> new NodeId(role, id)).toList();
+  }
+
+  public List<NodeId> listNodes() {
+    return Arrays.stream(Role.values()).flatMap(role -> listNodes(role).stream()).toList();
+  }
+
+  public ClusterDefinition withNodeCount(Role role, int count) {
+    validateNodeCount(role, count);
+    return withNodeIds(role, IntStream.range(0, count).boxed());
+  }
+
+  public ClusterDefinition withSettings(Map<String, String> changes) {
+    Map<String, String> merged = new TreeMap<>(settings);
+    merged.putAll(changes);
+    return new ClusterDefinition(formatVersion, basePort, nodeIds, merged);
+  }
+
+  ClusterDefinition withBrokers(Collection<Integer> addedIds) {
+    return withNodeIds(
+        Role.BROKER,
+        Stream.concat(listNodes(Role.BROKER).stream().map(NodeId::id), addedIds.stream()));
+  }
+
+  ClusterDefinition withoutBrokers(Collection<Integer> removedIds) {
+    return withNodeIds(
+        Role.BROKER,
+        listNodes(Role.BROKER).stream().map(NodeId::id).filter(id -> !removedIds.contains(id)));
+  }
+
+  private ClusterDefinition withNodeIds(Role role, Stream<Integer> ids) {
+    Map<Role, List<Integer>> changed = new TreeMap<>(nodeIds);
+    changed.put(role, ids.distinct().sorted().toList());
+    return new ClusterDefinition(formatVersion, basePort, changed, settings);
+  }
+
+  private static String generateSecret() {
+    byte[] secret = new byte[SECRET_SIZE_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return HexFormat.of().formatHex(secret);
+  }
+}

@@ -1,0 +1,261 @@
+package io.tidelog.cli.local;
+
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.admin.ProgressReporter;
+import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.config.SettingsCatalog;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Settings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of processes on this machine. Its state is in its directory, so any thread or process
+ * may open and operate it, and it outlives the process that started it.
+ */
+public final class LocalCluster {
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(10);
+
+  private final ClusterDirectory directory;
+  private final Consumer<String> progress;
+
+  private LocalCluster(ClusterDirectory directory, Consumer<String> progress) {
+    this.directory = directory;
+    this.progress = progress;
+  }
+
+  /** Creates a cluster without starting it. Writes nothing if one of its ports is in use. */
+  public static LocalCluster create(Path path, ClusterDefinition definition) {
+    var directory = new ClusterDirectory(path);
+    PortCheck.requireFreePorts(
+        new NodeConfigurator(directory, definition), definition.listNodes(), true);
+    directory.createDefinition(definition);
+    return open(path);
+  }
+
+  public static LocalCluster open(Path path) {
+    var cluster = new LocalCluster(new ClusterDirectory(path), _ -> {});
+    cluster.getDefinition();
+    return cluster;
+  }
+
+  /** Returns a handle to this cluster that reports the progress of its operations line by line. */
+  public LocalCluster withProgress(Consumer<String> listener) {
+    return new LocalCluster(directory, listener);
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  public ClusterDefinition getDefinition() {
+    return directory.readDefinition();
+  }
+
+  /** Returns the address on which every running broker accepts clients. */
+  public String getBootstrap() {
+    return NodeConfigurator.HOST + ":" + getDefinition().basePort();
+  }
+
+  /** Returns the settings, secrets included, for clients of the controllers and the services. */
+  public Settings getClientSettings() {
+    return new Settings(getClientEntries());
+  }
+
+  public Map<String, String> getClientEntries() {
+    return new NodeConfigurator(directory, getDefinition()).getClientEntries();
+  }
+
+  public List<LocalNode> getNodes() {
+    return toNodes(getDefinition().listNodes());
+  }
+
+  public List<LocalNode> getNodes(Role role) {
+    return toNodes(getDefinition().listNodes(role));
+  }
+
+  public LocalNode getNode(Role role, int id) {
+    List<NodeId> nodes = getDefinition().listNodes(role);
+    var node = new NodeId(role, id);
+    if (!nodes.contains(node)) {
+      throw new ConfigurationException(
+          "The cluster has no "
+              + role
+              + " "
+              + id
+              + ". The ids of its "
+              + role
+              + "s are "
+              + nodes.stream().map(NodeId::id).toList()
+              + ".");
+    }
+    return new LocalNode(directory, node);
+  }
+
+  /** Returns the console of the first running controller. */
+  public String getConsoleUrl() {
+    List<LocalNode> controllers = getNodes(Role.CONTROLLER);
+    return "http://"
+        + controllers.stream()
+            .filter(LocalNode::isRunning)
+            .findFirst()
+            .orElse(controllers.getFirst())
+            .getAddress(ProcessSettings.HTTP_PORT)
+        + "/";
+  }
+
+  /**
+   * Stores a setting, which a node applies at its next start. See {@link ClusterDefinition} for
+   * scopes.
+   */
+  public void setOverride(String scopedKey, String value) {
+    SettingsCatalog.validateEntry(ClusterDefinition.removeScope(scopedKey), value, "Override");
+    directory.updateDefinition(definition -> definition.withSettings(Map.of(scopedKey, value)));
+  }
+
+  /** Starts each node that is not running, and waits until all are ready. */
+  public void start() {
+    directory.setStopped(false);
+    startNodes(getDefinition().listNodes());
+  }
+
+  /**
+   * Stops every process and keeps the data. Brokers do not drain: their WALs are recovered at the
+   * next start.
+   */
+  public void stop() {
+    directory.setStopped(true);
+    List<LocalNode> nodes = toNodes(directory.listLaunchedNodes());
+    for (LocalNode node : nodes) {
+      if (node.getId().role() == Role.BROKER) {
+        node.requestKill();
+      } else {
+        node.requestTermination();
+      }
+    }
+    Polling.pollUntil(TERMINATION_TIMEOUT, () -> nodes.stream().noneMatch(LocalNode::isRunning));
+    nodes.forEach(LocalNode::kill);
+  }
+
+  /** Restarts a node, or starts it if it is not running. A drained broker joins the fleet again. */
+  public void restart(Role role, int id) {
+    directory.requireStarted();
+    var node = new NodeId(role, id);
+    if (role == Role.BROKER && directory.listLaunchedNodes().contains(node)) {
+      directory.updateDefinition(definition -> definition.withBrokers(List.of(id)));
+    }
+    getNode(role, id).terminate();
+    startNodes(List.of(node));
+  }
+
+  public void scale(int brokerCount) {
+    scale(brokerCount, DEFAULT_DRAIN_TIMEOUT);
+  }
+
+  /**
+   * Starts or drains brokers until {@code brokerCount} are running. Stopped brokers are the first
+   * to start or to be removed; then the lowest free ids start, or the highest ids drain.
+   */
+  public void scale(int brokerCount, Duration drainTimeout) {
+    ClusterDefinition.validateNodeCount(Role.BROKER, brokerCount);
+    directory.requireStarted();
+    List<Integer> currentIds =
+        getNodes(Role.BROKER).stream()
+            .collect(Collectors.partitioningBy(LocalNode::isRunning))
+            .entrySet()
+            .stream()
+            .sorted(Map.Entry.<Boolean, List<LocalNode>>comparingByKey().reversed())
+            .flatMap(group -> group.getValue().stream())
+            .map(node -> node.getId().id())
+            .toList();
+    List<Integer> targetIds =
+        Stream.concat(currentIds.stream(), IntStream.range(0, brokerCount).boxed())
+            .distinct()
+            .limit(brokerCount)
+            .toList();
+    directory.updateDefinition(definition -> definition.withBrokers(targetIds));
+    startNodes(targetIds.stream().map(id -> new NodeId(Role.BROKER, id)).toList());
+    if (currentIds.size() > brokerCount) {
+      drain(currentIds.subList(brokerCount, currentIds.size()), drainTimeout);
+    }
+  }
+
+  public void drain(List<Integer> brokerIds) {
+    drain(brokerIds, DEFAULT_DRAIN_TIMEOUT);
+  }
+
+  /** Drains the brokers, waits for their processes to exit, and removes them from the cluster. */
+  public void drain(List<Integer> brokerIds, Duration timeout) {
+    directory.requireStarted();
+    List<LocalNode> nodes = brokerIds.stream().map(id -> getNode(Role.BROKER, id)).toList();
+    if (getNodes(Role.BROKER).stream().allMatch(node -> brokerIds.contains(node.getId().id()))) {
+      throw new OperationException(
+          "Cannot drain brokers "
+              + brokerIds
+              + ": no broker would remain. `tidelog down` stops the cluster.");
+    }
+    try (var admin = new ClusterAdmin(getClientSettings())) {
+      admin.drainBrokers(brokerIds, timeout, progress, directory::requireStarted);
+    }
+    // A drained broker holds nothing and exits by itself, unless it is paused or cut off.
+    Polling.pollUntil(TERMINATION_TIMEOUT, () -> nodes.stream().noneMatch(LocalNode::isRunning));
+    nodes.forEach(LocalNode::kill);
+    directory.updateDefinition(definition -> definition.withoutBrokers(brokerIds));
+  }
+
+  private void startNodes(List<NodeId> ids) {
+    List<NodeId> stoppedIds =
+        toNodes(ids).stream().filter(node -> !node.isRunning()).map(LocalNode::getId).toList();
+    PortCheck.requireFreePorts(
+        new NodeConfigurator(directory, getDefinition()),
+        stoppedIds,
+        getNodes(Role.BROKER).stream().noneMatch(LocalNode::isRunning));
+    toNodes(stoppedIds).forEach(LocalNode::start);
+    Set<NodeId> launchedIds = new HashSet<>(stoppedIds);
+    List<LocalNode> pendingNodes = new ArrayList<>(toNodes(ids));
+    var reporter = new ProgressReporter(progress);
+    boolean isReady =
+        Polling.pollUntil(
+            LocalNode.READY_TIMEOUT,
+            () -> {
+              for (LocalNode node : pendingNodes) {
+                // A process that was killed just before this call may have been counted as running.
+                if (!node.isRunning() && launchedIds.add(node.getId())) {
+                  node.start();
+                }
+                node.requireRunning();
+              }
+              pendingNodes.removeIf(LocalNode::isReady);
+              reporter.report(
+                  ids.size() - pendingNodes.size() + " of " + ids.size() + " nodes are ready");
+              return pendingNodes.isEmpty();
+            });
+    if (!isReady) {
+      throw new OperationException(
+          "Nodes "
+              + pendingNodes
+              + " are not ready after "
+              + LocalNode.READY_TIMEOUT.toSeconds()
+              + " s. See "
+              + pendingNodes.getFirst().getLogFile()
+              + ".");
+    }
+  }
+
+  private List<LocalNode> toNodes(List<NodeId> ids) {
+    return ids.stream().map(id -> new LocalNode(directory, id)).toList();
+  }
+}

@@ -1,0 +1,242 @@
+package io.tidelog.cli.local;
+
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.config.SettingsOptions;
+import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.cli.http.NodeHttpClient;
+import io.tidelog.cli.node.JvmOptions;
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node of a local cluster. It keeps no state in memory, so any thread or process may use it.
+ */
+public final class LocalNode {
+  /**
+   * Generous, because many JVMs may start at once on few cores. A node that exits fails at once.
+   */
+  static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+
+  private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
+  private static final int LOG_TAIL_SIZE_BYTES = 2000;
+
+  private final ClusterDirectory clusterDirectory;
+  private final NodeId id;
+  private final Path directory;
+  private final PidFile pidFile;
+
+  LocalNode(ClusterDirectory clusterDirectory, NodeId id) {
+    this.clusterDirectory = clusterDirectory;
+    this.id = id;
+    directory = clusterDirectory.getNodeDirectory(id);
+    pidFile = new PidFile(directory.resolve("pid"));
+  }
+
+  public NodeId getId() {
+    return id;
+  }
+
+  public @Nullable Long getPid() {
+    return pidFile.findProcess().map(ProcessHandle::pid).orElse(null);
+  }
+
+  public boolean isRunning() {
+    return pidFile.findProcess().isPresent();
+  }
+
+  public Path getLogFile() {
+    return directory.resolve("node.log");
+  }
+
+  public Path getDataDirectory() {
+    return Path.of(getSettings().get(NodeSettings.DATA_DIRECTORY));
+  }
+
+  /** Returns the settings of the node's next start. */
+  public Settings getSettings() {
+    return new Settings(getEntries());
+  }
+
+  /** Returns the address on which the node listens for {@code portSetting}. */
+  public Address getAddress(Setting<Integer> portSetting) {
+    Settings settings = getSettings();
+    String host = settings.get(NodeSettings.BIND_HOST);
+    return new Address(
+        host.equals("0.0.0.0") ? NodeConfigurator.HOST : host, settings.get(portSetting));
+  }
+
+  public NodeHttpClient.Health checkHealth() {
+    return isRunning()
+        ? NodeHttpClient.checkHealth(getAddress(ProcessSettings.HTTP_PORT))
+        : NodeHttpClient.Health.NOT_READY;
+  }
+
+  public boolean isReady() {
+    return checkHealth() == NodeHttpClient.Health.READY;
+  }
+
+  public MetricSamples scrapeMetrics() throws IOException {
+    return MetricSamples.parse(
+        NodeHttpClient.fetchText(getAddress(ProcessSettings.HTTP_PORT), "/metrics"));
+  }
+
+  /** Launches the process unless it is running, and returns without waiting for it. */
+  public void start() {
+    clusterDirectory.runWithLock(
+        () -> {
+          clusterDirectory.requireStarted();
+          if (!isRunning()) {
+            launchProcess();
+          }
+        });
+  }
+
+  /** Waits for the health endpoint. If the process exits, throws with the end of its log. */
+  public void waitUntilReady() {
+    Polling.waitUntil(
+        id + " is ready (log: " + getLogFile() + ")",
+        READY_TIMEOUT,
+        () -> {
+          requireRunning();
+          return isReady();
+        });
+  }
+
+  /** Stops the node in order if it is running, starts it, and waits until it is ready. */
+  public void restart() {
+    terminate();
+    start();
+    waitUntilReady();
+  }
+
+  /** Sends SIGTERM, on which a broker drains, and waits for the exit. */
+  public void terminate() {
+    requestTermination();
+    waitUntilExited(
+        EXIT_TIMEOUT.plusMillis(getSettings().get(ProcessSettings.SHUTDOWN_TIMEOUT_MS)));
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void kill() {
+    requestKill();
+    waitUntilExited(EXIT_TIMEOUT);
+  }
+
+  /** Sends SIGSTOP. */
+  public void pause() {
+    sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT. */
+  public void resume() {
+    sendSignal("CONT");
+  }
+
+  @Override
+  public String toString() {
+    return id.toString();
+  }
+
+  void requestTermination() {
+    pidFile.findProcess().ifPresent(ProcessHandle::destroy);
+    resume();
+  }
+
+  void requestKill() {
+    pidFile.findProcess().ifPresent(ProcessHandle::destroyForcibly);
+  }
+
+  void requireRunning() {
+    if (!isRunning()) {
+      clusterDirectory.requireStarted();
+      throw new OperationException(
+          id + " exited. The end of " + getLogFile() + ":\n" + readLogTail());
+    }
+  }
+
+  private Map<String, String> getEntries() {
+    return new NodeConfigurator(clusterDirectory, clusterDirectory.readDefinition())
+        .getNodeEntries(id);
+  }
+
+  private void launchProcess() throws IOException {
+    Map<String, String> entries = getEntries();
+    var settings = new Settings(entries);
+    var properties = new Properties();
+    properties.putAll(entries);
+    var text = new StringWriter();
+    properties.store(
+        text, "Written at each start from cluster.json. Change settings with `tidelog up --set`.");
+    Path settingsFile = Files.createDirectories(directory).resolve("node.properties");
+    ClusterDirectory.writePrivateFile(settingsFile, text.toString());
+
+    // A session of its own keeps the terminal's SIGINT and SIGHUP from the node.
+    List<String> command = new ArrayList<>(List.of("setsid"));
+    command.addAll(settings.get(ProcessSettings.LAUNCH_PREFIX));
+    command.addAll(
+        JavaCommand.create(
+            JvmOptions.forNode(id.role(), settings),
+            id.role().toString(),
+            "--config",
+            settingsFile.toString()));
+    var builder =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
+    builder
+        .environment()
+        .keySet()
+        .removeIf(name -> name.startsWith(SettingsOptions.ENVIRONMENT_PREFIX));
+    // By default glibc keeps up to eight arenas per core, each with its own freed memory.
+    builder.environment().put("MALLOC_ARENA_MAX", "2");
+    pidFile.recordProcess(builder.start().pid());
+  }
+
+  private void waitUntilExited(Duration timeout) {
+    Polling.waitUntil(id + " has exited", timeout, () -> !isRunning());
+  }
+
+  private void sendSignal(String signalName) {
+    Long pid = getPid();
+    if (pid != null) {
+      try {
+        // The JDK sends only SIGTERM and SIGKILL. The shell's builtin needs no procps package.
+        new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + pid).start().onExit().join();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private String readLogTail() {
+    try (var file = new RandomAccessFile(getLogFile().toFile(), "r")) {
+      byte[] tail = new byte[(int) Math.min(file.length(), LOG_TAIL_SIZE_BYTES)];
+      file.seek(file.length() - tail.length);
+      file.readFully(tail);
+      return new String(tail, StandardCharsets.UTF_8).strip();
+    } catch (IOException e) {
+      return e.toString();
+    }
+  }
+}

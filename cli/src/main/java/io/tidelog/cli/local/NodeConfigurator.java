@@ -1,0 +1,92 @@
+package io.tidelog.cli.local;
+
+import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.config.Role;
+import io.tidelog.common.settings.NodeSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Derives the settings of each node of a local cluster from its definition. */
+record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition) {
+  static final String HOST = "127.0.0.1";
+
+  /** Returns the settings with which any process reaches the controllers and the services. */
+  Map<String, String> getClientEntries() {
+    var ports = new PortLayout(definition.basePort());
+    Map<String, String> entries = new TreeMap<>();
+    entries.put("controller.addresses", joinAddresses(Role.CONTROLLER, "", ports::getRpcPort));
+    entries.put(
+        "volume.service.addresses", joinAddresses(Role.VOLUME_SERVICE, "", ports::getRpcPort));
+    entries.put(
+        "object.endpoints", joinAddresses(Role.OBJECT_SERVICE, "http://", ports::getProtocolPort));
+    definition
+        .settings()
+        .forEach(
+            (key, value) -> {
+              if (!key.contains("/")) {
+                entries.put(key, value);
+              }
+            });
+    return entries;
+  }
+
+  Map<String, String> getNodeEntries(NodeId node) {
+    Map<String, String> entries = new TreeMap<>();
+    entries.put(NodeSettings.NODE_ID.key(), String.valueOf(node.id()));
+    getDefaultPorts(node).forEach((key, port) -> entries.put(key, port.toString()));
+    if (node.role() != Role.BROKER) {
+      entries.put(
+          NodeSettings.DATA_DIRECTORY.key(),
+          directory.getNodeDirectory(node).resolve("data").toString());
+    }
+    if (node.role() == Role.CONTROLLER
+        && !definition.settings().getOrDefault("autoscale.max.brokers", "0").equals("0")) {
+      // The provisioner inherits the controller's working directory, nodes/ROLE-ID.
+      entries.put(
+          "autoscale.provisioner.command",
+          String.join(
+              ",", JavaCommand.create(JavaCommand.SHORT_RUN_OPTIONS, "scale", "--dir", "../..")));
+    }
+    entries.putAll(getClientEntries());
+    for (String scope : List.of(node.role() + "/", node + "/")) {
+      definition
+          .settings()
+          .forEach(
+              (key, value) -> {
+                if (key.startsWith(scope)) {
+                  entries.put(key.substring(scope.length()), value);
+                }
+              });
+    }
+    return entries;
+  }
+
+  /** Returns the ports that the node binds unless they are overridden, by setting key. */
+  Map<String, Integer> getDefaultPorts(NodeId node) {
+    var ports = new PortLayout(definition.basePort());
+    Map<String, Integer> portByKey =
+        new TreeMap<>(
+            switch (node.role()) {
+              case BROKER ->
+                  Map.of(
+                      "kafka.port",
+                      ports.getProtocolPort(node),
+                      "kafka.bootstrap.port",
+                      ports.basePort());
+              case OBJECT_SERVICE -> Map.of("object.port", ports.getProtocolPort(node));
+              case CONTROLLER, VOLUME_SERVICE -> Map.<String, Integer>of();
+            });
+    portByKey.put(NodeSettings.RPC_PORT.key(), ports.getRpcPort(node));
+    portByKey.put(ProcessSettings.HTTP_PORT.key(), ports.getHttpPort(node));
+    return portByKey;
+  }
+
+  private String joinAddresses(Role role, String prefix, Function<NodeId, Integer> getPort) {
+    return definition.listNodes(role).stream()
+        .map(node -> prefix + HOST + ":" + getPort.apply(node))
+        .collect(Collectors.joining(","));
+  }
+}

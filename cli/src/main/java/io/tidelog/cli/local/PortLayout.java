@@ -1,0 +1,53 @@
+package io.tidelog.cli.local;
+
+import io.tidelog.cli.config.Role;
+import io.tidelog.common.settings.ConfigurationException;
+
+/// The ports of a local cluster, as offsets from its base port. A node has four consecutive ports.
+///
+///     0        bootstrap, shared by all brokers
+///     4-31     controllers
+///     32-63    volume services
+///     64-95    object services
+///     100-999  brokers
+public record PortLayout(int basePort) {
+  public static final int PORT_COUNT = 1000;
+  private static final int PORTS_PER_NODE = 4;
+
+  public PortLayout {
+    int maxBasePort = 65536 - PORT_COUNT;
+    if (basePort < 1 || basePort > maxBasePort) {
+      throw new ConfigurationException(
+          "Invalid --port " + basePort + ": expected 1 to " + maxBasePort + ".");
+    }
+  }
+
+  /** Returns how many nodes of {@code role} have ports. */
+  public static int getMaxNodeCount(Role role) {
+    return switch (role) {
+      case CONTROLLER -> 7;
+      case VOLUME_SERVICE, OBJECT_SERVICE -> 8;
+      case BROKER -> 225;
+    };
+  }
+
+  /** Returns the Kafka port of a broker or the S3 port of an object service. */
+  public int getProtocolPort(NodeId node) {
+    int roleOffset =
+        switch (node.role()) {
+          case CONTROLLER -> 4;
+          case VOLUME_SERVICE -> 32;
+          case OBJECT_SERVICE -> 64;
+          case BROKER -> 100;
+        };
+    return basePort + roleOffset + node.id() * PORTS_PER_NODE;
+  }
+
+  public int getRpcPort(NodeId node) {
+    return getProtocolPort(node) + 1;
+  }
+
+  public int getHttpPort(NodeId node) {
+    return getProtocolPort(node) + 2;
+  }
+}

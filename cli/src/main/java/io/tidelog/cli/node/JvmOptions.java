@@ -1,0 +1,48 @@
+package io.tidelog.cli.node;
+
+import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.config.Role;
+import io.tidelog.common.settings.Settings;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The JVM options of each role. */
+public final class JvmOptions {
+  private static final long MIB = 1 << 20;
+
+  /**
+   * Direct memory outside a broker's caches: sockets, group commits, uploads and producer state.
+   */
+  private static final long BROKER_BUFFER_BYTES = 2048 * MIB;
+
+  private JvmOptions() {}
+
+  public static List<String> forNode(Role role, Settings settings) {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=10",
+                // Thread counts that follow the core count waste CPU on these small heaps.
+                "-XX:ParallelGCThreads=2",
+                "-XX:ConcGCThreads=1",
+                "-XX:CICompilerCount=2",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+ExitOnOutOfMemoryError",
+                // The statistics file is memory-mapped, so a busy disk would stall safepoints.
+                "-XX:+PerfDisableSharedMem",
+                "-Dio.netty.leakDetection.level=disabled",
+                "-Xms96m"));
+    options.addAll(
+        switch (role) {
+          case BROKER ->
+              List.of("-Xmx768m", "-XX:MaxDirectMemorySize=" + (2048 * MIB + BROKER_BUFFER_BYTES));
+          case CONTROLLER -> List.of("-Xmx2g");
+          case VOLUME_SERVICE, OBJECT_SERVICE -> List.of("-Xmx1g", "-XX:MaxDirectMemorySize=4g");
+        });
+    options.addAll(settings.get(ProcessSettings.JVM_OPTIONS));
+    return options;
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidelog.cli.node;
+
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.config.Role;
+import io.tidelog.common.Node;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.emulator.object.ObjectServiceNode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of a process that runs one node: start, HTTP endpoints, retirement and signals.
+ */
+final class NodeProcess {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+  private static final long CLOSE_TIMEOUT_MS = 10_000;
+  private final Role role;
+  private final Settings settings;
+
+  NodeProcess(Role role, Settings settings) {
+    this.role = role;
+    this.settings = settings;
+  }
+
+  /** Returns once the node has retired. The node is closed when the JVM shuts down. */
+  void runUntilRetired() {
+    int nodeId = settings.get(NodeSettings.NODE_ID);
+    var registry = new PrometheusRegistry();
+    var endpoint = new HttpEndpoint(settings);
+    Node node = startNode(registry);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
+    ProcessMetrics.builder().register(registry);
+    JvmMemoryMetrics.builder().register(registry);
+    JvmBufferPoolMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    endpoint.start(registry, node::isReady);
+    LOGGER.info(
+        "Started {} {}: pid={}, http.port={}",
+        role,
+        nodeId,
+        ProcessHandle.current().pid(),
+        settings.get(ProcessSettings.HTTP_PORT));
+    node.getRetirement().join();
+    LOGGER.info("Retired {} {}", role, nodeId);
+  }
+
+  private Node startNode(PrometheusRegistry registry) {
+    return switch (role) {
+      case BROKER, CONTROLLER, VOLUME_SERVICE ->
+          throw new ConfigurationException("This build has no " + role);
+      case OBJECT_SERVICE -> ObjectServiceNode.start(settings, registry);
+    };
+  }
+
+  /**
+   * Halts with status 0 after an orderly stop; the JVM would report 128 plus the signal's number.
+   */
+  private void stopProcess(Node node) {
+    int exitCode = 0;
+    try {
+      if (!node.getRetirement().isDone()) {
+        LOGGER.info("Preparing to stop");
+        CompletableFuture.anyOf(node.prepareShutdown(), node.getRetirement())
+            .get(settings.get(ProcessSettings.SHUTDOWN_TIMEOUT_MS), TimeUnit.MILLISECONDS);
+      }
+      CompletableFuture.runAsync(node::close).get(CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      LOGGER.info("Stopped");
+    } catch (ExecutionException | TimeoutException | InterruptedException | RuntimeException e) {
+      LOGGER.error("The node did not stop in order; the cluster treats this as a crash", e);
+      exitCode = 1;
+    }
+    Runtime.getRuntime().halt(exitCode);
+  }
+}

@@ -1,0 +1,198 @@
+package io.tidelog.cli.status;
+
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.http.NodeHttpClient;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.status.StatusReport.NodeStatus;
+import io.tidelog.cli.status.StatusReport.State;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.emulator.object.ObjectServiceAdmin;
+import io.tidelog.emulator.object.ObjectServiceSettings;
+import io.tidelog.emulator.object.ObjectUsage;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Builds one status report. Its requests run in parallel, so nodes that hang cost one timeout in
+ * all.
+ */
+public final class StatusCollector {
+  private static final Duration LOCAL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REMOTE_TIMEOUT = Duration.ofSeconds(10);
+  private final Queue<String> warnings = new ConcurrentLinkedQueue<>();
+
+  private StatusCollector() {}
+
+  /** Reports whatever can be found out, also about a stopped cluster. */
+  public static StatusReport collectLocal(LocalCluster cluster) {
+    var collector = new StatusCollector();
+    Settings settings = cluster.getClientSettings();
+    var statusFuture =
+        collector.fetchIf(
+            isAnyRunning(cluster, Role.CONTROLLER), () -> describeCluster(settings, LOCAL_TIMEOUT));
+    var usageFuture =
+        collector.fetchIf(isAnyRunning(cluster, Role.OBJECT_SERVICE), () -> fetchUsage(settings));
+    List<CompletableFuture<NodeStatus>> nodeFutures =
+        cluster.getNodes().stream()
+            .map(
+                node ->
+                    runAsync(node::checkHealth)
+                        .thenCombine(
+                            statusFuture,
+                            (health, status) -> describeLocalNode(node, health, status)))
+            .toList();
+    return new StatusReport(
+        cluster.getBootstrap(),
+        cluster.getConsoleUrl(),
+        nodeFutures.stream().map(CompletableFuture::join).toList(),
+        statusFuture.join().map(StatusCollector::toTotals).orElse(null),
+        usageFuture.join().orElse(null),
+        List.copyOf(collector.warnings));
+  }
+
+  /** Reports the brokers that the controller knows. Throws if no controller leader answers. */
+  public static StatusReport collectRemote(Settings settings, boolean includeObjectStore) {
+    var collector = new StatusCollector();
+    var usageFuture = collector.fetchIf(includeObjectStore, () -> fetchUsage(settings));
+    ClusterStatus status = describeCluster(settings, REMOTE_TIMEOUT);
+    List<NodeStatus> nodes =
+        status.brokers().stream()
+            .map(
+                broker ->
+                    new NodeStatus(
+                        Role.BROKER.toString(),
+                        broker.broker().brokerId(),
+                        null,
+                        getState(broker),
+                        broker.broker().kafkaAddress().toString(),
+                        null,
+                        broker.partitionCount(),
+                        broker.unuploadedBytes()))
+            .toList();
+    String bootstrap =
+        nodes.stream()
+            .filter(node -> node.state() == State.RUNNING)
+            .limit(3)
+            .map(NodeStatus::address)
+            .collect(Collectors.joining(","));
+    return new StatusReport(
+        bootstrap,
+        null,
+        nodes,
+        toTotals(status),
+        usageFuture.join().orElse(null),
+        List.copyOf(collector.warnings));
+  }
+
+  /** Returns the state of a broker as the controller sees it. */
+  public static State getState(BrokerStatus status) {
+    return switch (status.broker().phase()) {
+      case ACTIVE -> status.hasOpenWal() ? State.RUNNING : State.STARTING;
+      case DRAINING -> State.DRAINING;
+      case DRAINED -> State.STOPPED;
+      case FENCED -> State.UNRESPONSIVE;
+    };
+  }
+
+  private static NodeStatus describeLocalNode(
+      LocalNode node, NodeHttpClient.Health health, Optional<ClusterStatus> clusterStatus) {
+    Role role = node.getId().role();
+    int id = node.getId().id();
+    Optional<List<BrokerStatus>> registrations =
+        clusterStatus
+            .filter(_ -> role == Role.BROKER)
+            .map(
+                status ->
+                    status.brokers().stream()
+                        .filter(broker -> broker.broker().brokerId() == id)
+                        .toList());
+    boolean isDraining =
+        registrations.orElse(List.of()).stream()
+            .anyMatch(broker -> getState(broker) == State.DRAINING);
+    Long pid = node.getPid();
+    State state =
+        pid == null
+            ? State.STOPPED
+            : switch (health) {
+              case READY -> isDraining ? State.DRAINING : State.RUNNING;
+              case NOT_READY -> isDraining ? State.DRAINING : State.STARTING;
+              case NO_ANSWER -> State.UNRESPONSIVE;
+            };
+    Setting<Integer> portSetting =
+        switch (role) {
+          case BROKER -> Setting.ofInt("kafka.port", null, 1, 65535, "");
+          case OBJECT_SERVICE -> ObjectServiceSettings.PORT;
+          case CONTROLLER, VOLUME_SERVICE -> NodeSettings.RPC_PORT;
+        };
+    return new NodeStatus(
+        role.toString(),
+        id,
+        pid,
+        state,
+        node.getAddress(portSetting).toString(),
+        node.getAddress(ProcessSettings.HTTP_PORT).toString(),
+        registrations
+            .map(brokers -> brokers.stream().mapToInt(BrokerStatus::partitionCount).sum())
+            .orElse(null),
+        registrations
+            .map(brokers -> brokers.stream().mapToLong(BrokerStatus::unuploadedBytes).sum())
+            .orElse(null));
+  }
+
+  private static boolean isAnyRunning(LocalCluster cluster, Role role) {
+    return cluster.getNodes(role).stream().anyMatch(LocalNode::isRunning);
+  }
+
+  private static ClusterStatus describeCluster(Settings settings, Duration timeout) {
+    try (var admin = new ClusterAdmin(settings, timeout)) {
+      return admin.describeCluster();
+    }
+  }
+
+  private static ObjectUsage fetchUsage(Settings settings) {
+    try (var admin = new ObjectServiceAdmin(settings)) {
+      return admin.getUsage();
+    }
+  }
+
+  private static StatusReport.Totals toTotals(ClusterStatus status) {
+    return new StatusReport.Totals(
+        status.clusterId(),
+        status.topicCount(),
+        status.partitionCount(),
+        status.unavailablePartitionCount(),
+        status.movingPartitionCount(),
+        status.desiredBrokerCount());
+  }
+
+  private <T> CompletableFuture<Optional<T>> fetchIf(boolean condition, Supplier<T> request) {
+    return runAsync(
+        () -> {
+          try {
+            return condition ? Optional.of(request.get()) : Optional.empty();
+          } catch (OperationException | UncheckedIOException e) {
+            warnings.add(String.valueOf(e.getMessage()));
+            return Optional.empty();
+          }
+        });
+  }
+
+  private static <T> CompletableFuture<T> runAsync(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
+  }
+}

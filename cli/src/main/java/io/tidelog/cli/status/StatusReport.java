@@ -1,0 +1,75 @@
+package io.tidelog.cli.status;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.tidelog.cli.config.Role;
+import io.tidelog.emulator.object.ObjectUsage;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output of {@code tidelog status}. Component names are the JSON field names, on which scripts
+ * depend.
+ *
+ * @param console null for a remote cluster
+ * @param cluster null if no controller leader answered
+ * @param objectStore null if the object service did not answer
+ * @param warnings the reasons for missing parts
+ */
+public record StatusReport(
+    String bootstrap,
+    @Nullable String console,
+    List<NodeStatus> nodes,
+    @Nullable Totals cluster,
+    @Nullable ObjectUsage objectStore,
+    List<String> warnings) {
+  /** What a node is doing. */
+  public enum State {
+    RUNNING,
+    /** The process answers, but cannot do its job yet. */
+    STARTING,
+    DRAINING,
+    /** The process exists but does not answer, or the controller has declared it failed. */
+    UNRESPONSIVE,
+    STOPPED;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
+   * One node.
+   *
+   * @param pid null if the node is not running or is remote
+   * @param address a broker's Kafka address, an object service's S3 address, or else the RPC
+   *     address
+   * @param httpAddress of /metrics and /health; null for a remote node
+   * @param partitionCount null unless the node is a broker and a controller leader answered;
+   *     likewise unuploadedBytes
+   */
+  public record NodeStatus(
+      String role,
+      int id,
+      @Nullable Long pid,
+      State state,
+      String address,
+      @Nullable String httpAddress,
+      @Nullable Integer partitionCount,
+      @Nullable Long unuploadedBytes) {}
+
+  /** Counts over the whole cluster. */
+  public record Totals(
+      String clusterId,
+      int topicCount,
+      int partitionCount,
+      int unavailablePartitionCount,
+      int movingPartitionCount,
+      int desiredBrokerCount) {}
+
+  public List<NodeStatus> listNodes(Role role) {
+    return nodes.stream().filter(node -> node.role().equals(role.toString())).toList();
+  }
+}
