@@ -38,9 +38,8 @@ final class HistoryCommandValidator {
         validateShard(index.shard());
         validateSequence(index.objects(), index.brokerEpoch());
         checkCondition(
-            !index.objects().isEmpty()
-                && index.objects().getLast().equals(index.ledger().objectId()),
-            "The ledger is not in the last object");
+            index.objects().contains(index.ledger().objectId()),
+            "The ledger is not in one of the command's objects");
       }
       case HistoryCommand.CompleteOrphanScan scan -> validateShard(scan.shard());
       case HistoryCommand.ForgetObjects _ -> {}

@@ -90,6 +90,7 @@ public final class HistoryState {
           case HistoryQuery.DescribeIndexes(List<Long> partitionIds) ->
               new HistoryQuery.Indexes(
                   partitionIds.stream().map(indexes::describePartition).toList());
+          case HistoryQuery.DescribeHistory _ -> createSnapshot();
           case HistoryQuery.FindJob request -> new HistoryQuery.FoundJob(planner.findJob(request));
         };
     return query.getResultType().cast(result);

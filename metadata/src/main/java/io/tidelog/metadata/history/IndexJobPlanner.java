@@ -54,11 +54,7 @@ final class IndexJobPlanner {
     boolean foldDue =
         full
             || (mayFold
-                && (changes.stream()
-                        .anyMatch(
-                            change ->
-                                change.liveBytes() < 0
-                                    || change.sizeBytes() > 2 * change.liveBytes() + 1024)
+                && (changes.stream().anyMatch(change -> change.liveBytes() <= 0)
                     || histories.stream()
                         .anyMatch(
                             history -> needsFold(history, getPolicy.apply(history), timeMs))));

@@ -10,7 +10,6 @@ import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * round-robin, a broker compacts its own staged objects, and the first broker deletes.
  */
 final class JobPlanner {
-  private static final int MAX_DELETION_OBJECT_COUNT = 1000;
+
   private static final int MAX_COMPACTION_EXTENT_COUNT = 200_000;
 
   private final HistoryHost host;
@@ -63,7 +62,7 @@ final class JobPlanner {
     return epochs;
   }
 
-  /** Returns the first job that is due. The order ensures that frequent jobs starve no other. */
+  /** Returns the first job that is due, or null. */
   @Nullable MaintenanceJob findJob(FindJob request) {
     List<Integer> brokerIds =
         host.getBrokers().stream()
@@ -81,8 +80,11 @@ final class JobPlanner {
                 brokerIndex, shard -> shard < Shards.COUNT, shard -> shard + brokerIds.size())
             .boxed()
             .toList();
-    MaintenanceJob job = brokerIndex == 0 ? planDeletion(request) : null;
-    if (job == null) {
+    MaintenanceJob job =
+        brokerIndex == 0 && !request.skippedQueues().contains(Deletion.QUEUE)
+            ? planDeletion(request)
+            : null;
+    if (job == null && !request.skippedQueues().contains(Compaction.QUEUE)) {
       job = planCompaction(request, brokerIds, brokerIndex);
     }
     if (job == null) {
@@ -101,7 +103,7 @@ final class JobPlanner {
     return new Deletion(
         objects.getDeadObjects().stream()
             .filter(dead -> hasElapsed(delayMs, dead.unlinkTimeMs(), request.timeMs()))
-            .limit(MAX_DELETION_OBJECT_COUNT)
+            .limit(Deletion.MAX_OBJECT_COUNT)
             .map(DeadObject::objectId)
             .toList());
   }
@@ -187,17 +189,18 @@ final class JobPlanner {
   }
 
   private @Nullable MaintenanceJob planShardJob(FindJob request, List<Integer> shards) {
-    for (int shard :
-        shards.stream()
-            .sorted(Comparator.comparingLong(shard -> indexes.getHeader(shard).foldTimeMs()))
-            .toList()) {
-      if (hasElapsed(
-          request.policy().orphanScanIntervalMs(),
-          indexes.getHeader(shard).orphanScanTimeMs(),
-          request.timeMs())) {
+    for (int shard : shards) {
+      if (!request.skippedQueues().contains(Shards.COUNT + shard)
+          && hasElapsed(
+              request.policy().orphanScanIntervalMs(),
+              indexes.getHeader(shard).orphanScanTimeMs(),
+              request.timeMs())) {
         return planOrphanScan(shard);
       }
-      MaintenanceJob job = indexJobPlanner.planJob(shard, request.policy(), request.timeMs());
+      MaintenanceJob job =
+          request.skippedQueues().contains(shard)
+              ? null
+              : indexJobPlanner.planJob(shard, request.policy(), request.timeMs());
       if (job != null) {
         return job;
       }

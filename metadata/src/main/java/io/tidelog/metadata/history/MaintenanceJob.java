@@ -9,13 +9,25 @@ import org.jspecify.annotations.Nullable;
  * two brokers run the same one, the second commit is refused.
  */
 public sealed interface MaintenanceJob {
+  /** Returns a number that the jobs of one kind and shard share. */
+  default int getQueue() {
+    return switch (this) {
+      case Deletion _ -> Deletion.QUEUE;
+      case Compaction _ -> Compaction.QUEUE;
+      case IndexUpdate update -> update.shard();
+      case OrphanScan scan -> Shards.COUNT + scan.shard();
+    };
+  }
+
   /**
    * Merges the small extents of staged objects.
    *
    * @param partitions each with only its live extents in the inputs
    */
   record Compaction(List<ObjectId> inputs, List<PartitionExtents> partitions)
-      implements MaintenanceJob {}
+      implements MaintenanceJob {
+    static final int QUEUE = -1;
+  }
 
   /** Extents of one partition, in {@link IndexCodec}'s encoding. */
   record PartitionExtents(long partitionId, byte[] extents) {}
@@ -47,7 +59,10 @@ public sealed interface MaintenanceJob {
       List<ObjectId> stagedObjectIds) {}
 
   /** Deletes dead objects from the store. */
-  record Deletion(List<ObjectId> objectIds) implements MaintenanceJob {}
+  record Deletion(List<ObjectId> objectIds) implements MaintenanceJob {
+    public static final int MAX_OBJECT_COUNT = 1000;
+    static final int QUEUE = -2;
+  }
 
   /**
    * Deletes the objects of a shard that are not committed and never will be.

@@ -12,13 +12,14 @@ public record PageReference(
     long abortedStartOffset)
     implements IndexEntry {
 
-  public static PageReference summarize(BlockLocation location, List<Extent> extents) {
+  public static PageReference summarize(
+      BlockLocation location, List<? extends IndexEntry> entries) {
     return new PageReference(
         location,
-        extents.getFirst().startOffset(),
-        extents.getLast().endOffset(),
-        extents.stream().mapToLong(Extent::maxTimestamp).max().orElseThrow(),
-        extents.stream().mapToLong(Extent::dataSizeBytes).sum(),
-        extents.stream().mapToLong(Extent::abortedStartOffset).min().orElseThrow());
+        entries.getFirst().startOffset(),
+        entries.getLast().endOffset(),
+        entries.stream().mapToLong(IndexEntry::maxTimestamp).max().orElseThrow(),
+        entries.stream().mapToLong(IndexEntry::dataSizeBytes).sum(),
+        entries.stream().mapToLong(IndexEntry::abortedStartOffset).min().orElseThrow());
   }
 }

@@ -48,7 +48,7 @@ public sealed interface HistoryCommand extends Command {
    * Replaces a shard's root object. Refused if its generation has changed, or if one of {@code
    * foldedStagedObjectIds} is no longer staged.
    *
-   * @param objects in sequence order; the last one is the root object
+   * @param objects every object that the job wrote, in sequence order
    * @param ledgerChanges the change to the controller's pending ledger changes: the new and the
    *     released blocks, minus the changes that the job merged
    * @param deadObjectIds the objects that left the ledger

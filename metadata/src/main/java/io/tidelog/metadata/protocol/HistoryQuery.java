@@ -1,5 +1,6 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.MaintenancePolicy;
 import io.tidelog.metadata.history.PartitionIndex;
@@ -29,8 +30,9 @@ public sealed interface HistoryQuery<R> extends Query<R> {
 
   record Indexes(List<PartitionIndex> indexes) {}
 
-  /** Returns the most urgent job that is due at {@code timeMs} and assigned to a broker. */
-  record FindJob(long brokerEpoch, long timeMs, MaintenancePolicy policy)
+  /** Returns a broker's job that is due at {@code timeMs} and not in {@code skippedQueues}. */
+  record FindJob(
+      long brokerEpoch, long timeMs, MaintenancePolicy policy, List<Integer> skippedQueues)
       implements HistoryQuery<FoundJob> {
     @Override
     public Class<FoundJob> getResultType() {
@@ -39,4 +41,12 @@ public sealed interface HistoryQuery<R> extends Query<R> {
   }
 
   record FoundJob(@Nullable MaintenanceJob job) {}
+
+  /** Returns the whole history state, for verification. */
+  record DescribeHistory() implements HistoryQuery<HistorySnapshot> {
+    @Override
+    public Class<HistorySnapshot> getResultType() {
+      return HistorySnapshot.class;
+    }
+  }
 }

@@ -1,0 +1,75 @@
+package io.tidelog.storage.history;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+
+/** Loops whose steps return futures. They use constant stack and memory, and stop at a failure. */
+public final class AsyncLoops {
+  private AsyncLoops() {}
+
+  /** Runs {@code step} on {@code executor} until it completes with false. */
+  public static CompletableFuture<Void> repeatWhile(
+      Executor executor, Supplier<CompletableFuture<Boolean>> step) {
+    var finished = new CompletableFuture<Void>();
+    runStep(executor, step, finished);
+    return finished;
+  }
+
+  /** Runs {@code step} on {@code executor} for one item after another. */
+  public static <T> CompletableFuture<Void> forEach(
+      Executor executor, Iterable<T> items, Function<T, CompletableFuture<?>> step) {
+    Iterator<T> iterator = items.iterator();
+    return repeatWhile(
+        executor,
+        () ->
+            iterator.hasNext()
+                ? step.apply(iterator.next()).thenApply(_ -> true)
+                : CompletableFuture.completedFuture(false));
+  }
+
+  /** Starts {@code operation} on {@code executor}. An exception that it throws fails the future. */
+  public static <T> CompletableFuture<T> startOn(
+      Executor executor, Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, executor);
+  }
+
+  public static <T> List<List<T>> splitIntoBatches(List<T> items, int batchSize) {
+    return items.stream().gather(Gatherers.windowFixed(batchSize)).toList();
+  }
+
+  /** Completes once every future has, and then fails if one did. */
+  public static CompletableFuture<Void> awaitAll(List<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns the failure that a dependent stage wraps. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the finished future.
+  private static void runStep(
+      Executor executor,
+      Supplier<CompletableFuture<Boolean>> step,
+      CompletableFuture<Void> finished) {
+    startOn(executor, step)
+        .whenComplete(
+            (repeats, failure) -> {
+              if (failure != null) {
+                finished.completeExceptionally(failure);
+              } else if (repeats) {
+                runStep(executor, step, finished);
+              } else {
+                finished.complete(null);
+              }
+            });
+  }
+}

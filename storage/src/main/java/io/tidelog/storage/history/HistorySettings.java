@@ -1,0 +1,116 @@
+package io.tidelog.storage.history;
+
+import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.history.MaintenancePolicy;
+import java.util.concurrent.TimeUnit;
+
+/** Settings of uploads, cold reads and maintenance jobs. */
+public final class HistorySettings {
+  private static final int MIB = 1 << 20;
+  private static final long MAX_INTERVAL_MS = TimeUnit.DAYS.toMillis(30);
+
+  public static final Setting<Long> CACHE_COLD_BYTES =
+      Setting.ofLong(
+          "cache.cold.bytes",
+          256L * MIB,
+          MIB,
+          1L << 40,
+          "The memory for data and index pages that were read from the object store.");
+  public static final Setting<Long> READ_BYTES_PER_SECOND =
+      Setting.ofLong(
+          "history.read.bytes.per.second",
+          256L * MIB,
+          MIB,
+          1L << 40,
+          "The rate at which a broker reads from the object store for consumers. It keeps replays from delaying producers.");
+  public static final Setting<Integer> OBJECT_BYTES =
+      Setting.ofInt(
+          "history.object.bytes",
+          128 * MIB,
+          4096,
+          1024 * MIB,
+          "The target size of an object. Compaction holds one object in memory.");
+  public static final Setting<Integer> EXTENT_BYTES =
+      Setting.ofInt(
+          "history.extent.bytes",
+          MIB,
+          256,
+          64 * MIB,
+          "The maximum size of an extent with several batches. An extent is the unit of indexing, reading and caching.");
+  public static final Setting<Integer> SMALL_EXTENT_BYTES =
+      Setting.ofInt(
+          "history.small.extent.bytes",
+          256 << 10,
+          0,
+          64 * MIB,
+          "A partition with less data than this in a flush is staged, and later merged by compaction.");
+  public static final Setting<Integer> COMPACTION_OBJECT_COUNT =
+      Setting.ofInt(
+          "history.compaction.object.count",
+          12,
+          2,
+          1000,
+          "The number of staged objects that starts a compaction before its interval has elapsed.");
+  public static final Setting<Long> COMPACTION_INTERVAL_MS =
+      Setting.ofLong(
+          "history.compaction.interval.ms",
+          300_000,
+          1,
+          MAX_INTERVAL_MS,
+          "The age at which staged objects are compacted.");
+  public static final Setting<Integer> FOLD_EXTENT_COUNT =
+      Setting.ofInt(
+          "history.index.fold.extent.count",
+          24_576,
+          1,
+          1 << 20,
+          "The number of new extents in one of the 32 index shards that moves them from the controller to index pages.");
+  public static final Setting<Integer> PAGE_EXTENT_COUNT =
+      Setting.ofInt(
+          "history.index.page.extent.count",
+          256,
+          1,
+          1 << 20,
+          "The minimum number of extents in a leaf page of the index.");
+  public static final Setting<Long> INDEX_INTERVAL_MS =
+      Setting.ofLong(
+          "history.index.interval.ms",
+          300_000,
+          1,
+          MAX_INTERVAL_MS,
+          "How often an index shard may be rewritten for retention, deletion and compacted topics.");
+  public static final Setting<Long> DELETE_DELAY_MS =
+      Setting.ofLong(
+          "history.delete.delay.ms",
+          60_000,
+          0,
+          MAX_INTERVAL_MS,
+          "The minimum time for which an object stays in the store after its last reference is removed.");
+  public static final Setting<Long> ORPHAN_SCAN_INTERVAL_MS =
+      Setting.ofLong(
+          "history.orphan.scan.interval.ms",
+          TimeUnit.HOURS.toMillis(12),
+          1,
+          MAX_INTERVAL_MS,
+          "How often the bucket is listed to delete objects that were never committed.");
+  public static final Setting<Long> POLL_INTERVAL_MS =
+      Setting.ofLong(
+          "history.poll.interval.ms",
+          15_000,
+          1,
+          MAX_INTERVAL_MS,
+          "How often a broker asks the controller for a maintenance job.");
+
+  private HistorySettings() {}
+
+  public static MaintenancePolicy readMaintenancePolicy(Settings settings) {
+    return new MaintenancePolicy(
+        settings.get(COMPACTION_OBJECT_COUNT),
+        settings.get(COMPACTION_INTERVAL_MS),
+        settings.get(FOLD_EXTENT_COUNT),
+        settings.get(INDEX_INTERVAL_MS),
+        settings.get(DELETE_DELAY_MS),
+        settings.get(ORPHAN_SCAN_INTERVAL_MS));
+  }
+}

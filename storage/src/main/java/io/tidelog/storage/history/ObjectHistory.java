@@ -1,0 +1,104 @@
+package io.tidelog.storage.history;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.ControllerClient;
+import io.tidelog.storage.api.History;
+import io.tidelog.storage.api.ReadResult;
+import io.tidelog.storage.api.RecordBatches;
+import io.tidelog.storage.api.TailSlice;
+import io.tidelog.storage.api.TimestampedOffset;
+import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.maintenance.MaintenanceRunner;
+import io.tidelog.storage.history.read.ColdReader;
+import io.tidelog.storage.history.read.OffsetRange;
+import io.tidelog.storage.history.upload.FlushUploader;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** The {@link History} of a broker: uploads, cold reads and its share of the maintenance jobs. */
+public final class ObjectHistory implements History, AutoCloseable {
+  private final Scheduler scheduler;
+  private final FlushUploader uploader;
+  private final ColdReader reader;
+  private final MaintenanceRunner maintenance;
+
+  private ObjectHistory(HistoryContext context, HistoryStores stores, LongSupplier brokerEpoch) {
+    scheduler = context.scheduler();
+    uploader = new FlushUploader(context, stores.upload());
+    reader = new ColdReader(context, stores.read());
+    var blockReader = new BlockReader(context, stores.maintenance(), MaintenanceRunner.PURPOSE);
+    maintenance =
+        new MaintenanceRunner(
+            context, stores.maintenance(), blockReader, blockReader::readExtents, brokerEpoch);
+  }
+
+  /**
+   * Creates the history and starts to poll for maintenance jobs.
+   *
+   * @param scheduler confines the cold cache; it should not be the log's
+   * @param executor runs planning, searching and maintenance
+   * @param brokerEpoch the current registration's epoch, or at most 0 if there is none
+   */
+  public static ObjectHistory start(
+      Settings settings,
+      Scheduler scheduler,
+      Executor executor,
+      HistoryStores stores,
+      ControllerClient controller,
+      Supplier<ClusterView> view,
+      LongSupplier brokerEpoch,
+      PrometheusRegistry registry) {
+    var context =
+        new HistoryContext(
+            settings,
+            scheduler,
+            executor,
+            controller,
+            view,
+            HistoryMetrics.register(registry),
+            new AtomicLong());
+    var history = new ObjectHistory(context, stores, brokerEpoch);
+    history.maintenance.start();
+    return history;
+  }
+
+  @Override
+  public CompletableFuture<Long> uploadFlush(
+      long walEpoch, long holderEpoch, List<TailSlice> slices) {
+    return uploader.uploadFlush(walEpoch, holderEpoch, slices);
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> read(
+      long partitionId, long offset, long endOffset, int maxBytes, long uploadedOffset) {
+    return reader.read(new OffsetRange(partitionId, offset, endOffset), maxBytes, uploadedOffset);
+  }
+
+  @Override
+  public CompletableFuture<Optional<TimestampedOffset>> findOffset(
+      long partitionId, long timestamp, long startOffset, long endOffset) {
+    return reader.findOffset(new OffsetRange(partitionId, startOffset, endOffset), timestamp);
+  }
+
+  @Override
+  public CompletableFuture<Optional<TimestampedOffset>> findMaxTimestamp(
+      long partitionId, long startOffset, long endOffset) {
+    return findOffset(partitionId, RecordBatches.HIGHEST_TIMESTAMP, startOffset, endOffset);
+  }
+
+  /** Stops retries and maintenance, and empties the cache. The caller closes the stores. */
+  @Override
+  public void close() {
+    uploader.close();
+    maintenance.close();
+    scheduler.execute(reader::close);
+  }
+}

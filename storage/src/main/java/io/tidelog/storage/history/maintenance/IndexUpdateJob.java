@@ -1,0 +1,158 @@
+package io.tidelog.storage.history.maintenance;
+
+import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.IndexRoot;
+import io.tidelog.metadata.history.LedgerEntry;
+import io.tidelog.metadata.history.MaintenanceJob;
+import io.tidelog.metadata.history.MaintenanceJob.IndexedPartition;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.PageReference;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import io.tidelog.storage.history.AsyncLoops;
+import io.tidelog.storage.history.HistorySettings;
+import io.tidelog.storage.history.format.BlockPayload;
+import io.tidelog.storage.history.format.Ledger;
+import io.tidelog.storage.history.format.ObjectBuilder;
+import io.tidelog.storage.history.format.ObjectContent;
+import io.tidelog.storage.history.format.ObjectFooter;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites one shard's root object. It folds recent extents into the index, applies retention and
+ * deletions, and merges the pending changes into the ledger, which reveals the dead objects.
+ */
+final class IndexUpdateJob {
+  /** The partitions whose root pages are in memory at once. */
+  private static final int PARTITION_BATCH_SIZE = 256;
+
+  private final JobContext context;
+  private final MaintenanceJob.IndexUpdate job;
+  private final int pageExtentCount;
+  private final LedgerChanges ledgerChanges = new LedgerChanges();
+  private final List<HistoryCommand.IndexChange> indexChanges = new ArrayList<>();
+  private final ObjectBuilder rootObject;
+  private @Nullable ObjectBuilder leafObject;
+
+  IndexUpdateJob(JobContext context, MaintenanceJob.IndexUpdate job) {
+    this.context = context;
+    this.job = job;
+    pageExtentCount = context.getSetting(HistorySettings.PAGE_EXTENT_COUNT);
+    rootObject = context.startObject(ObjectFooter.Kind.ROOT_PAGES);
+  }
+
+  CompletableFuture<Long> run() {
+    return AsyncLoops.forEach(
+            context.getExecutor(),
+            AsyncLoops.splitIntoBatches(job.partitions(), PARTITION_BATCH_SIZE),
+            this::updatePartitions)
+        .thenCompose(_ -> context.reader().readLedger(job.header().ledger()))
+        .thenComposeAsync(this::commitShard, context.getExecutor());
+  }
+
+  private CompletableFuture<Void> updatePartitions(List<IndexedPartition> partitions) {
+    List<BlockLocation> locations =
+        partitions.stream()
+            .map(partition -> partition.index().history().root())
+            .filter(Objects::nonNull)
+            .map(IndexRoot::location)
+            .toList();
+    return context
+        .reader()
+        .readPages(locations)
+        .thenCompose(
+            pages -> {
+              Iterator<byte[]> rootPages = pages.iterator();
+              List<RootEditor> editors = new ArrayList<>();
+              partitions.forEach(
+                  partition ->
+                      editors.add(
+                          new RootEditor(
+                              partition,
+                              partition.index().history().root() == null
+                                  ? new byte[0]
+                                  : rootPages.next(),
+                              ledgerChanges)));
+              List<RootEditor> unfinished = new ArrayList<>(editors);
+              return AsyncLoops.repeatWhile(context.getExecutor(), () -> applyRetention(unfinished))
+                  .thenRunAsync(() -> editors.forEach(this::writePages), context.getExecutor());
+            });
+  }
+
+  /** Advances each editor to its next leaf page, reads those, and removes the finished editors. */
+  private CompletableFuture<Boolean> applyRetention(List<RootEditor> editors) {
+    List<PageReference> pages = new ArrayList<>();
+    for (Iterator<RootEditor> iterator = editors.iterator(); iterator.hasNext(); ) {
+      PageReference page = iterator.next().applyRetention(context.timeMs());
+      if (page == null) {
+        iterator.remove();
+      } else {
+        pages.add(page);
+      }
+    }
+    return context
+        .reader()
+        .readPages(pages.stream().map(PageReference::location).toList())
+        .thenApply(
+            payloads -> {
+              IntStream.range(0, pages.size())
+                  .forEach(
+                      index ->
+                          editors.get(index).inlinePage(pages.get(index), payloads.get(index)));
+              return !pages.isEmpty();
+            });
+  }
+
+  private void writePages(RootEditor editor) {
+    editor.sealPages(
+        pageExtentCount,
+        () -> {
+          if (leafObject == null) {
+            leafObject = context.startObject(ObjectFooter.Kind.LEAF_PAGES);
+          }
+          return leafObject;
+        });
+    indexChanges.add(editor.writeRoot(rootObject));
+  }
+
+  private CompletableFuture<Long> commitShard(Ledger previousLedger) {
+    List<ObjectId> deadIds = new ArrayList<>();
+    BlockLocation ledger =
+        rootObject.addBlock(
+            BlockPayload.wrapBytes(
+                previousLedger.applyChanges(job.ledgerChanges(), deadIds::add).payload()));
+    job.ledgerChanges()
+        .forEach(
+            merged ->
+                ledgerChanges.addChange(
+                    new LedgerEntry(merged.objectId(), -merged.sizeBytes(), -merged.liveBytes())));
+    List<ObjectContent> contents = new ArrayList<>(List.of(rootObject.finishObject()));
+    if (leafObject != null) {
+      contents.add(leafObject.finishObject());
+      ledgerChanges.addChange(contents.getLast().getUsage());
+    }
+    var command =
+        new HistoryCommand.CommitIndex(
+            context.brokerEpoch(),
+            context.timeMs(),
+            job.shard(),
+            job.header().generation(),
+            !job.cleanedPartitionIds().isEmpty(),
+            contents.stream().map(content -> content.getUsage().objectId()).sorted().toList(),
+            ledger,
+            indexChanges,
+            job.partitions().stream()
+                .flatMap(partition -> partition.stagedObjectIds().stream())
+                .distinct()
+                .toList(),
+            ledgerChanges.toList(),
+            deadIds);
+    return AsyncLoops.awaitAll(contents.stream().map(context.writer()::writeObject).toList())
+        .thenCompose(_ -> context.writer().commit(command));
+  }
+}

@@ -1,0 +1,195 @@
+package io.tidelog.storage.history.read;
+
+import static io.tidelog.common.Invariants.checkState;
+
+import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.IndexCodec;
+import io.tidelog.metadata.history.IndexEntries;
+import io.tidelog.metadata.history.IndexEntry;
+import io.tidelog.metadata.history.IndexRoot;
+import io.tidelog.metadata.history.PageReference;
+import io.tidelog.metadata.history.PartitionIndex;
+import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.storage.history.AsyncLoops;
+import io.tidelog.storage.history.HistoryMetrics;
+import io.tidelog.storage.history.io.BlockReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Resolves offsets to extents, with at most one read of a root page and one of a leaf page.
+ * Confined to the scheduler, on which its futures complete.
+ */
+final class IndexReader {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexReader.class);
+
+  private final HistoryMetrics metrics;
+  private final IndexCache indexes;
+  private final BlockCache pages;
+
+  IndexReader(HistoryMetrics metrics, IndexCache indexes, BlockCache pages) {
+    this.metrics = metrics;
+    this.indexes = indexes;
+    this.pages = pages;
+  }
+
+  /**
+   * Runs {@code operation} on an index that is complete for {@code range} and below {@code
+   * uploadedOffset}. If an object is missing because a job replaced it, runs it again on a new one.
+   */
+  <T> CompletableFuture<T> runWithIndex(
+      OffsetRange range,
+      long uploadedOffset,
+      Function<PartitionIndex, CompletableFuture<T>> operation) {
+    PartitionIndex cached = indexes.findIndex(range.partitionId());
+    CompletableFuture<PartitionIndex> first =
+        cached != null && isComplete(cached, range, uploadedOffset)
+            ? CompletableFuture.completedFuture(cached)
+            : loadCompleteIndex(range, uploadedOffset);
+    return first.thenCompose(index -> retryIfReplaced(index, range, uploadedOffset, operation));
+  }
+
+  /** Returns the root's entries and the recent extents that end after {@code offset}. */
+  CompletableFuture<List<IndexEntry>> listEntries(PartitionIndex index, long offset) {
+    List<Extent> recent = index.history().decodeRecentExtents();
+    IndexRoot root = index.history().root();
+    CompletableFuture<List<IndexEntry>> rootEntries =
+        root == null || (!recent.isEmpty() && recent.getFirst().startOffset() <= offset)
+            ? CompletableFuture.completedFuture(new ArrayList<>())
+            : readPage(root.location()).thenApply(IndexCodec::decodeEntries);
+    return rootEntries.thenApply(
+        entries -> {
+          entries.addAll(recent);
+          return entries.subList(
+              IndexEntries.findFirstEndingAfter(entries, offset), entries.size());
+        });
+  }
+
+  /** Returns the extents of an entry. */
+  CompletableFuture<List<Extent>> listExtents(IndexEntry entry) {
+    return switch (entry) {
+      case Extent extent -> CompletableFuture.completedFuture(List.of(extent));
+      case PageReference page -> readPage(page.location()).thenApply(IndexCodec::decodeExtents);
+    };
+  }
+
+  /**
+   * Returns the extents in {@code range}, up to {@code maxCount}, reading the pages that list them.
+   *
+   * @param entries those that end after the range's startOffset
+   */
+  CompletableFuture<List<IndexEntry>> expandEntries(
+      List<IndexEntry> entries, OffsetRange range, int maxCount) {
+    for (int index = 0;
+        index < Math.min(maxCount, entries.size()) && range.overlaps(entries.get(index));
+        index++) {
+      if (entries.get(index) instanceof PageReference page) {
+        int pageIndex = index;
+        return listExtents(page)
+            .thenCompose(
+                extents -> {
+                  List<IndexEntry> expanded = new ArrayList<>(entries.subList(0, pageIndex));
+                  expanded.addAll(
+                      extents.subList(
+                          IndexEntries.findFirstEndingAfter(extents, range.startOffset()),
+                          extents.size()));
+                  expanded.addAll(entries.subList(pageIndex + 1, entries.size()));
+                  return expandEntries(expanded, range, maxCount);
+                });
+      }
+    }
+    return CompletableFuture.completedFuture(entries);
+  }
+
+  /** Returns the aborted transactions of {@code entries} that overlap [startOffset, endOffset). */
+  CompletableFuture<List<AbortedTransaction>> findAbortedTransactions(
+      List<IndexEntry> entries, long startOffset, long endOffset) {
+    List<CompletableFuture<List<Extent>>> candidates =
+        entries.stream()
+            .filter(entry -> entry.abortedStartOffset() < endOffset)
+            .map(this::listExtents)
+            .toList();
+    return AsyncLoops.awaitAll(candidates)
+        .thenApply(
+            _ ->
+                candidates.stream()
+                    .flatMap(extents -> extents.join().stream())
+                    .flatMap(extent -> extent.abortedTransactions().stream())
+                    .filter(
+                        aborted ->
+                            aborted.firstOffset() < endOffset
+                                && aborted.markerOffset() >= startOffset)
+                    .toList());
+  }
+
+  private CompletableFuture<byte[]> readPage(BlockLocation location) {
+    return pages.readPayload(location).thenApply(BlockReader::consumeBytes);
+  }
+
+  private <T> CompletableFuture<T> retryIfReplaced(
+      PartitionIndex index,
+      OffsetRange range,
+      long uploadedOffset,
+      Function<PartitionIndex, CompletableFuture<T>> operation) {
+    return operation
+        .apply(index)
+        .exceptionallyCompose(
+            failure -> {
+              if (!BlockReader.isMissing(failure)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return loadCompleteIndex(range, uploadedOffset)
+                  .thenCompose(
+                      current -> {
+                        if (isUnchanged(index, current)) {
+                          metrics.corruptBlocks().inc();
+                          LOG.error(
+                              "A committed object is missing or truncated: {}: {}",
+                              range,
+                              AsyncLoops.unwrapFailure(failure).getMessage());
+                          return CompletableFuture.failedFuture(failure);
+                        }
+                        return retryIfReplaced(current, range, uploadedOffset, operation);
+                      });
+            });
+  }
+
+  private static boolean isUnchanged(PartitionIndex previous, PartitionIndex current) {
+    return previous.logStartOffset() == current.logStartOffset()
+        && Objects.equals(previous.history().root(), current.history().root())
+        && Arrays.equals(previous.history().recentExtents(), current.history().recentExtents());
+  }
+
+  private CompletableFuture<PartitionIndex> loadCompleteIndex(
+      OffsetRange range, long uploadedOffset) {
+    return indexes
+        .loadIndex(range.partitionId())
+        .thenApply(
+            index -> {
+              checkState(
+                  isComplete(index, range, uploadedOffset),
+                  "%s and uploadedOffset=%d are not in objects: tails=%s",
+                  range,
+                  uploadedOffset,
+                  index.tails());
+              return index;
+            });
+  }
+
+  /** Returns whether no later commit can add an extent in the range or below the offset. */
+  private static boolean isComplete(PartitionIndex index, OffsetRange range, long uploadedOffset) {
+    return index.getUploadedOffset() >= uploadedOffset
+        && index.tails().stream()
+            .noneMatch(
+                tail ->
+                    Math.max(tail.startOffset(), range.startOffset())
+                        < Math.min(tail.endOffset(), range.endOffset()));
+  }
+}
