@@ -1,7 +1,9 @@
 package io.tidelog.emulator.object;
 
-import static java.util.Objects.requireNonNull;
+import static io.tidelog.emulator.Directories.listFiles;
+import static io.tidelog.emulator.Directories.syncDirectory;
 
+import io.tidelog.emulator.Directories;
 import io.tidelog.emulator.object.ObjectFile.Metadata;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -9,7 +11,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,15 +41,7 @@ final class Bucket implements AutoCloseable {
   Bucket(Path directory) throws IOException {
     objectDirectory = Files.createDirectories(directory.resolve("objects"));
     uploadDirectory = Files.createDirectories(directory.resolve("uploads"));
-    lockFile =
-        FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lockFile.tryLock() == null) {
-      lockFile.close();
-      throw new IOException("Another object service uses the directory");
-    }
-    syncDirectory(directory);
-    syncDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
+    lockFile = Directories.lockDirectory(directory);
     for (Path file : listFiles(uploadDirectory)) {
       Files.delete(file);
     }
@@ -141,17 +133,5 @@ final class Bucket implements AutoCloseable {
 
   private Path getPath(String key) {
     return objectDirectory.resolve(Digests.computeSha256Hex(key));
-  }
-
-  private static List<Path> listFiles(Path directory) throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.toList();
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.cloud.volume.service;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeManager;
@@ -120,12 +121,15 @@ final class VolumeCatalog {
     destroyVolume(volumeId);
   }
 
-  void destroyVolume(String volumeId) throws IOException {
-    if (devices.containsKey(volumeId)) {
-      storage.deleteVolume(volumeId);
-      devices.remove(volumeId);
-      latencyModel.removeVolume(volumeId);
+  @CanIgnoreReturnValue
+  boolean destroyVolume(String volumeId) throws IOException {
+    if (!devices.containsKey(volumeId)) {
+      return false;
     }
+    storage.deleteVolume(volumeId);
+    devices.remove(volumeId);
+    latencyModel.removeVolume(volumeId);
+    return true;
   }
 
   private long countAttachments(String hostId) {

@@ -1,5 +1,6 @@
 package io.tidelog.cloud.volume.service;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeManager;
@@ -78,9 +79,13 @@ public final class VolumeService {
     return result;
   }
 
-  /** Removes a volume with its data, even if it is attached, as a hardware failure would. */
-  public void destroyVolume(String volumeId) throws IOException {
-    catalog.destroyVolume(volumeId);
+  /**
+   * Removes a volume with its data, even if it is attached, as a hardware failure would. Returns
+   * whether it existed.
+   */
+  @CanIgnoreReturnValue
+  public boolean destroyVolume(String volumeId) throws IOException {
+    return catalog.destroyVolume(volumeId);
   }
 
   public List<VolumeManager.VolumeDescription> listVolumes() {

@@ -1,0 +1,199 @@
+package io.tidelog.emulator.volume;
+
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.service.VolumeState;
+import io.tidelog.cloud.volume.service.VolumeStorage;
+import io.tidelog.emulator.DirectIo;
+import io.tidelog.emulator.Directories;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps each volume as a state file and a sparse data file. Data moves with O_DIRECT and O_DSYNC,
+ * so a write is one system call and nothing enters the page cache. Reads and writes have separate
+ * threads. A volume exists exactly while its state file does.
+ */
+final class FileVolumeStorage implements VolumeStorage, AutoCloseable {
+  private interface Transfer<T extends @Nullable Object> {
+    T run(FileChannel channel, ByteBuffer alignedBuffer) throws IOException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(FileVolumeStorage.class);
+  private static final String STATE_SUFFIX = ".state";
+  private static final String DATA_SUFFIX = ".data";
+  private static final int WRITE_THREAD_COUNT = 32;
+  private static final int READ_THREAD_COUNT = 8;
+  private static final int CHUNK_SIZE_BYTES = 1 << 20;
+  private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER =
+      ThreadLocal.withInitial(
+          () ->
+              ByteBuffer.allocateDirect(CHUNK_SIZE_BYTES + BlockVolume.BLOCK_SIZE_BYTES)
+                  .alignedSlice(BlockVolume.BLOCK_SIZE_BYTES));
+
+  private final Path directory;
+  private final FileChannel lockFile;
+  private final Map<String, FileChannel> channelsByVolumeId = new ConcurrentHashMap<>();
+  private final ExecutorService writeThreads =
+      createThreadPool("volume-write-", WRITE_THREAD_COUNT);
+  private final ExecutorService readThreads = createThreadPool("volume-read-", READ_THREAD_COUNT);
+
+  FileVolumeStorage(Path dataDirectory) throws IOException {
+    directory = Files.createDirectories(dataDirectory.resolve("volumes"));
+    lockFile = Directories.lockDirectory(dataDirectory);
+  }
+
+  /** Opens the existing volumes, and deletes the files of interrupted creations and deletions. */
+  List<VolumeState> loadVolumes() throws IOException {
+    var states = new ArrayList<VolumeState>();
+    var orphanFiles = new HashSet<>(Directories.listFiles(directory));
+    for (Path file : List.copyOf(orphanFiles)) {
+      if (file.toString().endsWith(STATE_SUFFIX)) {
+        VolumeState state = VolumeStateFile.readState(file);
+        openDataFile(state.volumeId());
+        states.add(state);
+        orphanFiles.remove(file);
+        orphanFiles.remove(getDataFile(state.volumeId()));
+      }
+    }
+    for (Path file : orphanFiles) {
+      Files.delete(file);
+    }
+    return states;
+  }
+
+  @Override
+  public void saveState(VolumeState state) throws IOException {
+    if (!channelsByVolumeId.containsKey(state.volumeId())) {
+      try (var dataFile = new RandomAccessFile(getDataFile(state.volumeId()).toFile(), "rw")) {
+        dataFile.setLength(state.capacityBytes());
+        dataFile.getFD().sync();
+      }
+      Directories.syncDirectory(directory);
+      openDataFile(state.volumeId());
+    }
+    VolumeStateFile.writeState(directory.resolve(state.volumeId() + STATE_SUFFIX), state);
+  }
+
+  @Override
+  public void deleteVolume(String volumeId) throws IOException {
+    Files.deleteIfExists(directory.resolve(volumeId + STATE_SUFFIX));
+    Directories.syncDirectory(directory);
+    FileChannel channel = channelsByVolumeId.remove(volumeId);
+    // Freeing gigabytes of blocks is slow, so it happens off the caller's thread.
+    readThreads.execute(
+        () -> {
+          try (channel) {
+            Files.deleteIfExists(getDataFile(volumeId));
+          } catch (IOException e) {
+            LOG.warn("The data of volumeId={} stays until the next start", volumeId, e);
+          }
+        });
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // The result is a Void.
+  public CompletableFuture<Void> write(String volumeId, long position, ByteBuf data) {
+    return submitTransfer(
+        writeThreads,
+        volumeId,
+        (channel, buffer) -> {
+          for (int offset = 0; offset < data.readableBytes(); ) {
+            data.getBytes(
+                data.readerIndex() + offset,
+                buffer.clear().limit(Math.min(CHUNK_SIZE_BYTES, data.readableBytes() - offset)));
+            offset += channel.write(buffer.flip(), position + offset);
+          }
+          return null;
+        });
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> read(String volumeId, long position, int sizeBytes) {
+    return submitTransfer(
+        readThreads,
+        volumeId,
+        (channel, buffer) -> {
+          ByteBuf data = ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
+          try {
+            while (data.isWritable()) {
+              if (channel.read(
+                      buffer.clear().limit(Math.min(CHUNK_SIZE_BYTES, data.writableBytes())),
+                      position + data.writerIndex())
+                  < 0) {
+                throw new EOFException("The data file of volumeId=" + volumeId + " is truncated");
+              }
+              data.writeBytes(buffer.flip());
+            }
+            return data.retain();
+          } finally {
+            data.release();
+          }
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    writeThreads.close();
+    readThreads.close();
+    for (FileChannel channel : channelsByVolumeId.values()) {
+      channel.close();
+    }
+    lockFile.close();
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> submitTransfer(
+      Executor executor, String volumeId, Transfer<T> transfer) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            FileChannel channel = channelsByVolumeId.get(volumeId);
+            if (channel == null) {
+              throw new NoSuchFileException(volumeId);
+            }
+            return transfer.run(channel, ALIGNED_BUFFER.get());
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        executor);
+  }
+
+  private void openDataFile(String volumeId) throws IOException {
+    channelsByVolumeId.put(
+        volumeId, FileChannel.open(getDataFile(volumeId), READ, WRITE, DSYNC, DirectIo.OPTION));
+  }
+
+  private Path getDataFile(String volumeId) {
+    return directory.resolve(volumeId + DATA_SUFFIX);
+  }
+
+  private static ExecutorService createThreadPool(String namePrefix, int threadCount) {
+    return Executors.newFixedThreadPool(
+        threadCount, Thread.ofPlatform().daemon().name(namePrefix, 0).factory());
+  }
+}

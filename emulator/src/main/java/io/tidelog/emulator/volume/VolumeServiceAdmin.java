@@ -1,0 +1,73 @@
+package io.tidelog.emulator.volume;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcException;
+import io.tidelog.rpc.RpcMethod;
+import io.tidelog.rpc.Transport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Injects faults into the nodes of {@code volume.service.addresses}. Calls block, reach every node
+ * that answers, and throw {@link RpcException} if one does not.
+ */
+public final class VolumeServiceAdmin implements AutoCloseable {
+  record FaultRequest(VolumeFault fault, String scope, double probability) {}
+
+  static final RpcMethod<FaultRequest, Void> SET_FAULT =
+      new RpcMethod<>("volume.setFault.v1", FaultRequest.class, Void.class);
+  static final RpcMethod<String, Boolean> DESTROY_VOLUME =
+      new RpcMethod<>("volume.destroy.v1", String.class, Boolean.class);
+
+  private static final long TIMEOUT_MS = 10_000;
+
+  private final List<Address> addresses;
+  private final EventLoopGroup group = Transport.createGroup("volume-admin", 1);
+  private final RpcClient client;
+
+  public VolumeServiceAdmin(Settings settings) {
+    addresses = settings.get(VolumeSettings.SERVICE_ADDRESSES);
+    client = new RpcClient(group.next(), settings);
+  }
+
+  /**
+   * Sets the share of requests, from 0 to 1, that have {@code fault} until the node restarts.
+   *
+   * @param scope a volume id, a host id, or {@link
+   *     io.tidelog.cloud.volume.service.FaultInjector#ALL_VOLUMES}
+   */
+  public void setFaultProbability(VolumeFault fault, String scope, double probability) {
+    callEveryNode(SET_FAULT, new FaultRequest(fault, scope, probability));
+  }
+
+  /** Irreversibly removes a volume and its data, even if attached. Returns whether it existed. */
+  public boolean destroyVolume(String volumeId) {
+    return callEveryNode(DESTROY_VOLUME, volumeId).contains(true);
+  }
+
+  @Override
+  public void close() {
+    Transport.closeGroup(group);
+  }
+
+  @CanIgnoreReturnValue
+  private <Q, R> List<R> callEveryNode(RpcMethod<Q, R> method, Q request) {
+    List<CompletableFuture<R>> calls =
+        addresses.stream()
+            .map(address -> client.call(address, method, request, TIMEOUT_MS))
+            .toList();
+    try {
+      CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RpcException cause ? cause : e;
+    }
+    return calls.stream().map(CompletableFuture::join).toList();
+  }
+}

@@ -1,0 +1,155 @@
+package io.tidelog.emulator.volume;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cloud.volume.RemoteVolumeHost;
+import io.tidelog.cloud.volume.RemoteVolumeManager;
+import io.tidelog.cloud.volume.VolumeContractTest;
+import io.tidelog.cloud.volume.VolumeException.Kind;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the contract on two service nodes with real sockets and files. */
+class VolumeServiceNodeTest extends VolumeContractTest {
+  private static final int NODE_COUNT = 2;
+
+  @TempDir Path directory;
+  private final EventLoopGroup group = Transport.createGroup("volume-test", 1);
+  private final Map<String, String> settings = new HashMap<>();
+  private final List<Integer> ports = new ArrayList<>();
+  private final List<VolumeServiceNode> nodes = new ArrayList<>();
+  private final List<RemoteVolumeHost> hosts = new ArrayList<>();
+  private VolumeServiceAdmin admin;
+
+  @Override
+  protected VolumeManager startService(Map<String, String> modelSettings) {
+    while (ports.size() < NODE_COUNT) {
+      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        ports.add(socket.getLocalPort());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    settings.putAll(modelSettings);
+    settings.put("volume.lock.directory", directory.toString());
+    settings.put(
+        "volume.service.addresses",
+        ports.stream().map(port -> "127.0.0.1:" + port).collect(Collectors.joining(",")));
+    startNodes();
+    admin = new VolumeServiceAdmin(new Settings(settings));
+    return new RemoteVolumeManager(
+        new Settings(settings), new RpcClient(group.next(), new Settings(settings)));
+  }
+
+  private void startNodes() {
+    for (int port : ports) {
+      settings.put("rpc.port", String.valueOf(port));
+      settings.put("data.directory", directory.resolve("node-" + port).toString());
+      nodes.add(VolumeServiceNode.start(new Settings(settings), new PrometheusRegistry()));
+    }
+  }
+
+  private void stopNodes() {
+    nodes.forEach(VolumeServiceNode::close);
+    nodes.clear();
+  }
+
+  @AfterEach
+  void stopService() {
+    admin.close();
+    hosts.forEach(RemoteVolumeHost::close);
+    stopNodes();
+    Transport.closeGroup(group);
+  }
+
+  @Override
+  protected VolumeHost createHost(String hostId) {
+    settings.put("host.id", hostId);
+    hosts.add(new RemoteVolumeHost(new Settings(settings), group.next()));
+    return hosts.getLast();
+  }
+
+  @Override
+  protected void setFault(VolumeFault fault, String scope, double probability) {
+    admin.setFaultProbability(fault, scope, probability);
+  }
+
+  @Override
+  protected void destroyVolume(String volumeId) {
+    assertTrue(admin.destroyVolume(volumeId));
+  }
+
+  @Override
+  protected <T> T await(CompletableFuture<T> future) {
+    return future.join();
+  }
+
+  @Test
+  void keepsDataAttachmentsAndReservationAcrossRestart() {
+    setUpVolume();
+    await(owner.write(0, createBlocks(3, 1)));
+    await(standby.preempt(2, 1));
+    stopNodes();
+    assertFails(Kind.UNAVAILABLE, owner.reportReservation());
+    assertFails(Kind.UNAVAILABLE, standby.reportReservation());
+    startNodes();
+    assertFails(Kind.RESERVATION_CONFLICT, owner.write(0, createBlocks(1, 2)));
+    await(standby.write(CAPACITY_BYTES - BLOCK_SIZE_BYTES, createBlocks(1, 3)));
+    assertContent(createBlocks(3, 1), standby, 0);
+  }
+
+  @Test
+  void spreadsVolumesOverNodesAndNeverListsOnlySome() {
+    setUpVolume();
+    String otherVolumeId = await(manager.createVolume("tokem", CAPACITY_BYTES));
+    assertEquals(
+        Set.of("vol-0-", "vol-1-"),
+        Set.of(volumeId.substring(0, 6), otherVolumeId.substring(0, 6)));
+    assertEquals(2, await(manager.listVolumes()).size());
+    nodes.removeLast().close();
+    assertFails(Kind.UNAVAILABLE, manager.listVolumes());
+  }
+
+  @Test
+  void refusesToStartWithCorruptState() throws IOException {
+    setUpVolume();
+    stopNodes();
+    try (Stream<Path> files = Files.walk(directory)) {
+      Path stateFile =
+          files.filter(file -> file.endsWith(volumeId + ".state")).findAny().orElseThrow();
+      byte[] content = Files.readAllBytes(stateFile);
+      content[content.length - 1] ^= 1;
+      Files.write(stateFile, content);
+    }
+    assertTrue(
+        assertThrows(ConfigurationException.class, this::startNodes)
+            .getMessage()
+            .contains("wrong checksum"));
+  }
+}
