@@ -45,6 +45,17 @@
       <artifactId>kafka-storage</artifactId>
       <version>${kafka.version}</version>
     </dependency>
+    <!-- Both are runtime dependencies of Kafka's group coordinator, at these versions. -->
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+      <version>1.8</version>
+    </dependency>
+    <dependency>
+      <groupId>com.yammer.metrics</groupId>
+      <artifactId>metrics-core</artifactId>
+      <version>2.2.0</version>
+    </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
       <artifactId>tidelog-common</artifactId>

@@ -1,10 +1,13 @@
 package io.tidelog.broker.admin;
 
 import io.tidelog.metadata.model.Topic;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.storage.internals.log.LogConfig;
 
 /**
@@ -15,7 +18,23 @@ public final class TopicConfigs {
   private static final int MAX_VALUE_LENGTH = 4096;
   private static final LogConfig DEFAULTS = new LogConfig(Map.of());
 
+  private static final ConfigDef DEFINITIONS = LogConfig.configDefCopy();
+
   private TopicConfigs() {}
+
+  /** Describes every public setting of a topic that has these overrides. */
+  static List<ConfigDescription> describeConfigs(Map<String, String> overrides) {
+    return DEFINITIONS.configKeys().values().stream()
+        .filter(key -> !key.internalConfig)
+        .map(
+            key ->
+                ConfigDescription.resolve(
+                    key,
+                    ConfigDef.convertToString(key.defaultValue, key.type),
+                    overrides,
+                    ConfigSource.TOPIC_CONFIG))
+        .toList();
+  }
 
   /**
    * Returns the effective settings. Parses the overrides, so keep the result with the Topic
@@ -44,7 +63,7 @@ public final class TopicConfigs {
     LogConfig.validateNames(overrides);
     Map<String, Object> values;
     try {
-      values = LogConfig.configDefCopy().parse(overrides);
+      values = DEFINITIONS.parse(overrides);
     } catch (ConfigException e) {
       throw new InvalidConfigurationException(e.getMessage(), e);
     }

@@ -1,0 +1,85 @@
+package io.tidelog.broker;
+
+import io.tidelog.broker.admin.AdminApis;
+import io.tidelog.broker.admin.TopicCreator;
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.Marker;
+import io.tidelog.broker.group.GroupApis;
+import io.tidelog.broker.group.GroupService;
+import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.transaction.TransactionApis;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.protocol.ControllerClient;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.storage.api.Log;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The Kafka APIs off the data path: administration, groups and transactions. */
+public final class ControlPlane implements AutoCloseable {
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("control-plane").daemon().factory());
+  private final GroupService groups;
+
+  /**
+   * Fills {@code registry}, adds handlers to {@code rpcServer} and listens to {@code log}, which
+   * must not have applied a view yet.
+   *
+   * @param scheduler the log's scheduler
+   */
+  public ControlPlane(
+      Settings settings,
+      Scheduler scheduler,
+      Log log,
+      ControllerClient controllerClient,
+      RpcServer rpcServer,
+      RpcClient rpcClient,
+      ApiRegistry registry) {
+    var groupSettings = new GroupSettings(settings);
+    var logAccess = new LogAccess(log, scheduler);
+    var controller = new ControllerAccess(controllerClient, logAccess, scheduler, executor);
+    var topicCreator = new TopicCreator(settings, logAccess, controller, new SecureRandom());
+    var transactions =
+        new TransactionApis(
+            settings,
+            logAccess,
+            scheduler,
+            controller,
+            rpcServer,
+            rpcClient,
+            this::writeOffsetsMarker);
+    groups =
+        new GroupService(
+            settings.get(NodeSettings.NODE_ID),
+            groupSettings,
+            logAccess,
+            transactions.getOffsetCommitVerifier());
+    synchronized (log.getLock()) {
+      log.addListener(logAccess);
+      log.addListener(groups);
+    }
+    AdminApis.registerHandlers(
+        registry, settings, groupSettings, logAccess, controller, topicCreator, executor);
+    GroupApis.registerHandlers(registry, groups, logAccess);
+    transactions.registerHandlers(registry, topicCreator, executor);
+  }
+
+  @Override
+  public void close() {
+    groups.close();
+    executor.close();
+  }
+
+  private CompletableFuture<Void> writeOffsetsMarker(
+      long partitionId, Marker marker, boolean deduplicate) {
+    return groups.writeMarker(partitionId, marker, deduplicate);
+  }
+}

@@ -1,0 +1,54 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.control.ControlSettings;
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Registers the handlers for topics, configs, placement and the cluster. */
+public final class AdminApis {
+  private AdminApis() {}
+
+  public static void registerHandlers(
+      ApiRegistry registry,
+      Settings settings,
+      GroupSettings groupSettings,
+      LogAccess logAccess,
+      ControllerAccess controller,
+      TopicCreator creator,
+      Executor executor) {
+    if (settings.get(ControlSettings.AUTO_CREATE_TOPICS)) {
+      registry.setTopicCreator(creator::createIfAbsent);
+    }
+    registry.register(
+        ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(logAccess, creator, executor));
+    registry.register(ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(logAccess, creator));
+    registry.register(
+        ApiKeys.DELETE_RECORDS, 0, 2, new DeleteRecordsHandler(logAccess, controller));
+
+    var topics = new TopicHandlers(logAccess, controller);
+    registry.register(ApiKeys.DELETE_TOPICS, 1, 6, topics::deleteTopics);
+    registry.register(ApiKeys.CREATE_PARTITIONS, 0, 3, topics::createPartitions);
+    registry.register(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, 0, 0, topics::describeTopicPartitions);
+
+    var configs = new ConfigHandlers(settings, groupSettings, logAccess, controller);
+    registry.register(ApiKeys.DESCRIBE_CONFIGS, 1, 4, configs::describeConfigs);
+    registry.register(ApiKeys.ALTER_CONFIGS, 0, 2, configs::alterConfigs);
+    registry.register(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1, configs::alterConfigsIncrementally);
+    registry.register(ApiKeys.LIST_CONFIG_RESOURCES, 1, 1, configs::listConfigResources);
+
+    var placement = new PlacementHandlers(logAccess, controller);
+    registry.register(ApiKeys.ALTER_PARTITION_REASSIGNMENTS, 0, 1, placement::alterReassignments);
+    registry.register(ApiKeys.LIST_PARTITION_REASSIGNMENTS, 0, 0, placement::listReassignments);
+    registry.register(ApiKeys.ELECT_LEADERS, 0, 2, placement::electLeaders);
+
+    var cluster = new ClusterHandlers(settings.get(NodeSettings.NODE_ID), logAccess, controller);
+    registry.register(ApiKeys.DESCRIBE_CLUSTER, 0, 2, cluster::describeCluster);
+    registry.register(ApiKeys.DESCRIBE_LOG_DIRS, 1, 5, cluster::describeLogDirs);
+  }
+}

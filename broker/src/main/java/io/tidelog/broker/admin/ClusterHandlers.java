@@ -1,0 +1,135 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.protocol.HistoryQuery;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.Log;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.EndpointType;
+import org.apache.kafka.common.errors.MismatchedEndpointTypeException;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsPartition;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsResult;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsTopic;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
+import org.apache.kafka.common.requests.DescribeLogDirsRequest;
+
+/** Answers DescribeCluster and DescribeLogDirs. */
+final class ClusterHandlers {
+  /** Brokers have no directories, so each reports one with this name. */
+  private static final String LOG_DIRECTORY = "/tidelog";
+
+  private final int brokerId;
+  private final LogAccess logAccess;
+  private final ControllerAccess controller;
+
+  ClusterHandlers(int brokerId, LogAccess logAccess, ControllerAccess controller) {
+    this.brokerId = brokerId;
+    this.logAccess = logAccess;
+    this.controller = controller;
+  }
+
+  CompletableFuture<DescribeClusterResponseData> describeCluster(KafkaRequest request) {
+    DescribeClusterRequestData data = request.getBody(DescribeClusterRequest.class).data();
+    if (data.endpointType() != EndpointType.BROKER.id()) {
+      throw new MismatchedEndpointTypeException(
+          "This is a broker endpoint; the controllers do not speak the Kafka protocol.");
+    }
+    ClusterView view = logAccess.getView();
+    var response = new DescribeClusterResponseData().setClusterId(view.clusterId());
+    for (Broker broker : view.brokers().values()) {
+      boolean fenced =
+          broker.phase() == Broker.Phase.FENCED || broker.phase() == Broker.Phase.DRAINED;
+      if (!fenced || data.includeFencedBrokers()) {
+        response
+            .brokers()
+            .add(
+                new DescribeClusterBroker()
+                    .setBrokerId(broker.brokerId())
+                    .setHost(broker.kafkaAddress().host())
+                    .setPort(broker.kafkaAddress().port())
+                    .setIsFenced(fenced));
+      }
+      // Every broker accepts administrative requests, so any live one can be named as the
+      // controller.
+      if (!fenced
+          && (response.controllerId() == Broker.NO_BROKER || broker.brokerId() == brokerId)) {
+        response.setControllerId(broker.brokerId());
+      }
+    }
+    return CompletableFuture.completedFuture(response);
+  }
+
+  /**
+   * Reports each owned partition's bytes in objects plus those that this broker has not uploaded.
+   */
+  CompletableFuture<DescribeLogDirsResponseData> describeLogDirs(KafkaRequest request) {
+    DescribeLogDirsRequestData data = request.getBody(DescribeLogDirsRequest.class).data();
+    ClusterView view = logAccess.getView();
+    Stream<Long> candidates =
+        data.topics() == null
+            ? view.topicsByNumber().values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .map(Partition::partitionId)
+            : data.topics().stream()
+                .flatMap(
+                    topic ->
+                        topic.partitions().stream()
+                            .map(index -> TopicLookup.findPartitionId(view, topic.topic(), index)));
+    List<Long> ownedIds = candidates.filter(id -> isOwned(view, id)).distinct().toList();
+    return controller
+        .query(new HistoryQuery.DescribeSizes(ownedIds), ControllerAccess.DEFAULT_TIMEOUT_MS)
+        .thenApply(
+            sizes -> {
+              var directory = new DescribeLogDirsResult().setLogDir(LOG_DIRECTORY);
+              TopicLookup.groupByTopicName(view, ownedIds)
+                  .forEach(
+                      (name, ids) ->
+                          directory
+                              .topics()
+                              .add(
+                                  new DescribeLogDirsTopic()
+                                      .setName(name)
+                                      .setPartitions(
+                                          ids.stream()
+                                              .map(
+                                                  id ->
+                                                      new DescribeLogDirsPartition()
+                                                          .setPartitionIndex(
+                                                              PartitionIds.getPartitionIndex(id))
+                                                          .setPartitionSize(
+                                                              sizes
+                                                                      .sizeBytesByPartitionId()
+                                                                      .getOrDefault(id, 0L)
+                                                                  + getUnuploadedBytes(id)))
+                                              .toList())));
+              return new DescribeLogDirsResponseData().setResults(List.of(directory));
+            });
+  }
+
+  private boolean isOwned(ClusterView view, long partitionId) {
+    Broker leader = TopicLookup.findLeader(view, partitionId);
+    return leader != null && leader.brokerId() == brokerId;
+  }
+
+  private long getUnuploadedBytes(long partitionId) {
+    Log log = logAccess.getLog();
+    synchronized (log.getLock()) {
+      LeaderPartition partition = log.findPartition(partitionId);
+      return partition == null ? 0 : partition.getUnuploadedBytes();
+    }
+  }
+}

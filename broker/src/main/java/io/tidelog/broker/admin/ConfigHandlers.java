@@ -1,0 +1,315 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterView;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsSynonym;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.message.ListConfigResourcesResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AlterConfigsRequest;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
+import org.apache.kafka.common.requests.ListConfigResourcesRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Answers DescribeConfigs, AlterConfigs, IncrementalAlterConfigs and ListConfigResources. */
+final class ConfigHandlers {
+  private final LogAccess logAccess;
+  private final ControllerAccess controller;
+  private final Map<Byte, ConfigStore> storesByType = new TreeMap<>();
+
+  /** An operation on one setting. */
+  private record Edit(String key, @Nullable OpType operation, @Nullable String value) {}
+
+  /** The edits of one resource. With {@code replace}, settings without an edit are removed. */
+  private record Alteration(
+      byte resourceType,
+      String resourceName,
+      List<Edit> edits,
+      boolean replace,
+      boolean validateOnly) {}
+
+  ConfigHandlers(
+      Settings settings,
+      GroupSettings groupSettings,
+      LogAccess logAccess,
+      ControllerAccess controller) {
+    this.logAccess = logAccess;
+    this.controller = controller;
+    storesByType.put(ConfigResource.Type.TOPIC.id(), new TopicConfigStore());
+    storesByType.put(
+        ConfigResource.Type.BROKER.id(), new BrokerConfigStore(settings, groupSettings));
+    storesByType.put(ConfigResource.Type.GROUP.id(), new GroupConfigStore(groupSettings));
+  }
+
+  CompletableFuture<DescribeConfigsResponseData> describeConfigs(KafkaRequest request) {
+    DescribeConfigsRequestData data = request.getBody(DescribeConfigsRequest.class).data();
+    ClusterView view = logAccess.getView();
+    var response = new DescribeConfigsResponseData();
+    // A result is a thousand times the size of its request, so a repeated resource is answered
+    // once.
+    Set<Map.Entry<Byte, String>> described = new HashSet<>();
+    for (DescribeConfigsResource resource : data.resources()) {
+      if (!described.add(Map.entry(resource.resourceType(), resource.resourceName()))) {
+        continue;
+      }
+      var result =
+          new DescribeConfigsResponseData.DescribeConfigsResult()
+              .setResourceType(resource.resourceType())
+              .setResourceName(resource.resourceName());
+      List<String> keys = resource.configurationKeys();
+      try {
+        result.setConfigs(
+            getStore(resource.resourceType())
+                .describeConfigs(view, resource.resourceName())
+                .stream()
+                .filter(config -> keys == null || keys.isEmpty() || keys.contains(config.name()))
+                .map(config -> buildResult(config, data))
+                .toList());
+      } catch (ApiException e) {
+        result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
+      }
+      response.results().add(result);
+    }
+    return CompletableFuture.completedFuture(response);
+  }
+
+  CompletableFuture<AlterConfigsResponseData> alterConfigs(KafkaRequest request) {
+    AlterConfigsRequestData data = request.getBody(AlterConfigsRequest.class).data();
+    return Futures.mapConcurrently(
+            data.resources(),
+            resource -> {
+              List<Edit> edits =
+                  resource.configs().stream()
+                      .map(config -> new Edit(config.name(), OpType.SET, config.value()))
+                      .toList();
+              boolean repeated =
+                  data.resources().findAll(resource.resourceType(), resource.resourceName()).size()
+                      > 1;
+              return alterResource(
+                      new Alteration(
+                          resource.resourceType(),
+                          resource.resourceName(),
+                          edits,
+                          true,
+                          data.validateOnly()),
+                      repeated)
+                  .thenApply(
+                      error ->
+                          new AlterConfigsResponseData.AlterConfigsResourceResponse()
+                              .setResourceType(resource.resourceType())
+                              .setResourceName(resource.resourceName())
+                              .setErrorCode(error.error().code())
+                              .setErrorMessage(error.message()));
+            })
+        .thenApply(results -> new AlterConfigsResponseData().setResponses(results));
+  }
+
+  CompletableFuture<IncrementalAlterConfigsResponseData> alterConfigsIncrementally(
+      KafkaRequest request) {
+    IncrementalAlterConfigsRequestData data =
+        request.getBody(IncrementalAlterConfigsRequest.class).data();
+    return Futures.mapConcurrently(
+            data.resources(),
+            resource -> {
+              List<Edit> edits =
+                  resource.configs().stream()
+                      .map(
+                          config ->
+                              new Edit(
+                                  config.name(),
+                                  OpType.forId(config.configOperation()),
+                                  config.value()))
+                      .toList();
+              boolean repeated =
+                  data.resources().findAll(resource.resourceType(), resource.resourceName()).size()
+                      > 1;
+              return alterResource(
+                      new Alteration(
+                          resource.resourceType(),
+                          resource.resourceName(),
+                          edits,
+                          false,
+                          data.validateOnly()),
+                      repeated)
+                  .thenApply(
+                      error ->
+                          new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
+                              .setResourceType(resource.resourceType())
+                              .setResourceName(resource.resourceName())
+                              .setErrorCode(error.error().code())
+                              .setErrorMessage(error.message()));
+            })
+        .thenApply(results -> new IncrementalAlterConfigsResponseData().setResponses(results));
+  }
+
+  CompletableFuture<ListConfigResourcesResponseData> listConfigResources(KafkaRequest request) {
+    List<Byte> types = request.getBody(ListConfigResourcesRequest.class).data().resourceTypes();
+    var response = new ListConfigResourcesResponseData();
+    storesByType.forEach(
+        (type, store) -> {
+          if (types.isEmpty() || types.contains(type)) {
+            store
+                .listResources(logAccess.getView())
+                .forEach(
+                    name ->
+                        response
+                            .configResources()
+                            .add(
+                                new ListConfigResourcesResponseData.ConfigResource()
+                                    .setResourceType(type)
+                                    .setResourceName(name)));
+          }
+        });
+    return CompletableFuture.completedFuture(response);
+  }
+
+  private ConfigStore getStore(byte resourceType) {
+    ConfigStore store = storesByType.get(resourceType);
+    if (store == null) {
+      throw new InvalidRequestException(
+          "Unsupported resource type " + ConfigResource.Type.forId(resourceType));
+    }
+    return store;
+  }
+
+  private CompletableFuture<ApiError> alterResource(Alteration alteration, boolean repeated) {
+    return repeated
+        ? CompletableFuture.completedFuture(
+            new ApiError(Errors.INVALID_REQUEST, "Each resource must appear at most once."))
+        : Futures.toApiError(Futures.captureApiException(() -> applyAlteration(alteration)));
+  }
+
+  private CompletableFuture<Void> applyAlteration(Alteration alteration) {
+    ConfigStore store = getStore(alteration.resourceType());
+    ClusterView view = logAccess.getView();
+    String name = alteration.resourceName();
+    Map<String, String> current = store.getOverrides(view, name);
+    Map<String, String> updates = new TreeMap<>();
+    Set<String> removedKeys = new TreeSet<>(alteration.replace() ? current.keySet() : Set.of());
+    Set<String> editedKeys = new HashSet<>();
+    for (Edit edit : alteration.edits()) {
+      if (!editedKeys.add(edit.key())) {
+        throw new InvalidRequestException("Error due to duplicate config keys: " + edit.key());
+      }
+      if (edit.operation() == OpType.DELETE) {
+        removedKeys.add(edit.key());
+      } else {
+        updates.put(edit.key(), computeValue(edit, () -> store.describeConfigs(view, name)));
+        removedKeys.remove(edit.key());
+      }
+    }
+    Map<String, String> overrides = new TreeMap<>(current);
+    overrides.keySet().removeAll(removedKeys);
+    overrides.putAll(updates);
+    store.validateOverrides(name, overrides);
+    // This view may lag, so a change that looks redundant is submitted too.
+    return alteration.validateOnly()
+        ? CompletableFuture.completedFuture(null)
+        : controller
+            .submitAndAwaitView(
+                store.buildCommand(view, name, updates, List.copyOf(removedKeys)),
+                ControllerAccess.DEFAULT_TIMEOUT_MS)
+            .thenAccept(_ -> {});
+  }
+
+  private static String computeValue(Edit edit, Supplier<List<ConfigDescription>> currentConfigs) {
+    if (edit.operation() == null || edit.value() == null) {
+      throw new InvalidRequestException("Null value or unknown operation for config " + edit.key());
+    }
+    if (edit.operation() == OpType.SET) {
+      return edit.value();
+    }
+    ConfigDescription current =
+        currentConfigs.get().stream()
+            .filter(
+                config ->
+                    config.name().equals(edit.key())
+                        && config.definition() != null
+                        && config.definition().type == ConfigDef.Type.LIST)
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new InvalidConfigurationException(
+                        "Cannot "
+                            + edit.operation()
+                            + " to key "
+                            + edit.key()
+                            + " because its type is not LIST."));
+    Set<String> elements = new LinkedHashSet<>(splitList(Objects.toString(current.value(), "")));
+    if (edit.operation() == OpType.APPEND) {
+      elements.addAll(splitList(edit.value()));
+    } else {
+      splitList(edit.value()).forEach(elements::remove);
+    }
+    return String.join(",", elements);
+  }
+
+  private static List<String> splitList(String text) {
+    return Arrays.stream(text.split(",", -1))
+        .map(String::strip)
+        .filter(element -> !element.isEmpty())
+        .toList();
+  }
+
+  private static DescribeConfigsResourceResult buildResult(
+      ConfigDescription config, DescribeConfigsRequestData request) {
+    ConfigDef.ConfigKey definition = config.definition();
+    var result =
+        new DescribeConfigsResourceResult()
+            .setName(config.name())
+            .setValue(config.value())
+            .setReadOnly(config.readOnly())
+            .setConfigSource(config.source().id())
+            .setConfigType(
+                (definition == null
+                        ? ConfigType.STRING
+                        : ConfigType.valueOf(definition.type.name()))
+                    .id())
+            .setDocumentation(
+                definition != null && request.includeDocumentation()
+                    ? definition.documentation
+                    : null);
+    if (request.includeSynonyms()) {
+      result
+          .synonyms()
+          .add(
+              new DescribeConfigsSynonym()
+                  .setName(config.name())
+                  .setValue(config.value())
+                  .setSource(config.source().id()));
+    }
+    return result;
+  }
+}

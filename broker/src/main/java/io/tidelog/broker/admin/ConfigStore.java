@@ -1,0 +1,21 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.Command;
+import java.util.List;
+import java.util.Map;
+
+/** The settings of one type of resource. Methods throw an ApiException for an invalid resource. */
+interface ConfigStore {
+  List<String> listResources(ClusterView view);
+
+  List<ConfigDescription> describeConfigs(ClusterView view, String resourceName);
+
+  Map<String, String> getOverrides(ClusterView view, String resourceName);
+
+  /** Throws {@link InvalidConfigurationException} unless the resource may have these overrides. */
+  void validateOverrides(String resourceName, Map<String, String> overrides);
+
+  Command buildCommand(
+      ClusterView view, String resourceName, Map<String, String> updates, List<String> removedKeys);
+}

@@ -1,0 +1,156 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.network.ApiHandler;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.TopicCommand.NewTopic;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+
+/** Answers CreateTopics. Any replication factor is accepted and has no effect. */
+final class CreateTopicsHandler implements ApiHandler {
+  private final LogAccess logAccess;
+  private final TopicCreator creator;
+
+  CreateTopicsHandler(LogAccess logAccess, TopicCreator creator) {
+    this.logAccess = logAccess;
+    this.creator = creator;
+  }
+
+  @Override
+  public CompletableFuture<CreateTopicsResponseData> handle(KafkaRequest request) {
+    CreateTopicsRequestData data = request.getBody(CreateTopicsRequest.class).data();
+    ClusterView view = logAccess.getView();
+    var nameValidator = new TopicNameValidator(view);
+    var response = new CreateTopicsResponseData();
+    List<NewTopic> validTopics = new ArrayList<>();
+    for (CreatableTopic topic : data.topics()) {
+      if (response.topics().find(topic.name()) != null) {
+        continue;
+      }
+      try {
+        if (data.topics().findAll(topic.name()).size() > 1) {
+          throw new InvalidRequestException("Duplicate topic name.");
+        }
+        nameValidator.validateName(topic.name());
+        validTopics.add(defineTopic(view, topic));
+      } catch (ApiException e) {
+        response.topics().add(buildError(topic.name(), ApiError.fromThrowable(e)));
+      }
+    }
+    CompletableFuture<List<ApiError>> creation =
+        data.validateOnly()
+            ? CompletableFuture.completedFuture(
+                Collections.nCopies(validTopics.size(), ApiError.NONE))
+            : creator.createTopics(validTopics, data.timeoutMs());
+    return creation.thenApply(
+        errors -> {
+          for (int i = 0; i < errors.size(); i++) {
+            NewTopic topic = validTopics.get(i);
+            response
+                .topics()
+                .add(
+                    errors.get(i).isSuccess()
+                        ? buildSuccess(topic)
+                        : buildError(topic.name(), errors.get(i)));
+          }
+          return response;
+        });
+  }
+
+  private NewTopic defineTopic(ClusterView view, CreatableTopic topic) {
+    if (view.topicsByName().containsKey(topic.name())) {
+      throw new TopicExistsException("Topic '" + topic.name() + "' already exists.");
+    }
+    if (CoordinatorTopic.isInternal(topic.name())) {
+      throw new InvalidRequestException(
+          "The internal topic " + topic.name() + " is created by the brokers on first use.");
+    }
+    Map<String, String> configs = new TreeMap<>();
+    for (CreatableTopicConfig config : topic.configs()) {
+      if (config.value() == null) {
+        throw new InvalidConfigurationException(
+            "Null value not supported for topic configs: " + config.name());
+      }
+      configs.put(config.name(), config.value());
+    }
+    TopicConfigs.validateOverrides(configs);
+    List<Integer> ownerIds = selectOwners(view, topic);
+    if (topic.replicationFactor() < -1 || topic.replicationFactor() == 0) {
+      throw new InvalidReplicationFactorException(
+          "Replication factor must be larger than 0, or -1 to use the default value.");
+    }
+    int partitionCount = ownerIds.isEmpty() ? topic.numPartitions() : ownerIds.size();
+    if (partitionCount == CreateTopicsRequest.NO_NUM_PARTITIONS) {
+      partitionCount = creator.getDefaultPartitionCount();
+    }
+    TopicHandlers.validatePartitionCount(partitionCount);
+    return new NewTopic(creator.generateTopicId(), topic.name(), partitionCount, configs, ownerIds);
+  }
+
+  private static List<Integer> selectOwners(ClusterView view, CreatableTopic topic) {
+    if (!topic.assignments().isEmpty()
+        && (topic.numPartitions() != -1 || topic.replicationFactor() != -1)) {
+      throw new InvalidRequestException(
+          "A manual partition assignment requires numPartitions and replicationFactor to be -1.");
+    }
+    List<Integer> ownerIds = new ArrayList<>();
+    for (int index = 0; index < topic.assignments().size(); index++) {
+      CreatableReplicaAssignment assignment = topic.assignments().find(index);
+      if (assignment == null) {
+        throw new InvalidReplicaAssignmentException(
+            "The manual partition assignment lacks partition " + index + ".");
+      }
+      ownerIds.add(ReplicaLists.selectOwner(view, assignment.brokerIds()));
+    }
+    return ownerIds;
+  }
+
+  private static CreatableTopicResult buildSuccess(NewTopic topic) {
+    List<CreatableTopicConfigs> configs =
+        TopicConfigs.describeConfigs(topic.configs()).stream()
+            .map(
+                config ->
+                    new CreatableTopicConfigs()
+                        .setName(config.name())
+                        .setValue(config.value())
+                        .setConfigSource(config.source().id()))
+            .toList();
+    return new CreatableTopicResult()
+        .setName(topic.name())
+        .setTopicId(TopicLookup.toKafkaId(topic.topicId()))
+        .setErrorMessage(null)
+        .setNumPartitions(topic.partitionCount())
+        .setReplicationFactor((short) 1)
+        .setConfigs(configs);
+  }
+
+  private static CreatableTopicResult buildError(String name, ApiError error) {
+    return new CreatableTopicResult()
+        .setName(name)
+        .setErrorCode(error.error().code())
+        .setErrorMessage(error.message());
+  }
+}

@@ -1,0 +1,137 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.network.ApiHandler;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import org.apache.kafka.common.requests.DeleteRecordsResponse;
+import org.apache.kafka.storage.internals.log.LogConfig;
+
+/** Answers DeleteRecords with one controller command for all partitions of the request. */
+final class DeleteRecordsHandler implements ApiHandler {
+  private final LogAccess logAccess;
+  private final ControllerAccess controller;
+
+  /** A checked deletion, whose {@code result} holds the new log start offset. */
+  private record Deletion(long partitionId, DeleteRecordsPartitionResult result) {}
+
+  DeleteRecordsHandler(LogAccess logAccess, ControllerAccess controller) {
+    this.logAccess = logAccess;
+    this.controller = controller;
+  }
+
+  @Override
+  public CompletableFuture<DeleteRecordsResponseData> handle(KafkaRequest request) {
+    DeleteRecordsRequestData data = request.getBody(DeleteRecordsRequest.class).data();
+    var response = new DeleteRecordsResponseData();
+    List<CompletableFuture<Optional<Deletion>>> checks = new ArrayList<>();
+    for (DeleteRecordsTopic topic : data.topics()) {
+      var topicResult = new DeleteRecordsTopicResult().setName(topic.name());
+      response.topics().add(topicResult);
+      for (DeleteRecordsPartition partition : topic.partitions()) {
+        var result =
+            new DeleteRecordsPartitionResult().setPartitionIndex(partition.partitionIndex());
+        topicResult.partitions().add(result);
+        checks.add(
+            Futures.captureApiException(
+                    () -> checkDeletion(topic.name(), partition.offset(), result))
+                .exceptionally(
+                    failure -> {
+                      setError(result, failure);
+                      return Optional.empty();
+                    }));
+      }
+    }
+    return Futures.collectResults(checks)
+        .thenCompose(
+            deletions ->
+                commitDeletions(
+                    deletions.stream().flatMap(Optional::stream).toList(), data.timeoutMs()))
+        .thenApply(_ -> response);
+  }
+
+  /**
+   * Returns the deletion, or nothing if the log already starts at or after {@code requestedOffset}.
+   */
+  private CompletableFuture<Optional<Deletion>> checkDeletion(
+      String topicName, long requestedOffset, DeleteRecordsPartitionResult result) {
+    ClusterView view = logAccess.getView();
+    long partitionId = TopicLookup.getPartitionId(view, topicName, result.partitionIndex());
+    Topic topic = TopicLookup.getTopic(view, topicName);
+    if (topic.isInternal()) {
+      throw new InvalidTopicException(
+          "Records of the internal topic " + topicName + " cannot be deleted.");
+    }
+    LogConfig config = TopicConfigs.getEffectiveConfig(topic);
+    if (config.compact && !config.delete) {
+      throw new PolicyViolationException(
+          "The cleanup.policy of " + topicName + " does not allow deleting records.");
+    }
+    return logAccess.callWhenActive(
+        partitionId,
+        partition -> {
+          long highWatermark = partition.getHighWatermark();
+          long offset =
+              requestedOffset == DeleteRecordsRequest.HIGH_WATERMARK
+                  ? highWatermark
+                  : requestedOffset;
+          return logAccess
+              .confirmAnswer(partition, partition.getLogStartOffset())
+              .thenApply(
+                  logStartOffset -> {
+                    if (offset < 0 || offset > highWatermark) {
+                      throw Errors.OFFSET_OUT_OF_RANGE.exception();
+                    }
+                    result.setLowWatermark(Math.max(offset, logStartOffset));
+                    return offset > logStartOffset
+                        ? Optional.of(new Deletion(partitionId, result))
+                        : Optional.empty();
+                  });
+        });
+  }
+
+  private CompletableFuture<Void> commitDeletions(List<Deletion> deletions, int timeoutMs) {
+    if (deletions.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Map<Long, Long> offsets = new TreeMap<>();
+    deletions.forEach(
+        deletion ->
+            offsets.merge(deletion.partitionId(), deletion.result().lowWatermark(), Math::max));
+    return controller
+        .submitAndAwaitView(new TopicCommand.AdvanceLogStartOffsets(offsets), timeoutMs)
+        .thenAccept(_ -> {})
+        .exceptionally(
+            failure -> {
+              deletions.forEach(deletion -> setError(deletion.result(), failure));
+              return null;
+            });
+  }
+
+  private static void setError(DeleteRecordsPartitionResult result, Throwable failure) {
+    result
+        .setLowWatermark(DeleteRecordsResponse.INVALID_LOW_WATERMARK)
+        .setErrorCode(Errors.forException(failure).code());
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.control.ConfigEntries;
+import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.Command;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.apache.kafka.coordinator.group.GroupConfig;
+
+/**
+ * The settings of consumer groups, which override the brokers' {@code group.consumer.*} settings.
+ */
+final class GroupConfigStore implements ConfigStore {
+  private static final String SUPPORTED_PREFIX = "consumer.";
+
+  private final GroupSettings groupSettings;
+
+  GroupConfigStore(GroupSettings groupSettings) {
+    this.groupSettings = groupSettings;
+  }
+
+  @Override
+  public List<String> listResources(ClusterView view) {
+    return List.copyOf(ConfigEntries.GROUP.getOverridesByResource(view).keySet());
+  }
+
+  @Override
+  public List<ConfigDescription> describeConfigs(ClusterView view, String resourceName) {
+    Map<String, String> overrides = getOverrides(view, resourceName);
+    return GroupConfig.CONFIG_DEF.configKeys().values().stream()
+        .filter(key -> key.name.startsWith(SUPPORTED_PREFIX))
+        .map(
+            key ->
+                ConfigDescription.resolve(
+                    key,
+                    groupSettings.getValues().get("group." + key.name),
+                    overrides,
+                    ConfigSource.GROUP_CONFIG))
+        .toList();
+  }
+
+  @Override
+  public Map<String, String> getOverrides(ClusterView view, String resourceName) {
+    if (resourceName.isEmpty()) {
+      throw new InvalidRequestException("Group name must not be empty");
+    }
+    return ConfigEntries.GROUP.getOverrides(view, resourceName);
+  }
+
+  @Override
+  public void validateOverrides(String resourceName, Map<String, String> overrides) {
+    for (String key : overrides.keySet()) {
+      if (!key.startsWith(SUPPORTED_PREFIX)) {
+        throw new InvalidConfigurationException("Unknown or unsupported group config name: " + key);
+      }
+    }
+    try {
+      GroupConfig.validate(
+          overrides, groupSettings.getCoordinatorConfig(), groupSettings.getShareGroupConfig());
+    } catch (ConfigException e) {
+      throw new InvalidConfigurationException(e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public Command buildCommand(
+      ClusterView view,
+      String resourceName,
+      Map<String, String> updates,
+      List<String> removedKeys) {
+    return ConfigEntries.GROUP.buildCommand(resourceName, updates, removedKeys);
+  }
+}

@@ -1,0 +1,202 @@
+package io.tidelog.broker.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignableTopic;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData.ReassignablePartitionResponse;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData.ReassignableTopicResponse;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.ElectLeadersResponseData;
+import org.apache.kafka.common.message.ElectLeadersResponseData.ReplicaElectionResult;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.OngoingPartitionReassignment;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.OngoingTopicReassignment;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AlterPartitionReassignmentsRequest;
+import org.apache.kafka.common.requests.ElectLeadersRequest;
+import org.apache.kafka.common.requests.ListPartitionReassignmentsRequest;
+
+/** Answers AlterPartitionReassignments, ListPartitionReassignments and ElectLeaders. */
+final class PlacementHandlers {
+  private final LogAccess logAccess;
+  private final ControllerAccess controller;
+
+  PlacementHandlers(LogAccess logAccess, ControllerAccess controller) {
+    this.logAccess = logAccess;
+    this.controller = controller;
+  }
+
+  CompletableFuture<AlterPartitionReassignmentsResponseData> alterReassignments(
+      KafkaRequest request) {
+    AlterPartitionReassignmentsRequestData data =
+        request.getBody(AlterPartitionReassignmentsRequest.class).data();
+    boolean cancels =
+        data.topics().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .anyMatch(partition -> partition.replicas() == null);
+    CompletableFuture<Map<Long, Integer>> ongoing =
+        cancels
+            ? queryReassignments(data.timeoutMs())
+            : CompletableFuture.completedFuture(Map.of());
+    return ongoing.thenCompose(reassignments -> submitReassignments(data, reassignments.keySet()));
+  }
+
+  CompletableFuture<ListPartitionReassignmentsResponseData> listReassignments(
+      KafkaRequest request) {
+    ListPartitionReassignmentsRequestData data =
+        request.getBody(ListPartitionReassignmentsRequest.class).data();
+    return queryReassignments(data.timeoutMs())
+        .thenApply(
+            targetIds -> {
+              ClusterView view = logAccess.getView();
+              Collection<Long> partitionIds =
+                  data.topics() == null
+                      ? new TreeSet<>(targetIds.keySet())
+                      : data.topics().stream()
+                          .flatMap(
+                              topic ->
+                                  topic.partitionIndexes().stream()
+                                      .map(
+                                          index ->
+                                              TopicLookup.findPartitionId(
+                                                  view, topic.name(), index)))
+                          .filter(targetIds::containsKey)
+                          .toList();
+              var response = new ListPartitionReassignmentsResponseData().setErrorMessage(null);
+              TopicLookup.groupByTopicName(view, partitionIds)
+                  .forEach(
+                      (name, ids) ->
+                          response
+                              .topics()
+                              .add(
+                                  new OngoingTopicReassignment()
+                                      .setName(name)
+                                      .setPartitions(
+                                          ids.stream()
+                                              .map(
+                                                  id ->
+                                                      describeReassignment(
+                                                          view,
+                                                          id,
+                                                          requireNonNull(targetIds.get(id))))
+                                              .toList())));
+              return response;
+            });
+  }
+
+  /** A partition's only replica is its leader, so no election is ever needed. */
+  CompletableFuture<ElectLeadersResponseData> electLeaders(KafkaRequest request) {
+    ElectLeadersRequestData data = request.getBody(ElectLeadersRequest.class).data();
+    ClusterView view = logAccess.getView();
+    var response = new ElectLeadersResponseData();
+    if (data.topicPartitions() != null) {
+      data.topicPartitions()
+          .forEach(
+              topic ->
+                  response
+                      .replicaElectionResults()
+                      .add(
+                          new ReplicaElectionResult()
+                              .setTopic(topic.topic())
+                              .setPartitionResult(
+                                  topic.partitions().stream()
+                                      .map(
+                                          index -> {
+                                            boolean exists =
+                                                TopicLookup.findPartitionId(
+                                                        view, topic.topic(), index)
+                                                    != TopicLookup.NO_PARTITION;
+                                            Errors error =
+                                                exists
+                                                    ? Errors.ELECTION_NOT_NEEDED
+                                                    : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+                                            return new ElectLeadersResponseData.PartitionResult()
+                                                .setPartitionId(index)
+                                                .setErrorCode(error.code())
+                                                .setErrorMessage(error.message());
+                                          })
+                                      .toList())));
+    }
+    return CompletableFuture.completedFuture(response);
+  }
+
+  private CompletableFuture<AlterPartitionReassignmentsResponseData> submitReassignments(
+      AlterPartitionReassignmentsRequestData data, Set<Long> ongoingIds) {
+    ClusterView view = logAccess.getView();
+    var response =
+        new AlterPartitionReassignmentsResponseData()
+            .setErrorMessage(null)
+            .setAllowReplicationFactorChange(data.allowReplicationFactorChange());
+    Map<Long, Integer> targetIds = new TreeMap<>();
+    for (ReassignableTopic topic : data.topics()) {
+      var topicResult = new ReassignableTopicResponse().setName(topic.name());
+      response.responses().add(topicResult);
+      for (ReassignablePartition partition : topic.partitions()) {
+        var result =
+            new ReassignablePartitionResponse()
+                .setPartitionIndex(partition.partitionIndex())
+                .setErrorMessage(null);
+        topicResult.partitions().add(result);
+        try {
+          long partitionId =
+              TopicLookup.getPartitionId(view, topic.name(), partition.partitionIndex());
+          if (partition.replicas() == null && !ongoingIds.contains(partitionId)) {
+            throw Errors.NO_REASSIGNMENT_IN_PROGRESS.exception();
+          }
+          targetIds.put(
+              partitionId,
+              partition.replicas() == null
+                  ? Broker.NO_BROKER
+                  : ReplicaLists.selectOwner(view, partition.replicas()));
+        } catch (ApiException e) {
+          result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
+        }
+      }
+    }
+    return targetIds.isEmpty()
+        ? CompletableFuture.completedFuture(response)
+        : controller
+            .submit(new TopicCommand.ReassignPartitions(targetIds), data.timeoutMs())
+            .thenApply(_ -> response);
+  }
+
+  private CompletableFuture<Map<Long, Integer>> queryReassignments(int timeoutMs) {
+    return controller
+        .query(new ClusterQuery.ListReassignments(), timeoutMs)
+        .thenApply(ClusterQuery.Reassignments::brokerIdByPartitionId);
+  }
+
+  private static OngoingPartitionReassignment describeReassignment(
+      ClusterView view, long partitionId, int targetId) {
+    Broker owner = TopicLookup.findLeader(view, partitionId);
+    List<Integer> removing =
+        owner == null || owner.brokerId() == targetId ? List.of() : List.of(owner.brokerId());
+    return new OngoingPartitionReassignment()
+        .setPartitionIndex(PartitionIds.getPartitionIndex(partitionId))
+        .setReplicas(Stream.concat(Stream.of(targetId), removing.stream()).toList())
+        .setAddingReplicas(List.of(targetId))
+        .setRemovingReplicas(removing);
+  }
+}

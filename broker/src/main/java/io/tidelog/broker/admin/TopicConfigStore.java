@@ -1,0 +1,51 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+
+/** Topic settings, which the controller keeps with each topic. */
+final class TopicConfigStore implements ConfigStore {
+  @Override
+  public List<String> listResources(ClusterView view) {
+    return List.copyOf(view.topicsByName().keySet());
+  }
+
+  @Override
+  public List<ConfigDescription> describeConfigs(ClusterView view, String resourceName) {
+    org.apache.kafka.common.internals.Topic.validate(resourceName);
+    return TopicConfigs.describeConfigs(getOverrides(view, resourceName));
+  }
+
+  @Override
+  public Map<String, String> getOverrides(ClusterView view, String resourceName) {
+    return TopicLookup.getTopic(view, resourceName).configs();
+  }
+
+  @Override
+  public void validateOverrides(String resourceName, Map<String, String> overrides) {
+    TopicConfigs.validateOverrides(overrides);
+    if (CoordinatorTopic.isInternal(resourceName)
+        && !TopicConfig.CLEANUP_POLICY_COMPACT.equals(
+            overrides.get(TopicConfig.CLEANUP_POLICY_CONFIG))) {
+      throw new InvalidConfigurationException(
+          "The cleanup.policy of the internal topic " + resourceName + " must be compact");
+    }
+  }
+
+  @Override
+  public Command buildCommand(
+      ClusterView view,
+      String resourceName,
+      Map<String, String> updates,
+      List<String> removedKeys) {
+    return new TopicCommand.AlterTopicConfigs(
+        TopicLookup.getTopic(view, resourceName).topicId(), updates, removedKeys);
+  }
+}

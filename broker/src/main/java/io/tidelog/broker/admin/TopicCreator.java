@@ -1,0 +1,125 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.control.ControlSettings;
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.metadata.protocol.TopicCommand.NewTopic;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+
+/**
+ * Creates topics: those of CreateTopics, missing ones on demand, and the internal ones.
+ * Thread-safe.
+ */
+public final class TopicCreator {
+  private static final int TOPICS_PER_COMMAND = 256;
+  private static final int MAX_PENDING_CREATION_COUNT = 4096;
+  private static final int AUTOMATIC_TIMEOUT_MS = 3000;
+  private static final Map<String, String> INTERNAL_CONFIGS =
+      Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+
+  private final LogAccess logAccess;
+  private final ControllerAccess controller;
+  private final RandomGenerator random;
+  private final int defaultPartitionCount;
+  private final Map<String, CompletableFuture<Errors>> pendingByName = new ConcurrentHashMap<>();
+
+  /** {@code random} must be thread-safe. */
+  public TopicCreator(
+      Settings settings, LogAccess logAccess, ControllerAccess controller, RandomGenerator random) {
+    this.logAccess = logAccess;
+    this.controller = controller;
+    this.random = random;
+    this.defaultPartitionCount = settings.get(ControlSettings.DEFAULT_PARTITION_COUNT);
+  }
+
+  /**
+   * Creates a topic with default settings unless it exists. Completes with NONE once this broker's
+   * view has it, and otherwise with the error for a Metadata response.
+   */
+  public CompletableFuture<Errors> createIfAbsent(String name) {
+    if (logAccess.getView().topicsByName().containsKey(name)) {
+      return CompletableFuture.completedFuture(Errors.NONE);
+    }
+    if (pendingByName.size() >= MAX_PENDING_CREATION_COUNT) {
+      return CompletableFuture.completedFuture(Errors.LEADER_NOT_AVAILABLE);
+    }
+    var outcome = new CompletableFuture<Errors>();
+    CompletableFuture<Errors> pending = pendingByName.putIfAbsent(name, outcome);
+    if (pending != null) {
+      return pending;
+    }
+    return Futures.toApiError(Futures.captureApiException(() -> createWithDefaults(name)))
+        .thenApply(
+            error -> {
+              pendingByName.remove(name);
+              outcome.complete(
+                  switch (error.error()) {
+                    case NONE, INVALID_TOPIC_EXCEPTION -> error.error();
+                    default -> Errors.LEADER_NOT_AVAILABLE;
+                  });
+              return outcome.join();
+            });
+  }
+
+  int getDefaultPartitionCount() {
+    return defaultPartitionCount;
+  }
+
+  UUID generateTopicId() {
+    Uuid id;
+    do {
+      id = new Uuid(random.nextLong(), random.nextLong());
+      // Kafka's tools would take an id with a leading dash for an option.
+    } while (Uuid.RESERVED.contains(id) || id.toString().startsWith("-"));
+    return TopicLookup.fromKafkaId(id);
+  }
+
+  /** Creates validated topics, and returns an error for each in order. */
+  CompletableFuture<List<ApiError>> createTopics(List<NewTopic> topics, int timeoutMs) {
+    List<List<NewTopic>> chunks =
+        topics.stream().gather(java.util.stream.Gatherers.windowFixed(TOPICS_PER_COMMAND)).toList();
+    return Futures.mapConcurrently(chunks, chunk -> createChunk(chunk, timeoutMs))
+        .thenApply(errors -> errors.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<List<ApiError>> createChunk(List<NewTopic> topics, int timeoutMs) {
+    return controller
+        .submitAndAwaitView(new TopicCommand.CreateTopics(topics), timeoutMs)
+        .thenApply(
+            result ->
+                result.items().stream()
+                    .map(item -> ControllerAccess.toApiError(item.status(), item.message()))
+                    .toList())
+        .exceptionally(
+            failure -> Collections.nCopies(topics.size(), ApiError.fromThrowable(failure)));
+  }
+
+  private CompletableFuture<Void> createWithDefaults(String name) {
+    new TopicNameValidator(logAccess.getView()).validateName(name);
+    boolean internal = CoordinatorTopic.isInternal(name);
+    var topic =
+        new NewTopic(
+            generateTopicId(),
+            name,
+            internal ? CoordinatorTopic.PARTITION_COUNT : defaultPartitionCount,
+            internal ? INTERNAL_CONFIGS : Map.of(),
+            List.of());
+    return createChunk(List.of(topic), AUTOMATIC_TIMEOUT_MS)
+        .thenAccept(_ -> TopicLookup.getTopic(logAccess.getView(), name));
+  }
+}

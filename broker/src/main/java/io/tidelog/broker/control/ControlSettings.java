@@ -1,0 +1,87 @@
+package io.tidelog.broker.control;
+
+import io.tidelog.common.settings.Setting;
+
+/** Settings of topic administration and of the coordinators. The keys are Kafka's. */
+public final class ControlSettings {
+  public static final Setting<Boolean> AUTO_CREATE_TOPICS =
+      Setting.ofBoolean(
+          "auto.create.topics.enable",
+          true,
+          "Whether a Metadata request that allows it creates a missing topic.");
+  public static final Setting<Integer> DEFAULT_PARTITION_COUNT =
+      Setting.ofInt(
+          "num.partitions",
+          1,
+          1,
+          10_000,
+          "The partition count of a topic that is created without one.");
+  public static final Setting<Integer> GROUP_THREAD_COUNT =
+      Setting.ofInt(
+          "group.coordinator.threads", 2, 1, 64, "The threads that process group requests.");
+  public static final Setting<Integer> INITIAL_REBALANCE_DELAY_MS =
+      Setting.ofInt(
+          "group.initial.rebalance.delay.ms",
+          500,
+          0,
+          Integer.MAX_VALUE,
+          "How long an empty classic group waits for more members before its first assignment.");
+  public static final Setting<Integer> MIN_SESSION_TIMEOUT_MS =
+      Setting.ofInt(
+          "group.min.session.timeout.ms",
+          6000,
+          1,
+          Integer.MAX_VALUE,
+          "The lowest session timeout that a member of a classic group may request.");
+  public static final Setting<Integer> MAX_SESSION_TIMEOUT_MS =
+      Setting.ofInt(
+          "group.max.session.timeout.ms",
+          1_800_000,
+          1,
+          Integer.MAX_VALUE,
+          "The highest session timeout that a member of a classic group may request.");
+  public static final Setting<Integer> CONSUMER_HEARTBEAT_INTERVAL_MS =
+      Setting.ofInt(
+          "group.consumer.heartbeat.interval.ms",
+          5000,
+          100,
+          15_000,
+          "The heartbeat interval of members with group.protocol=consumer, unless their group overrides it.");
+  public static final Setting<Integer> CONSUMER_SESSION_TIMEOUT_MS =
+      Setting.ofInt(
+          "group.consumer.session.timeout.ms",
+          45_000,
+          1000,
+          1_800_000,
+          "The session timeout of members with group.protocol=consumer, unless their group overrides it.");
+  public static final Setting<Integer> OFFSETS_RETENTION_MINUTES =
+      Setting.ofInt(
+          "offsets.retention.minutes",
+          7 * 24 * 60,
+          1,
+          Integer.MAX_VALUE,
+          "How long the committed offsets of a group without members are kept.");
+  public static final Setting<Integer> MAX_TRANSACTION_TIMEOUT_MS =
+      Setting.ofInt(
+          "transaction.max.timeout.ms",
+          900_000,
+          1,
+          Integer.MAX_VALUE,
+          "The highest transaction timeout that a producer may request.");
+  public static final Setting<Integer> TRANSACTIONAL_ID_EXPIRATION_MS =
+      Setting.ofInt(
+          "transactional.id.expiration.ms",
+          7 * 24 * 3_600_000,
+          1000,
+          Integer.MAX_VALUE,
+          "How long a transactional id without activity is kept.");
+  public static final Setting<Long> TRANSACTION_STATE_MAX_BYTES =
+      Setting.ofLong(
+          "transaction.state.max.bytes",
+          4 << 20,
+          1 << 10,
+          1 << 30,
+          "The limit for the transactional ids of each partition of __transaction_state. Above it, the least recently used ids without an open transaction expire early.");
+
+  private ControlSettings() {}
+}

@@ -1,0 +1,120 @@
+package io.tidelog.broker.control;
+
+import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.ControllerClient;
+import io.tidelog.metadata.protocol.Query;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.UnknownServerException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+
+/**
+ * Calls the controller on behalf of Kafka requests: each call has a deadline and fails with a Kafka
+ * exception. Thread-safe. Futures complete on the given executor, without the log's lock.
+ */
+public final class ControllerAccess {
+  /** For requests that have no timeout, or one that is not positive. */
+  public static final int DEFAULT_TIMEOUT_MS = 20_000;
+
+  private static final int MAX_TIMEOUT_MS = 120_000;
+  private static final long RETRY_DELAY_MS = 100;
+
+  private final ControllerClient client;
+  private final LogAccess logAccess;
+  private final Scheduler scheduler;
+  private final Executor executor;
+
+  public ControllerAccess(
+      ControllerClient client, LogAccess logAccess, Scheduler scheduler, Executor executor) {
+    this.client = client;
+    this.logAccess = logAccess;
+    this.scheduler = scheduler;
+    this.executor = executor;
+  }
+
+  /** Submits a command, again while it is UNAVAILABLE, and fails unless its status becomes OK. */
+  public CompletableFuture<CommandResult> submit(Command command, int timeoutMs) {
+    return submitBefore(command, computeDeadlineNs(timeoutMs));
+  }
+
+  /** As {@link #submit}, and then waits until this broker's view includes the command. */
+  public CompletableFuture<CommandResult> submitAndAwaitView(Command command, int timeoutMs) {
+    long deadlineNs = computeDeadlineNs(timeoutMs);
+    return submitBefore(command, deadlineNs)
+        .thenCompose(
+            result ->
+                logAccess
+                    .waitUntil(
+                        () -> logAccess.getView().version() >= result.version(),
+                        getRemainingMs(deadlineNs))
+                    .thenApplyAsync(_ -> result, executor));
+  }
+
+  public <R> CompletableFuture<R> query(Query<R> query, int timeoutMs) {
+    return applyDeadline(client.query(query), computeDeadlineNs(timeoutMs));
+  }
+
+  /** Returns the Kafka error for an outcome of a command or of one of its items. */
+  public static ApiError toApiError(CommandResult.Status status, String message) {
+    return switch (status) {
+      case OK -> ApiError.NONE;
+      case NOT_FOUND -> new ApiError(Errors.UNKNOWN_TOPIC_OR_PARTITION, message);
+      case ALREADY_EXISTS -> new ApiError(Errors.TOPIC_ALREADY_EXISTS, message);
+      case INVALID -> new ApiError(Errors.INVALID_REQUEST, message);
+      case STALE_EPOCH, UNAVAILABLE -> new ApiError(Errors.REQUEST_TIMED_OUT, message);
+    };
+  }
+
+  private CompletableFuture<CommandResult> submitBefore(Command command, long deadlineNs) {
+    return applyDeadline(client.submit(command), deadlineNs)
+        .thenCompose(
+            result -> {
+              if (result.status() == CommandResult.Status.OK) {
+                return CompletableFuture.completedFuture(result);
+              }
+              if (result.status() != CommandResult.Status.UNAVAILABLE
+                  || getRemainingMs(deadlineNs) <= RETRY_DELAY_MS) {
+                throw toApiError(result.status(), result.message()).exception();
+              }
+              var delay = new CompletableFuture<Void>();
+              scheduler.execute(
+                  () -> scheduler.scheduleMs(RETRY_DELAY_MS, () -> delay.complete(null)));
+              return delay.thenComposeAsync(_ -> submitBefore(command, deadlineNs), executor);
+            });
+  }
+
+  private <T> CompletableFuture<T> applyDeadline(CompletableFuture<T> call, long deadlineNs) {
+    scheduler.execute(
+        () -> {
+          Scheduler.Timer timer =
+              scheduler.scheduleMs(getRemainingMs(deadlineNs), () -> call.cancel(false));
+          scheduler.onCompletion(call, _ -> timer.cancel(), _ -> timer.cancel());
+        });
+    return call.handleAsync(
+        (value, failure) -> {
+          if (call.isCancelled()) {
+            throw Errors.REQUEST_TIMED_OUT.exception(
+                "The controller did not answer in time; the request may still take effect.");
+          }
+          if (failure != null) {
+            throw new UnknownServerException("The controller call failed: " + failure, failure);
+          }
+          return value;
+        },
+        executor);
+  }
+
+  private long computeDeadlineNs(int timeoutMs) {
+    return scheduler.getTimeNs()
+        + TimeUnit.MILLISECONDS.toNanos(
+            timeoutMs <= 0 ? DEFAULT_TIMEOUT_MS : Math.min(timeoutMs, MAX_TIMEOUT_MS));
+  }
+
+  private long getRemainingMs(long deadlineNs) {
+    return Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNs - scheduler.getTimeNs()));
+  }
+}

@@ -1,0 +1,211 @@
+package io.tidelog.broker.control;
+
+import io.netty.buffer.Unpooled;
+import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.storage.api.AppendResult;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.Log;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/**
+ * The log as the control plane uses it: bounded waits, appends and ownership checks. Thread-safe.
+ * Futures may complete under the log's lock, so their continuations must be short.
+ */
+public final class LogAccess implements Log.Listener {
+  /** How long a request waits for a handoff or for metadata before it gets a retriable error. */
+  public static final long MAX_WAIT_MS = 1000;
+
+  private final Log log;
+  private final Scheduler scheduler;
+  // Confined to the scheduler. A connection has one request in progress, which bounds the size.
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+  private final class Waiter {
+    final BooleanSupplier condition;
+    final CompletableFuture<Void> future;
+    final Scheduler.Timer timer;
+
+    Waiter(BooleanSupplier condition, CompletableFuture<Void> future, long timeoutMs) {
+      this.condition = condition;
+      this.future = future;
+      this.timer = scheduler.scheduleMs(timeoutMs, this::complete);
+    }
+
+    void complete() {
+      waiters.remove(this);
+      future.complete(null);
+    }
+
+    void completeIfSatisfied() {
+      if (condition.getAsBoolean()) {
+        timer.cancel();
+        complete();
+      }
+    }
+  }
+
+  /** {@code scheduler} must hold the log's lock during each task. */
+  public LogAccess(Log log, Scheduler scheduler) {
+    this.log = log;
+    this.scheduler = scheduler;
+  }
+
+  public Log getLog() {
+    return log;
+  }
+
+  public ClusterView getView() {
+    return log.getView();
+  }
+
+  /**
+   * Completes once {@code condition} holds or the timeout expires; the caller checks which. The
+   * condition runs under the log's lock after each change of the view or of a partition's status.
+   */
+  public CompletableFuture<Void> waitUntil(BooleanSupplier condition, long timeoutMs) {
+    synchronized (log.getLock()) {
+      if (condition.getAsBoolean()) {
+        return CompletableFuture.completedFuture(null);
+      }
+    }
+    var future = new CompletableFuture<Void>();
+    scheduler.execute(
+        () -> {
+          var waiter = new Waiter(condition, future, timeoutMs);
+          waiters.add(waiter);
+          waiter.completeIfSatisfied();
+        });
+    return future;
+  }
+
+  /**
+   * Waits for an undecided handoff, then calls {@code operation} under the log's lock with the
+   * ACTIVE partition. Fails with NOT_LEADER_OR_FOLLOWER if there is none.
+   */
+  public <T> CompletableFuture<T> callWhenActive(
+      long partitionId, Function<LeaderPartition, CompletableFuture<T>> operation) {
+    return waitUntil(() -> !isPaused(partitionId), MAX_WAIT_MS)
+        .thenCompose(
+            _ -> {
+              synchronized (log.getLock()) {
+                LeaderPartition partition = log.findPartition(partitionId);
+                return partition != null && isActive(partition)
+                    ? operation.apply(partition)
+                    : failAsNotLeader();
+              }
+            });
+  }
+
+  /**
+   * As {@link #callWhenActive} for the partition of {@code key}, whose topic may have just been
+   * created.
+   */
+  public <T> CompletableFuture<T> callAsCoordinator(
+      CoordinatorTopic topic,
+      String key,
+      Function<LeaderPartition, CompletableFuture<T>> operation) {
+    return waitUntil(
+            () -> topic.findPartitionId(getView(), key) != TopicLookup.NO_PARTITION, MAX_WAIT_MS)
+        .thenCompose(
+            _ -> {
+              long partitionId = topic.findPartitionId(getView(), key);
+              return partitionId == TopicLookup.NO_PARTITION
+                  ? failAsNotLeader()
+                  : callWhenActive(partitionId, operation);
+            });
+  }
+
+  /**
+   * Completes with {@code answer}, which the caller has already read, once it is certain that the
+   * partition had no other owner and that its earlier appends are durable. Otherwise fails with
+   * NOT_LEADER_OR_FOLLOWER.
+   */
+  public <T> CompletableFuture<T> confirmAnswer(LeaderPartition partition, T answer) {
+    synchronized (log.getLock()) {
+      return isActive(partition) ? confirmTicket(log.requestTicket(), answer) : failAsNotLeader();
+    }
+  }
+
+  /**
+   * As {@link #confirmAnswer} for an answer that covers several shards. Fails with
+   * COORDINATOR_LOAD_IN_PROGRESS, after which clients repeat the listing.
+   */
+  public <T> CompletableFuture<T> confirmListing(
+      List<? extends ShardTable.Shard> shards, T answer) {
+    return Futures.mapConcurrently(shards, shard -> confirmAnswer(shard.getPartition(), answer))
+        .handle(
+            (_, failure) -> {
+              if (failure != null) {
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+              }
+              return answer;
+            });
+  }
+
+  /** Completes with {@code answer} once {@code ticket} is confirmed. Requires the log's lock. */
+  public <T> CompletableFuture<T> confirmTicket(long ticket, T answer) {
+    return log.awaitTicket(ticket)
+        .thenCompose(
+            confirmed -> confirmed ? CompletableFuture.completedFuture(answer) : failAsNotLeader());
+  }
+
+  /**
+   * Appends one batch. Requires the log's lock. Throws {@link NotLeaderOrFollowerException}, having
+   * stored nothing, if the partition is not ACTIVE or the WAL is full.
+   */
+  public AppendResult append(LeaderPartition partition, MemoryRecords batch) {
+    if (batch.sizeInBytes() > log.getMaxBatchSizeBytes()) {
+      throw new RecordTooLargeException(
+          "A batch of "
+              + batch.sizeInBytes()
+              + " bytes exceeds the WAL's limit of "
+              + log.getMaxBatchSizeBytes());
+    }
+    var result = new AppendResult();
+    if (isActive(partition)) {
+      partition.append(Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), result);
+      if (result.getStatus() != AppendResult.Status.WAL_FULL) {
+        return result;
+      }
+    }
+    throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+  }
+
+  @Override
+  public void onPartitionsChanged(List<? extends LeaderPartition> partitions) {
+    scheduleEvaluation();
+  }
+
+  @Override
+  public void onViewChanged(ClusterView view) {
+    scheduleEvaluation();
+  }
+
+  private void scheduleEvaluation() {
+    if (!waiters.isEmpty()) {
+      scheduler.execute(() -> List.copyOf(waiters).forEach(Waiter::completeIfSatisfied));
+    }
+  }
+
+  private boolean isPaused(long partitionId) {
+    LeaderPartition partition = log.findPartition(partitionId);
+    return partition != null && !isActive(partition);
+  }
+
+  private static boolean isActive(LeaderPartition partition) {
+    return partition.getStatus() == LeaderPartition.Status.ACTIVE;
+  }
+
+  private static <T> CompletableFuture<T> failAsNotLeader() {
+    return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
+  }
+}

@@ -1,0 +1,95 @@
+package io.tidelog.broker.control;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.Log;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard for each partition of an internal topic that this broker owns. A shard is created when
+ * its partition first becomes ACTIVE, survives pauses, and is closed with the partition. Guarded by
+ * the log's lock.
+ */
+public final class ShardTable<S extends ShardTable.Shard> implements Log.Listener {
+  /** A coordinator's state for one leader epoch of one partition. */
+  public interface Shard {
+    LeaderPartition getPartition();
+
+    void close();
+  }
+
+  private final Log log;
+  private final CoordinatorTopic topic;
+  private final Function<LeaderPartition, S> shardFactory;
+  private final Map<Integer, S> shardsByIndex = new TreeMap<>();
+
+  public ShardTable(Log log, CoordinatorTopic topic, Function<LeaderPartition, S> shardFactory) {
+    this.log = log;
+    this.topic = topic;
+    this.shardFactory = shardFactory;
+  }
+
+  /** Returns the shard of an ACTIVE partition. */
+  public S getShard(LeaderPartition partition) {
+    int index = PartitionIds.getPartitionIndex(partition.getPartitionId());
+    reconcilePartition(partition.getPartitionId());
+    return requireNonNull(shardsByIndex.get(index));
+  }
+
+  public @Nullable S findShard(int partitionIndex) {
+    return shardsByIndex.get(partitionIndex);
+  }
+
+  public List<S> getShards() {
+    return List.copyOf(shardsByIndex.values());
+  }
+
+  @Override
+  public void onPartitionsChanged(List<? extends LeaderPartition> partitions) {
+    reconcile();
+  }
+
+  @Override
+  public void onViewChanged(ClusterView view) {
+    reconcile();
+  }
+
+  @Override
+  public void onFenced() {
+    reconcile();
+  }
+
+  /** Makes the shards match the log's partitions. */
+  public void reconcile() {
+    Topic internalTopic = log.getView().topicsByName().get(topic.getTopicName());
+    if (internalTopic != null) {
+      for (int index = 0; index < internalTopic.partitionCount(); index++) {
+        reconcilePartition(PartitionIds.of(internalTopic.topicNumber(), index));
+      }
+    }
+  }
+
+  private void reconcilePartition(long partitionId) {
+    int index = PartitionIds.getPartitionIndex(partitionId);
+    S shard = shardsByIndex.get(index);
+    if (shard != null) {
+      if (shard.getPartition().getStatus() != LeaderPartition.Status.CLOSED) {
+        return;
+      }
+      shardsByIndex.remove(index);
+      shard.close();
+    }
+    LeaderPartition partition = log.findPartition(partitionId);
+    if (partition != null && partition.getStatus() == LeaderPartition.Status.ACTIVE) {
+      shardsByIndex.put(index, shardFactory.apply(partition));
+    }
+  }
+}

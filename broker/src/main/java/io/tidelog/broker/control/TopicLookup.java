@@ -1,0 +1,80 @@
+package io.tidelog.broker.control;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves Kafka's topic names and ids against a view. */
+public final class TopicLookup {
+  public static final long NO_PARTITION = -1;
+
+  private TopicLookup() {}
+
+  public static Uuid toKafkaId(UUID id) {
+    return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+  }
+
+  public static UUID fromKafkaId(Uuid id) {
+    return new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits());
+  }
+
+  /** Returns the topic, or throws {@link UnknownTopicOrPartitionException}. */
+  public static Topic getTopic(ClusterView view, String name) {
+    Topic topic = view.topicsByName().get(name);
+    if (topic == null) {
+      throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+    }
+    return topic;
+  }
+
+  public static boolean hasPartition(Topic topic, int partitionIndex) {
+    return partitionIndex >= 0 && partitionIndex < topic.partitionCount();
+  }
+
+  /** Returns the partition's id, or {@link #NO_PARTITION}. */
+  public static long findPartitionId(ClusterView view, String topicName, int partitionIndex) {
+    Topic topic = view.topicsByName().get(topicName);
+    return topic != null && hasPartition(topic, partitionIndex)
+        ? PartitionIds.of(topic.topicNumber(), partitionIndex)
+        : NO_PARTITION;
+  }
+
+  /** Returns the partition's id, or throws {@link UnknownTopicOrPartitionException}. */
+  public static long getPartitionId(ClusterView view, String topicName, int partitionIndex) {
+    long partitionId = findPartitionId(view, topicName, partitionIndex);
+    if (partitionId == NO_PARTITION) {
+      throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+    }
+    return partitionId;
+  }
+
+  /** Returns the broker that leads the partition, or null if it is unknown or has no leader. */
+  public static @Nullable Broker findLeader(ClusterView view, long partitionId) {
+    Partition partition = partitionId == NO_PARTITION ? null : view.findPartition(partitionId);
+    return partition == null ? null : view.brokers().get(view.getLeaderId(partition));
+  }
+
+  /** Groups partition ids by topic name, in the order given, and omits those of deleted topics. */
+  public static Map<String, List<Long>> groupByTopicName(
+      ClusterView view, Collection<Long> partitionIds) {
+    Map<String, List<Long>> idsByName = new LinkedHashMap<>();
+    for (long partitionId : partitionIds) {
+      Topic topic = view.findTopic(partitionId);
+      if (topic != null) {
+        idsByName.computeIfAbsent(topic.name(), _ -> new ArrayList<>()).add(partitionId);
+      }
+    }
+    return idsByName;
+  }
+}

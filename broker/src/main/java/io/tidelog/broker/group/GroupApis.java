@@ -1,0 +1,184 @@
+package io.tidelog.broker.group;
+
+import io.tidelog.broker.control.ClientPatterns;
+import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.network.KafkaRequest;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ConsumerGroupDescribeRequest;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.DeleteGroupsRequest;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
+import org.apache.kafka.common.requests.DescribeGroupsResponse;
+import org.apache.kafka.common.requests.HeartbeatRequest;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.requests.LeaveGroupRequest;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.requests.ListGroupsRequest;
+import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/** Answers the requests for group membership and group administration. */
+public final class GroupApis {
+  private final GroupService service;
+
+  private GroupApis(GroupService service) {
+    this.service = service;
+  }
+
+  public static void registerHandlers(
+      ApiRegistry registry, GroupService service, LogAccess logAccess) {
+    var groups = new GroupApis(service);
+    registry.registerFeature("group.version", 1);
+    registry.register(ApiKeys.JOIN_GROUP, 0, 9, groups::joinGroup);
+    registry.register(ApiKeys.SYNC_GROUP, 0, 5, groups::syncGroup);
+    registry.register(ApiKeys.HEARTBEAT, 0, 4, groups::processHeartbeat);
+    registry.register(ApiKeys.LEAVE_GROUP, 0, 5, groups::leaveGroup);
+    registry.register(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 0, 1, groups::processConsumerHeartbeat);
+    registry.register(ApiKeys.LIST_GROUPS, 0, 5, groups::listGroups);
+    registry.register(ApiKeys.DESCRIBE_GROUPS, 0, 6, groups::describeGroups);
+    registry.register(ApiKeys.CONSUMER_GROUP_DESCRIBE, 0, 1, groups::describeConsumerGroups);
+    registry.register(ApiKeys.DELETE_GROUPS, 0, 3, groups::deleteGroups);
+
+    var offsets = new OffsetHandlers(service, logAccess);
+    registry.register(ApiKeys.OFFSET_COMMIT, 2, 10, offsets::commitOffsets);
+    registry.register(ApiKeys.TXN_OFFSET_COMMIT, 0, 6, offsets::commitTransactionalOffsets);
+    registry.register(ApiKeys.OFFSET_DELETE, 0, 0, offsets::deleteOffsets);
+    registry.register(ApiKeys.OFFSET_FETCH, 1, 10, new OffsetFetchHandler(service, logAccess));
+  }
+
+  private CompletableFuture<JoinGroupResponseData> joinGroup(KafkaRequest request) {
+    JoinGroupRequestData data = request.getBody(JoinGroupRequest.class).data();
+    return service
+        .callCoordinator(
+            data.groupId(),
+            coordinator ->
+                coordinator.joinGroup(request.context(), data, BufferSupplier.NO_CACHING))
+        .thenApply(response -> new JoinGroupResponse(response, request.getVersion()).data());
+  }
+
+  private CompletableFuture<SyncGroupResponseData> syncGroup(KafkaRequest request) {
+    SyncGroupRequest body = request.getBody(SyncGroupRequest.class);
+    if (!body.areMandatoryProtocolTypeAndNamePresent()) {
+      throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
+    }
+    return service.callCoordinator(
+        body.data().groupId(),
+        coordinator ->
+            coordinator.syncGroup(request.context(), body.data(), BufferSupplier.NO_CACHING));
+  }
+
+  private CompletableFuture<HeartbeatResponseData> processHeartbeat(KafkaRequest request) {
+    HeartbeatRequestData data = request.getBody(HeartbeatRequest.class).data();
+    return service.callCoordinator(
+        data.groupId(), coordinator -> coordinator.heartbeat(request.context(), data));
+  }
+
+  private CompletableFuture<LeaveGroupResponseData> leaveGroup(KafkaRequest request) {
+    LeaveGroupRequestData data = request.getBody(LeaveGroupRequest.class).normalizedData();
+    return service
+        .callCoordinator(
+            data.groupId(), coordinator -> coordinator.leaveGroup(request.context(), data))
+        .thenApply(response -> new LeaveGroupResponse(response, request.getVersion()).data());
+  }
+
+  private CompletableFuture<ConsumerGroupHeartbeatResponseData> processConsumerHeartbeat(
+      KafkaRequest request) {
+    ConsumerGroupHeartbeatRequestData data =
+        request.getBody(ConsumerGroupHeartbeatRequest.class).data();
+    if (data.subscribedTopicRegex() != null) {
+      ClientPatterns.compilePattern(data.subscribedTopicRegex());
+    }
+    return service.callCoordinator(
+        data.groupId(), coordinator -> coordinator.consumerGroupHeartbeat(request.context(), data));
+  }
+
+  private CompletableFuture<ListGroupsResponseData> listGroups(KafkaRequest request) {
+    ListGroupsRequestData data = request.getBody(ListGroupsRequest.class).data();
+    return service.readAllShards(coordinator -> coordinator.listGroups(request.context(), data));
+  }
+
+  private CompletableFuture<DescribeGroupsResponseData> describeGroups(KafkaRequest request) {
+    List<String> groupIds = request.getBody(DescribeGroupsRequest.class).data().groups();
+    return Futures.mapConcurrently(
+            new LinkedHashSet<>(groupIds),
+            groupId ->
+                service
+                    .readCoordinator(
+                        groupId,
+                        coordinator ->
+                            coordinator.describeGroups(request.context(), List.of(groupId)))
+                    .thenApply(List::getFirst)
+                    .exceptionally(
+                        failure ->
+                            DescribeGroupsResponse.groupError(
+                                groupId, Errors.forException(failure))))
+        .thenApply(groups -> new DescribeGroupsResponseData().setGroups(groups));
+  }
+
+  private CompletableFuture<ConsumerGroupDescribeResponseData> describeConsumerGroups(
+      KafkaRequest request) {
+    List<String> groupIds = request.getBody(ConsumerGroupDescribeRequest.class).data().groupIds();
+    return Futures.mapConcurrently(
+            new LinkedHashSet<>(groupIds),
+            groupId ->
+                service
+                    .readCoordinator(
+                        groupId,
+                        coordinator ->
+                            coordinator.consumerGroupDescribe(request.context(), List.of(groupId)))
+                    .thenApply(List::getFirst)
+                    .exceptionally(
+                        failure ->
+                            new ConsumerGroupDescribeResponseData.DescribedGroup()
+                                .setGroupId(groupId)
+                                .setErrorCode(Errors.forException(failure).code())))
+        .thenApply(groups -> new ConsumerGroupDescribeResponseData().setGroups(groups));
+  }
+
+  private CompletableFuture<DeleteGroupsResponseData> deleteGroups(KafkaRequest request) {
+    List<String> groupIds = request.getBody(DeleteGroupsRequest.class).data().groupsNames();
+    return Futures.mapConcurrently(
+            new LinkedHashSet<>(groupIds),
+            groupId ->
+                service
+                    .callCoordinator(
+                        groupId,
+                        coordinator ->
+                            coordinator.deleteGroups(
+                                request.context(), List.of(groupId), BufferSupplier.NO_CACHING))
+                    .thenApply(results -> results.iterator().next().duplicate())
+                    .exceptionally(
+                        failure ->
+                            new DeletableGroupResult()
+                                .setGroupId(groupId)
+                                .setErrorCode(Errors.forException(failure).code())))
+        .thenApply(
+            results -> {
+              var response = new DeleteGroupsResponseData();
+              response.results().addAll(results);
+              return response;
+            });
+  }
+}

@@ -1,0 +1,74 @@
+package io.tidelog.broker.group;
+
+import io.tidelog.broker.control.ControlSettings;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
+
+/** The configuration of Kafka's group coordinator, derived from the node's settings. */
+public final class GroupSettings {
+  private final Map<String, String> values = new TreeMap<>();
+  private final GroupCoordinatorConfig coordinatorConfig;
+  private final ShareGroupConfig shareGroupConfig = ShareGroupConfig.fromProps(Map.of());
+
+  public GroupSettings(Settings settings) {
+    Map<String, Object> properties = new HashMap<>();
+    for (Setting<Integer> setting :
+        List.of(
+            ControlSettings.GROUP_THREAD_COUNT,
+            ControlSettings.INITIAL_REBALANCE_DELAY_MS,
+            ControlSettings.MIN_SESSION_TIMEOUT_MS,
+            ControlSettings.MAX_SESSION_TIMEOUT_MS,
+            ControlSettings.CONSUMER_HEARTBEAT_INTERVAL_MS,
+            ControlSettings.CONSUMER_SESSION_TIMEOUT_MS,
+            ControlSettings.OFFSETS_RETENTION_MINUTES)) {
+      properties.put(setting.key(), settings.get(setting));
+    }
+    // The bounds for a group's overrides are those of the node's settings.
+    properties.put(GroupCoordinatorConfig.CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, 100);
+    properties.put(GroupCoordinatorConfig.CONSUMER_GROUP_MIN_SESSION_TIMEOUT_MS_CONFIG, 1000);
+    properties.put(GroupCoordinatorConfig.CONSUMER_GROUP_MAX_SESSION_TIMEOUT_MS_CONFIG, 1_800_000);
+    properties.put(GroupCoordinatorConfig.OFFSETS_TOPIC_REPLICATION_FACTOR_CONFIG, (short) 1);
+    var parsed = new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, false);
+    try {
+      coordinatorConfig = new GroupCoordinatorConfig(parsed);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException("Invalid group settings: " + e.getMessage());
+    }
+    GroupCoordinatorConfig.CONFIG_DEF
+        .configKeys()
+        .forEach(
+            (key, definition) -> {
+              if (key.matches("(group|offsets?)\\..*")
+                  && !key.matches("group\\.(share|streams)\\..*")) {
+                values.put(
+                    key, ConfigDef.convertToString(parsed.values().get(key), definition.type));
+              }
+            });
+  }
+
+  /** Returns the effective settings under Kafka's broker config names. */
+  public Map<String, String> getValues() {
+    return Collections.unmodifiableMap(values);
+  }
+
+  public GroupCoordinatorConfig getCoordinatorConfig() {
+    return coordinatorConfig;
+  }
+
+  /**
+   * Returns defaults that Kafka's validation of group configs needs; share groups are unsupported.
+   */
+  public ShareGroupConfig getShareGroupConfig() {
+    return shareGroupConfig;
+  }
+}

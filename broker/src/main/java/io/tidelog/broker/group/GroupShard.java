@@ -1,0 +1,38 @@
+package io.tidelog.broker.group;
+
+import io.tidelog.broker.control.ShardTable;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.storage.api.LeaderPartition;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
+
+/** The election of Kafka's coordinator for one leader epoch of an offsets partition. */
+final class GroupShard implements ShardTable.Shard {
+  private final LeaderPartition partition;
+  private final GroupCoordinator coordinator;
+  private final CompletableFuture<Void> loading = new CompletableFuture<>();
+
+  GroupShard(LeaderPartition partition, GroupCoordinator coordinator) {
+    this.partition = partition;
+    this.coordinator = coordinator;
+    coordinator.onElection(
+        PartitionIds.getPartitionIndex(partition.getPartitionId()), partition.getLeaderEpoch());
+  }
+
+  @Override
+  public LeaderPartition getPartition() {
+    return partition;
+  }
+
+  /** Returns a future that completes once loading has ended, whatever its outcome. */
+  CompletableFuture<Void> getLoading() {
+    return loading;
+  }
+
+  @Override
+  public void close() {
+    coordinator.onResignation(
+        PartitionIds.getPartitionIndex(partition.getPartitionId()), java.util.OptionalInt.empty());
+    loading.complete(null);
+  }
+}

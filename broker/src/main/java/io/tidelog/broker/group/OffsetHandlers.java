@@ -1,0 +1,127 @@
+package io.tidelog.broker.group;
+
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.metadata.model.ClusterView;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetCommitResponse;
+import org.apache.kafka.common.requests.OffsetDeleteRequest;
+import org.apache.kafka.common.requests.OffsetDeleteResponse;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/**
+ * Answers OffsetCommit, TxnOffsetCommit and OffsetDelete. Partitions that do not exist are refused
+ * here and removed from the request; the coordinator gets the rest.
+ */
+final class OffsetHandlers {
+  private final GroupService service;
+  private final LogAccess logAccess;
+
+  OffsetHandlers(GroupService service, LogAccess logAccess) {
+    this.service = service;
+    this.logAccess = logAccess;
+  }
+
+  CompletableFuture<OffsetCommitResponseData> commitOffsets(KafkaRequest request) {
+    OffsetCommitRequestData data = request.getBody(OffsetCommitRequest.class).data();
+    boolean byId = OffsetCommitResponse.useTopicIds(request.getVersion());
+    OffsetCommitResponse.Builder response = OffsetCommitResponse.newBuilder(byId);
+    ClusterView view = logAccess.getView();
+    for (OffsetCommitRequestTopic entry : data.topics()) {
+      RequestedTopic topic = RequestedTopic.resolve(view, byId, entry.name(), entry.topicId());
+      entry
+          .setName(topic.name())
+          .setTopicId(topic.topicId())
+          .setPartitions(
+              topic.selectExisting(
+                  entry.partitions(),
+                  OffsetCommitRequestPartition::partitionIndex,
+                  index ->
+                      response.addPartition(
+                          topic.topicId(), topic.name(), index, topic.missingError())));
+    }
+    data.setTopics(data.topics().stream().filter(entry -> !entry.partitions().isEmpty()).toList());
+    if (data.topics().isEmpty()) {
+      return CompletableFuture.completedFuture(response.build().data());
+    }
+    return service
+        .callCoordinator(
+            data.groupId(),
+            coordinator ->
+                coordinator.commitOffsets(request.context(), data, BufferSupplier.NO_CACHING))
+        .exceptionally(
+            failure -> OffsetCommitRequest.getErrorResponse(data, Errors.forException(failure)))
+        .thenApply(result -> response.merge(result).build().data());
+  }
+
+  CompletableFuture<TxnOffsetCommitResponseData> commitTransactionalOffsets(KafkaRequest request) {
+    TxnOffsetCommitRequestData data = request.getBody(TxnOffsetCommitRequest.class).data();
+    boolean byId = TxnOffsetCommitResponse.useTopicIds(request.getVersion());
+    TxnOffsetCommitResponse.Builder response = TxnOffsetCommitResponse.newBuilder(byId);
+    ClusterView view = logAccess.getView();
+    for (TxnOffsetCommitRequestTopic entry : data.topics()) {
+      RequestedTopic topic = RequestedTopic.resolve(view, byId, entry.name(), entry.topicId());
+      entry
+          .setName(topic.name())
+          .setTopicId(topic.topicId())
+          .setPartitions(
+              topic.selectExisting(
+                  entry.partitions(),
+                  TxnOffsetCommitRequestPartition::partitionIndex,
+                  index ->
+                      response.addPartition(
+                          topic.topicId(), topic.name(), index, topic.missingError())));
+    }
+    data.setTopics(data.topics().stream().filter(entry -> !entry.partitions().isEmpty()).toList());
+    if (data.topics().isEmpty()) {
+      return CompletableFuture.completedFuture(response.build().data());
+    }
+    return service
+        .callCoordinator(
+            data.groupId(),
+            coordinator ->
+                coordinator.commitTransactionalOffsets(
+                    request.context(), data, BufferSupplier.NO_CACHING))
+        .exceptionally(
+            failure -> TxnOffsetCommitRequest.getErrorResponse(data, Errors.forException(failure)))
+        .thenApply(result -> response.merge(result).build().data());
+  }
+
+  CompletableFuture<OffsetDeleteResponseData> deleteOffsets(KafkaRequest request) {
+    OffsetDeleteRequestData data = request.getBody(OffsetDeleteRequest.class).data();
+    var response = new OffsetDeleteResponse.Builder();
+    ClusterView view = logAccess.getView();
+    for (OffsetDeleteRequestTopic entry : data.topics()) {
+      RequestedTopic topic = RequestedTopic.resolve(view, false, entry.name(), Uuid.ZERO_UUID);
+      entry.setPartitions(
+          topic.selectExisting(
+              entry.partitions(),
+              OffsetDeleteRequestPartition::partitionIndex,
+              index -> response.addPartition(topic.name(), index, topic.missingError())));
+    }
+    data.topics().removeIf(entry -> entry.partitions().isEmpty());
+    return service
+        .callCoordinator(
+            data.groupId(),
+            coordinator ->
+                coordinator.deleteOffsets(request.context(), data, BufferSupplier.NO_CACHING))
+        .thenApply(result -> response.merge(result).build().data());
+  }
+}

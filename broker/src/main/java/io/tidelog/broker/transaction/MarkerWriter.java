@@ -1,0 +1,94 @@
+package io.tidelog.broker.transaction;
+
+import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.Marker;
+import io.tidelog.broker.transaction.TransactionRpc.MarkerRequest;
+import io.tidelog.broker.transaction.TransactionRpc.MarkerResponse;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.storage.api.AppendResult;
+import io.tidelog.storage.api.LeaderPartition;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Appends markers to the partitions that this broker owns. Thread-safe. */
+final class MarkerWriter {
+  private final LogAccess logAccess;
+  private final LongSupplier wallClockMs;
+  private final OffsetsMarkerWriter offsetsWriter;
+
+  MarkerWriter(LogAccess logAccess, LongSupplier wallClockMs, OffsetsMarkerWriter offsetsWriter) {
+    this.logAccess = logAccess;
+    this.wallClockMs = wallClockMs;
+    this.offsetsWriter = offsetsWriter;
+  }
+
+  /** Writes a coordinator's marker to each partition that does not have it yet. */
+  CompletableFuture<MarkerResponse> writeMarkers(MarkerRequest request) {
+    return Futures.mapConcurrently(
+            request.partitionIds(),
+            id ->
+                writeOnce(id, request.marker())
+                    .handle(
+                        (_, failure) -> failure == null ? Optional.<Long>empty() : Optional.of(id)))
+        .thenApply(
+            failures -> new MarkerResponse(failures.stream().flatMap(Optional::stream).toList()));
+  }
+
+  /** Aborts a producer's open transaction on an operator's request, without its coordinator. */
+  CompletableFuture<Void> abortHangingTransaction(long partitionId, Marker marker) {
+    return logAccess.callWhenActive(
+        partitionId,
+        partition -> {
+          if (partition.getProducerEpoch(marker.producerId()) != marker.producerEpoch()) {
+            throw Errors.INVALID_PRODUCER_EPOCH.exception();
+          }
+          int latestSequence = partition.getCoordinatorEpoch(marker.producerId());
+          if (marker.sequence() < latestSequence) {
+            throw Errors.TRANSACTION_COORDINATOR_FENCED.exception();
+          }
+          // A higher sequence would make the partition ignore the coordinator's next marker.
+          var abort =
+              new Marker(marker.producerId(), marker.producerEpoch(), latestSequence, false);
+          return isOffsetsPartition(partitionId)
+              ? offsetsWriter.writeMarker(partitionId, abort, false)
+              : appendMarker(partition, abort);
+        });
+  }
+
+  private CompletableFuture<Void> writeOnce(long partitionId, Marker marker) {
+    return logAccess.callWhenActive(
+        partitionId,
+        partition -> {
+          CompletableFuture<Void> write =
+              isOffsetsPartition(partitionId)
+                  ? offsetsWriter.writeMarker(partitionId, marker, true)
+                  : Marker.isStored(partition, marker.producerId(), marker.sequence())
+                      ? CompletableFuture.failedFuture(
+                          Errors.TRANSACTION_COORDINATOR_FENCED.exception())
+                      : Futures.captureApiException(() -> appendMarker(partition, marker));
+          // Either error means that the partition has this marker or a later one, perhaps
+          // unconfirmed.
+          return write.exceptionallyCompose(
+              failure ->
+                  switch (Errors.forException(failure)) {
+                    case INVALID_PRODUCER_EPOCH, TRANSACTION_COORDINATOR_FENCED ->
+                        logAccess.confirmAnswer(partition, marker).thenAccept(_ -> {});
+                    default -> write;
+                  });
+        });
+  }
+
+  private CompletableFuture<Void> appendMarker(LeaderPartition partition, Marker marker) {
+    AppendResult result = logAccess.append(partition, marker.buildBatch(wallClockMs.getAsLong()));
+    Marker.throwIfRefused(result);
+    return logAccess.confirmTicket(result.getTicket(), marker).thenAccept(_ -> {});
+  }
+
+  private boolean isOffsetsPartition(long partitionId) {
+    Topic topic = logAccess.getView().findTopic(partitionId);
+    return topic != null && topic.name().equals(Topic.CONSUMER_OFFSETS);
+  }
+}

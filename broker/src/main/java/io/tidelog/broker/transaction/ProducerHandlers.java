@@ -1,0 +1,159 @@
+package io.tidelog.broker.transaction;
+
+import io.tidelog.broker.admin.TopicCreator;
+import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Topic;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the requests with which producers begin and end transactions. */
+final class ProducerHandlers {
+  private static final int FIRST_NEW_EPOCH_END_TXN_VERSION = 5;
+
+  private final TransactionCoordinator coordinator;
+  private final LogAccess logAccess;
+  private final TopicCreator topicCreator;
+
+  ProducerHandlers(
+      TransactionCoordinator coordinator, LogAccess logAccess, TopicCreator topicCreator) {
+    this.coordinator = coordinator;
+    this.logAccess = logAccess;
+    this.topicCreator = topicCreator;
+  }
+
+  CompletableFuture<InitProducerIdResponseData> initProducerId(KafkaRequest request) {
+    InitProducerIdRequestData data = request.getBody(InitProducerIdRequest.class).data();
+    if ((data.producerId() == RecordBatch.NO_PRODUCER_ID)
+        != (data.producerEpoch() == RecordBatch.NO_PRODUCER_EPOCH)) {
+      throw Errors.INVALID_REQUEST.exception();
+    }
+    CompletableFuture<ProducerIdentity> initialization =
+        data.transactionalId() == null
+            ? coordinator.allocateProducer()
+            : coordinator.initializeProducer(
+                data.transactionalId(),
+                new ProducerIdentity(data.producerId(), data.producerEpoch()),
+                data.transactionTimeoutMs());
+    return initialization.handle(
+        (producer, failure) -> {
+          ProducerIdentity identity = failure == null ? producer : ProducerIdentity.NONE;
+          return new InitProducerIdResponseData()
+              .setProducerId(identity.id())
+              .setProducerEpoch(identity.epoch())
+              .setErrorCode(toErrorCode(failure, request.getVersion() >= 4));
+        });
+  }
+
+  CompletableFuture<AddPartitionsToTxnResponseData> addPartitions(KafkaRequest request) {
+    AddPartitionsToTxnRequestData data = request.getBody(AddPartitionsToTxnRequest.class).data();
+    ClusterView view = logAccess.getView();
+    Map<TopicPartition, Errors> errors = new LinkedHashMap<>();
+    List<Long> partitionIds = new ArrayList<>();
+    for (TopicPartition partition :
+        AddPartitionsToTxnRequest.getPartitions(data.v3AndBelowTopics())) {
+      long partitionId =
+          TopicLookup.findPartitionId(view, partition.topic(), partition.partition());
+      if (CoordinatorTopic.isInternal(partition.topic())) {
+        errors.put(partition, Errors.TOPIC_AUTHORIZATION_FAILED);
+      } else if (partitionId == TopicLookup.NO_PARTITION) {
+        errors.put(partition, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      } else if (errors.put(partition, Errors.OPERATION_NOT_ATTEMPTED) == null) {
+        partitionIds.add(partitionId);
+      }
+    }
+    if (partitionIds.size() < errors.size()) {
+      return CompletableFuture.completedFuture(buildAddPartitionsResponse(errors));
+    }
+    return coordinator
+        .addPartitions(
+            data.v3AndBelowTransactionalId(),
+            new ProducerIdentity(data.v3AndBelowProducerId(), data.v3AndBelowProducerEpoch()),
+            partitionIds)
+        .handle(
+            (_, failure) -> {
+              errors.replaceAll(
+                  (_, _) -> Errors.forCode(toErrorCode(failure, request.getVersion() >= 2)));
+              return buildAddPartitionsResponse(errors);
+            });
+  }
+
+  CompletableFuture<AddOffsetsToTxnResponseData> addOffsets(KafkaRequest request) {
+    AddOffsetsToTxnRequestData data = request.getBody(AddOffsetsToTxnRequest.class).data();
+    // A client sends this before it looks for the group's coordinator, which creates the topic.
+    return topicCreator
+        .createIfAbsent(Topic.CONSUMER_OFFSETS)
+        .thenCompose(
+            error -> {
+              if (error != Errors.NONE) {
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+              }
+              long partitionId =
+                  CoordinatorTopic.GROUPS.findPartitionId(logAccess.getView(), data.groupId());
+              return coordinator.addPartitions(
+                  data.transactionalId(),
+                  new ProducerIdentity(data.producerId(), data.producerEpoch()),
+                  List.of(partitionId));
+            })
+        .handle(
+            (_, failure) ->
+                new AddOffsetsToTxnResponseData()
+                    .setErrorCode(toErrorCode(failure, request.getVersion() >= 2)));
+  }
+
+  CompletableFuture<EndTxnResponseData> endTransaction(KafkaRequest request) {
+    EndTxnRequestData data = request.getBody(EndTxnRequest.class).data();
+    return coordinator
+        .endTransaction(
+            data.transactionalId(),
+            new ProducerIdentity(data.producerId(), data.producerEpoch()),
+            data.committed(),
+            request.getVersion() >= FIRST_NEW_EPOCH_END_TXN_VERSION)
+        .handle(
+            (producer, failure) -> {
+              ProducerIdentity identity = failure == null ? producer : ProducerIdentity.NONE;
+              return new EndTxnResponseData()
+                  .setProducerId(identity.id())
+                  .setProducerEpoch(identity.epoch())
+                  .setErrorCode(toErrorCode(failure, request.getVersion() >= 2));
+            });
+  }
+
+  private static AddPartitionsToTxnResponseData buildAddPartitionsResponse(
+      Map<TopicPartition, Errors> errors) {
+    return new AddPartitionsToTxnResponseData()
+        .setResultsByTopicV3AndBelow(
+            AddPartitionsToTxnResponse.resultForTransaction("", errors).topicResults());
+  }
+
+  private static short toErrorCode(@Nullable Throwable failure, boolean knowsProducerFenced) {
+    Errors error = failure == null ? Errors.NONE : CoordinatorTopic.toCoordinatorError(failure);
+    return (error == Errors.PRODUCER_FENCED && !knowsProducerFenced
+            ? Errors.INVALID_PRODUCER_EPOCH
+            : error)
+        .code();
+  }
+}

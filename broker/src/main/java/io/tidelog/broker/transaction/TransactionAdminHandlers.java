@@ -1,0 +1,249 @@
+package io.tidelog.broker.transaction;
+
+import io.tidelog.broker.control.ClientPatterns;
+import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.Marker;
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.transaction.TransactionRecord.State;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.storage.api.ProducerDescription;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerPartitionResult;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerResult;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeProducersRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.ListTransactionsRequest;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the requests with which operators inspect transactions and abort hanging ones. */
+final class TransactionAdminHandlers {
+
+  /** Kafka's state names, two of which never occur here. */
+  private static final Set<String> STATE_NAMES =
+      Stream.concat(
+              Arrays.stream(State.values()).map(State::getKafkaName),
+              Stream.of("Dead", "PrepareEpochFence"))
+          .collect(Collectors.toUnmodifiableSet());
+
+  private final TransactionCoordinator coordinator;
+  private final MarkerWriter markerWriter;
+  private final LogAccess logAccess;
+  private final LongSupplier wallClockMs;
+  private final Executor executor;
+
+  TransactionAdminHandlers(
+      TransactionCoordinator coordinator,
+      MarkerWriter markerWriter,
+      LogAccess logAccess,
+      LongSupplier wallClockMs,
+      Executor executor) {
+    this.coordinator = coordinator;
+    this.markerWriter = markerWriter;
+    this.logAccess = logAccess;
+    this.wallClockMs = wallClockMs;
+    this.executor = executor;
+  }
+
+  CompletableFuture<ListTransactionsResponseData> listTransactions(KafkaRequest request) {
+    ListTransactionsRequestData data = request.getBody(ListTransactionsRequest.class).data();
+    Predicate<String> idFilter = compileFilter(data.transactionalIdPattern());
+    Set<String> states = Set.copyOf(data.stateFilters());
+    Set<Long> producerIds = Set.copyOf(data.producerIdFilters());
+    return coordinator
+        .listTransactions()
+        .thenApplyAsync(
+            entries -> {
+              var response =
+                  new ListTransactionsResponseData()
+                      .setUnknownStateFilters(
+                          data.stateFilters().stream()
+                              .filter(name -> !STATE_NAMES.contains(name))
+                              .toList());
+              for (Map.Entry<String, TransactionRecord> entry : entries) {
+                TransactionRecord record = entry.getValue();
+                if ((states.isEmpty() || states.contains(record.state().getKafkaName()))
+                    && (producerIds.isEmpty() || producerIds.contains(record.producer().id()))
+                    && (data.durationFilter() < 0
+                        || wallClockMs.getAsLong() - record.startTimeMs() > data.durationFilter())
+                    && idFilter.test(entry.getKey())) {
+                  response
+                      .transactionStates()
+                      .add(
+                          new ListTransactionsResponseData.TransactionState()
+                              .setTransactionalId(entry.getKey())
+                              .setProducerId(record.producer().id())
+                              .setTransactionState(record.state().getKafkaName()));
+                }
+              }
+              return response;
+            },
+            executor);
+  }
+
+  CompletableFuture<DescribeTransactionsResponseData> describeTransactions(KafkaRequest request) {
+    List<String> transactionalIds =
+        request.getBody(DescribeTransactionsRequest.class).data().transactionalIds();
+    return Futures.mapConcurrently(
+            new LinkedHashSet<>(transactionalIds),
+            id ->
+                coordinator
+                    .describeTransaction(id)
+                    .handleAsync(
+                        (record, failure) ->
+                            (failure == null
+                                    ? describeRecord(record)
+                                    : new DescribeTransactionsResponseData.TransactionState()
+                                        .setErrorCode(
+                                            CoordinatorTopic.toCoordinatorError(failure).code()))
+                                .setTransactionalId(id),
+                        executor))
+        .thenApply(states -> new DescribeTransactionsResponseData().setTransactionStates(states));
+  }
+
+  CompletableFuture<DescribeProducersResponseData> describeProducers(KafkaRequest request) {
+    DescribeProducersRequestData data = request.getBody(DescribeProducersRequest.class).data();
+    return Futures.mapConcurrently(
+            data.topics().stream().map(topic -> topic.name()).distinct().toList(),
+            name ->
+                Futures.mapConcurrently(
+                        new LinkedHashSet<>(data.topics().find(name).partitionIndexes()),
+                        index -> describePartition(name, index))
+                    .thenApply(
+                        partitions ->
+                            new DescribeProducersResponseData.TopicResponse()
+                                .setName(name)
+                                .setPartitions(partitions)))
+        .thenApply(topics -> new DescribeProducersResponseData().setTopics(topics));
+  }
+
+  /** Answers WriteTxnMarkers, with which a client may only abort. Coordinators use node RPC. */
+  CompletableFuture<WriteTxnMarkersResponseData> writeMarkers(KafkaRequest request) {
+    return Futures.mapConcurrently(
+            request.getBody(WriteTxnMarkersRequest.class).data().markers(),
+            marker ->
+                Futures.mapConcurrently(
+                        marker.topics(),
+                        topic ->
+                            Futures.mapConcurrently(
+                                    topic.partitionIndexes(),
+                                    index -> abortOnPartition(marker, topic.name(), index))
+                                .thenApply(
+                                    partitions ->
+                                        new WritableTxnMarkerTopicResult()
+                                            .setName(topic.name())
+                                            .setPartitions(partitions)))
+                    .thenApply(
+                        topics ->
+                            new WritableTxnMarkerResult()
+                                .setProducerId(marker.producerId())
+                                .setTopics(topics)))
+        .thenApply(markers -> new WriteTxnMarkersResponseData().setMarkers(markers));
+  }
+
+  private CompletableFuture<WritableTxnMarkerPartitionResult> abortOnPartition(
+      WritableTxnMarker marker, String topicName, int partitionIndex) {
+    return Futures.toApiError(
+            Futures.captureApiException(
+                () -> {
+                  if (marker.transactionResult()
+                      || marker.producerId() < 0
+                      || marker.producerEpoch() < 0) {
+                    throw Errors.INVALID_REQUEST.exception();
+                  }
+                  return markerWriter.abortHangingTransaction(
+                      TopicLookup.getPartitionId(logAccess.getView(), topicName, partitionIndex),
+                      new Marker(
+                          marker.producerId(),
+                          marker.producerEpoch(),
+                          marker.coordinatorEpoch(),
+                          false));
+                }))
+        .thenApply(
+            error ->
+                new WritableTxnMarkerPartitionResult()
+                    .setPartitionIndex(partitionIndex)
+                    .setErrorCode(error.error().code()));
+  }
+
+  private CompletableFuture<DescribeProducersResponseData.PartitionResponse> describePartition(
+      String topicName, int partitionIndex) {
+    return Futures.captureApiException(
+            () ->
+                logAccess.callWhenActive(
+                    TopicLookup.getPartitionId(logAccess.getView(), topicName, partitionIndex),
+                    partition -> logAccess.confirmAnswer(partition, partition.describeProducers())))
+        .handleAsync(
+            (producers, failure) -> {
+              var response =
+                  new DescribeProducersResponseData.PartitionResponse()
+                      .setPartitionIndex(partitionIndex);
+              return failure != null
+                  ? response.setErrorCode(Errors.forException(failure).code())
+                  : response.setActiveProducers(
+                      producers.stream().map(TransactionAdminHandlers::describeProducer).toList());
+            },
+            executor);
+  }
+
+  private static DescribeProducersResponseData.ProducerState describeProducer(
+      ProducerDescription producer) {
+    return new DescribeProducersResponseData.ProducerState()
+        .setProducerId(producer.producerId())
+        .setProducerEpoch(producer.producerEpoch())
+        .setLastSequence(producer.lastSequence())
+        .setLastTimestamp(producer.lastAppendTimeMs())
+        .setCoordinatorEpoch(producer.coordinatorEpoch())
+        .setCurrentTxnStartOffset(producer.transactionStartOffset());
+  }
+
+  private DescribeTransactionsResponseData.TransactionState describeRecord(
+      TransactionRecord record) {
+    var state =
+        new DescribeTransactionsResponseData.TransactionState()
+            .setTransactionState(record.state().getKafkaName())
+            .setProducerId(record.producer().id())
+            .setProducerEpoch(record.producer().epoch())
+            .setTransactionTimeoutMs(record.timeoutMs())
+            .setTransactionStartTimeMs(record.startTimeMs());
+    TopicLookup.groupByTopicName(logAccess.getView(), record.partitionIds())
+        .forEach(
+            (name, ids) ->
+                state
+                    .topics()
+                    .add(
+                        new DescribeTransactionsResponseData.TopicData()
+                            .setTopic(name)
+                            .setPartitions(
+                                ids.stream().map(PartitionIds::getPartitionIndex).toList())));
+    return state;
+  }
+
+  private static Predicate<String> compileFilter(@Nullable String pattern) {
+    return pattern == null || pattern.isEmpty()
+        ? _ -> true
+        : ClientPatterns.compilePattern(pattern)::matches;
+  }
+}

@@ -1,0 +1,185 @@
+package io.tidelog.broker.transaction;
+
+import io.tidelog.broker.control.ControlSettings;
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.ShardTable;
+import io.tidelog.broker.transaction.TransactionRpc.VerifyRequest;
+import io.tidelog.broker.transaction.TransactionRpc.VerifyResponse;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.storage.api.Log;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Routes the operations on transactional ids to their shards. Thread-safe. Futures fail with a
+ * Kafka exception; {@link CoordinatorTopic#toCoordinatorError} gives the error for clients.
+ */
+final class TransactionCoordinator {
+  private final LogAccess logAccess;
+  private final ProducerIdPool producerIds;
+  private final TransactionRules rules;
+  private final ShardTable<TransactionShard> shards;
+  private final int maxTimeoutMs;
+
+  TransactionCoordinator(
+      Settings settings,
+      LogAccess logAccess,
+      Scheduler scheduler,
+      ControllerAccess controller,
+      MarkerSender markerSender) {
+    this.logAccess = logAccess;
+    maxTimeoutMs = settings.get(ControlSettings.MAX_TRANSACTION_TIMEOUT_MS);
+    producerIds = new ProducerIdPool(controller, scheduler);
+    rules = new TransactionRules(producerIds::takeId, scheduler::getWallTimeMs);
+    var context =
+        new TransactionShard.Context(
+            logAccess,
+            scheduler,
+            rules,
+            producerIds,
+            markerSender,
+            settings.get(ControlSettings.TRANSACTIONAL_ID_EXPIRATION_MS),
+            settings.get(ControlSettings.TRANSACTION_STATE_MAX_BYTES));
+    shards =
+        new ShardTable<>(
+            logAccess.getLog(),
+            CoordinatorTopic.TRANSACTIONS,
+            partition -> new TransactionShard(partition, context));
+    synchronized (logAccess.getLog().getLock()) {
+      logAccess.getLog().addListener(shards);
+      logAccess
+          .getLog()
+          .addListener(
+              new Log.Listener() {
+                @Override
+                public void onViewChanged(ClusterView view) {
+                  if (producerIds.isEmpty()) {
+                    producerIds.requestRefill();
+                  }
+                }
+              });
+    }
+  }
+
+  /** Returns the identity of a new idempotent producer that has no transactional id. */
+  CompletableFuture<ProducerIdentity> allocateProducer() {
+    synchronized (logAccess.getLog().getLock()) {
+      return producerIds.isEmpty()
+          ? producerIds.requestRefill().thenCompose(_ -> allocateProducer())
+          : CompletableFuture.completedFuture(
+              new ProducerIdentity(producerIds.takeId(), (short) 0));
+    }
+  }
+
+  CompletableFuture<ProducerIdentity> initializeProducer(
+      String transactionalId, ProducerIdentity expected, int timeoutMs) {
+    if (timeoutMs <= 0 || timeoutMs > maxTimeoutMs) {
+      return CompletableFuture.failedFuture(Errors.INVALID_TRANSACTION_TIMEOUT.exception());
+    }
+    return applyTransition(
+            transactionalId, current -> rules.initialize(current, expected, timeoutMs))
+        .thenCompose(
+            record ->
+                record.state().isPrepared()
+                    ? initializeProducer(transactionalId, expected, timeoutMs)
+                    : CompletableFuture.completedFuture(record.producer()));
+  }
+
+  /** The partitions must exist in this broker's view. */
+  CompletableFuture<TransactionRecord> addPartitions(
+      String transactionalId, ProducerIdentity producer, List<Long> partitionIds) {
+    return applyTransition(
+        transactionalId, current -> rules.addPartitions(current, producer, partitionIds));
+  }
+
+  /** Returns the identity for the next transaction, once the outcome is durable. */
+  CompletableFuture<ProducerIdentity> endTransaction(
+      String transactionalId, ProducerIdentity producer, boolean commit, boolean newEpoch) {
+    return applyTransition(
+            transactionalId,
+            current ->
+                newEpoch
+                    ? rules.endWithNewEpoch(current, producer, commit)
+                    : rules.endWithSameEpoch(current, producer, commit))
+        .thenApply(TransactionRecord::producer);
+  }
+
+  /** Answers the owner of partitions to which a producer wants to append. Never fails. */
+  CompletableFuture<VerifyResponse> verifyPartitions(VerifyRequest request) {
+    BooleanSupplier allKnown =
+        () ->
+            request.partitionIds().stream()
+                .allMatch(id -> logAccess.getView().findPartition(id) != null);
+    return logAccess
+        .waitUntil(allKnown, LogAccess.MAX_WAIT_MS)
+        .thenCompose(
+            _ -> {
+              if (!allKnown.getAsBoolean()) {
+                throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+              }
+              return request.add()
+                  ? addPartitions(
+                      request.transactionalId(), request.producer(), request.partitionIds())
+                  : applyTransition(
+                      request.transactionalId(),
+                      current -> TransactionRules.verifyProducer(current, request.producer()));
+            })
+        .thenApply(
+            record ->
+                new VerifyResponse(
+                    Errors.NONE.code(),
+                    request.partitionIds().stream()
+                        .filter(id -> !record.containsPartition(id))
+                        .toList()))
+        .exceptionally(
+            failure ->
+                new VerifyResponse(CoordinatorTopic.toCoordinatorError(failure).code(), List.of()));
+  }
+
+  CompletableFuture<TransactionRecord> describeTransaction(String transactionalId) {
+    return callShard(
+            transactionalId,
+            shard ->
+                logAccess.confirmAnswer(
+                    shard.getPartition(),
+                    Optional.ofNullable(shard.getTable().findRecord(transactionalId))))
+        .thenApply(record -> record.orElseThrow(Errors.TRANSACTIONAL_ID_NOT_FOUND::exception));
+  }
+
+  /** Returns the transactional ids that this broker coordinates, with their records. */
+  CompletableFuture<List<Map.Entry<String, TransactionRecord>>> listTransactions() {
+    synchronized (logAccess.getLog().getLock()) {
+      List<TransactionShard> owned = shards.getShards();
+      return logAccess.confirmListing(
+          owned,
+          owned.stream()
+              .flatMap(shard -> shard.getTable().getRecords().entrySet().stream())
+              .map(Map.Entry::copyOf)
+              .toList());
+    }
+  }
+
+  private CompletableFuture<TransactionRecord> applyTransition(
+      String transactionalId, TransactionShard.Transition transition) {
+    return callShard(transactionalId, shard -> shard.applyTransition(transactionalId, transition));
+  }
+
+  private <T> CompletableFuture<T> callShard(
+      String transactionalId, Function<TransactionShard, CompletableFuture<T>> operation) {
+    return transactionalId.isEmpty()
+        ? CompletableFuture.failedFuture(Errors.INVALID_REQUEST.exception())
+        : logAccess.callAsCoordinator(
+            CoordinatorTopic.TRANSACTIONS,
+            transactionalId,
+            partition -> operation.apply(shards.getShard(partition)));
+  }
+}

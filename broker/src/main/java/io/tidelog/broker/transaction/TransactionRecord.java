@@ -1,0 +1,88 @@
+package io.tidelog.broker.transaction;
+
+import static io.tidelog.common.Invariants.checkState;
+
+import io.tidelog.broker.control.Marker;
+import io.tidelog.common.codec.RecordCodec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one transactional id, and the value of its record in {@code __transaction_state}.
+ * Immutable.
+ *
+ * @param producer the identity that the next request must have
+ * @param previousProducer the identity from which the client may repeat the request that replaced
+ *     it, or {@link ProducerIdentity#NONE}
+ * @param partitionIds sorted; empty unless the transaction is ongoing or prepared
+ * @param marker the latest marker, or null if no transaction has ended
+ */
+record TransactionRecord(
+    State state,
+    ProducerIdentity producer,
+    ProducerIdentity previousProducer,
+    List<Long> partitionIds,
+    @Nullable Marker marker,
+    int timeoutMs,
+    long startTimeMs,
+    long updateTimeMs) {
+  private static final byte FORMAT_VERSION = 1;
+  private static final RecordCodec<TransactionRecord> CODEC =
+      RecordCodec.of(TransactionRecord.class);
+
+  /** Stored by ordinal. */
+  enum State {
+    EMPTY("Empty"),
+    ONGOING("Ongoing"),
+    PREPARE_COMMIT("PrepareCommit"),
+    PREPARE_ABORT("PrepareAbort"),
+    COMPLETE_COMMIT("CompleteCommit"),
+    COMPLETE_ABORT("CompleteAbort");
+
+    private final String kafkaName;
+
+    State(String kafkaName) {
+      this.kafkaName = kafkaName;
+    }
+
+    String getKafkaName() {
+      return kafkaName;
+    }
+
+    boolean isPrepared() {
+      return this == PREPARE_COMMIT || this == PREPARE_ABORT;
+    }
+
+    boolean isIdle() {
+      return this != ONGOING && !isPrepared();
+    }
+  }
+
+  static TransactionRecord decode(byte[] value) {
+    checkState(
+        value[0] == FORMAT_VERSION,
+        "Transaction record version=%d, expected %d",
+        value[0],
+        FORMAT_VERSION);
+    return CODEC.decode(Arrays.copyOfRange(value, 1, value.length));
+  }
+
+  byte[] encode() {
+    byte[] body = CODEC.encode(this);
+    return ByteBuffer.allocate(1 + body.length).put(FORMAT_VERSION).put(body).array();
+  }
+
+  boolean containsPartition(long partitionId) {
+    return Collections.binarySearch(partitionIds, partitionId) >= 0;
+  }
+
+  /** Returns the record that follows a prepared one once its markers are durable. */
+  TransactionRecord complete(long nowMs) {
+    State completed = state == State.PREPARE_COMMIT ? State.COMPLETE_COMMIT : State.COMPLETE_ABORT;
+    return new TransactionRecord(
+        completed, producer, previousProducer, List.of(), marker, timeoutMs, startTimeMs, nowMs);
+  }
+}

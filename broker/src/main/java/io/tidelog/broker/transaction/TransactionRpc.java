@@ -1,0 +1,51 @@
+package io.tidelog.broker.transaction;
+
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.Marker;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcMethod;
+import io.tidelog.rpc.RpcServer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** The calls between transaction coordinators and the owners of partitions. */
+final class TransactionRpc {
+  static final RpcMethod<MarkerRequest, MarkerResponse> WRITE_MARKER =
+      new RpcMethod<>("transaction.writeMarker.v1", MarkerRequest.class, MarkerResponse.class);
+  static final RpcMethod<VerifyRequest, VerifyResponse> VERIFY_PARTITIONS =
+      new RpcMethod<>("transaction.verifyPartitions.v1", VerifyRequest.class, VerifyResponse.class);
+
+  /** Longer than a handler's wait for a handoff, and short enough to bypass a frozen broker. */
+  private static final long TIMEOUT_MS = LogAccess.MAX_WAIT_MS + 500;
+
+  record MarkerRequest(Marker marker, List<Long> partitionIds) {}
+
+  /** The partitions on which the marker is not known to be durable. */
+  record MarkerResponse(List<Long> failedPartitionIds) {}
+
+  /** With {@code add}, the partitions are added to the transaction instead of being verified. */
+  record VerifyRequest(
+      String transactionalId, ProducerIdentity producer, List<Long> partitionIds, boolean add) {}
+
+  /** A Kafka error code, and if that is NONE, the partitions that are not in the transaction. */
+  record VerifyResponse(short errorCode, List<Long> missingPartitionIds) {}
+
+  private TransactionRpc() {}
+
+  /** Registers {@code handler}, and returns a caller that uses it directly for this broker. */
+  static <Q, R> BiFunction<Broker, Q, CompletableFuture<R>> bindMethod(
+      RpcMethod<Q, R> method,
+      Function<Q, CompletableFuture<R>> handler,
+      int brokerId,
+      RpcServer server,
+      RpcClient client) {
+    server.addHandler(method, handler);
+    return (broker, request) ->
+        broker.brokerId() == brokerId
+            ? handler.apply(request)
+            : client.call(broker.rpcAddress(), method, request, TIMEOUT_MS);
+  }
+}

@@ -1,0 +1,264 @@
+package io.tidelog.broker.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.ShardTable;
+import io.tidelog.common.Scheduler;
+import io.tidelog.storage.api.LeaderPartition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Coordinates the transactional ids of one partition during one leader epoch. Guarded by the log's
+ * lock. No answer leaves, and no marker is sent, before the state that it rests on is confirmed, so
+ * a former owner can neither mislead a client nor end a transaction differently from its successor.
+ */
+final class TransactionShard implements ShardTable.Shard {
+  private static final long RETRY_DELAY_MS = 20;
+  private static final long MAX_EXPIRY_INTERVAL_MS = 600_000;
+
+  /** What all shards of a broker share. */
+  record Context(
+      LogAccess logAccess,
+      Scheduler scheduler,
+      TransactionRules rules,
+      ProducerIdPool producerIds,
+      MarkerSender markerSender,
+      int idExpirationMs,
+      long maxStateBytes) {}
+
+  /** One of the {@link TransactionRules}, applied to a request. */
+  @FunctionalInterface
+  interface Transition {
+    TransactionRecord apply(@Nullable TransactionRecord current);
+  }
+
+  private final LeaderPartition partition;
+  private final Context context;
+  private final LogAccess logAccess;
+  private final Scheduler scheduler;
+  private final TransactionTable table;
+  // The timers are confined to the scheduler.
+  private final Map<String, Scheduler.Timer> timeoutsById = new LinkedHashMap<>();
+  private final Map<String, List<CompletableFuture<Void>>> completionWaitersById =
+      new LinkedHashMap<>();
+  private Scheduler.@Nullable Timer expiryTimer;
+
+  TransactionShard(LeaderPartition partition, Context context) {
+    this.partition = partition;
+    this.context = context;
+    logAccess = context.logAccess();
+    scheduler = context.scheduler();
+    table = new TransactionTable(partition, logAccess, scheduler::getWallTimeMs);
+    // Loaded records are confirmed, so a prepared transaction continues at once.
+    Map<String, TransactionRecord> loaded = new LinkedHashMap<>(table.getRecords());
+    scheduler.execute(
+        () -> {
+          loaded.forEach(this::advanceTransaction);
+          expireIds();
+        });
+  }
+
+  @Override
+  public LeaderPartition getPartition() {
+    return partition;
+  }
+
+  TransactionTable getTable() {
+    return table;
+  }
+
+  /**
+   * Applies a transition once the id's previous transaction has completed, and returns the
+   * resulting record when it is durable. The partition must be ACTIVE.
+   */
+  CompletableFuture<TransactionRecord> applyTransition(
+      String transactionalId, Transition transition) {
+    TransactionRecord current = table.findRecord(transactionalId);
+    if (current != null && current.state().isPrepared()) {
+      return repeatAfter(awaitCompletion(transactionalId), transactionalId, transition);
+    }
+    if (TransactionRules.mayNeedProducerId(current) && context.producerIds().isEmpty()) {
+      return repeatAfter(context.producerIds().requestRefill(), transactionalId, transition);
+    }
+    TransactionRecord next;
+    try {
+      next = transition.apply(current);
+    } catch (ApiException refusal) {
+      return logAccess
+          .confirmAnswer(partition, refusal)
+          .thenCompose(CompletableFuture::failedFuture);
+    }
+    return next.equals(current)
+        ? logAccess.confirmAnswer(partition, next)
+        : Futures.captureApiException(() -> storeRecord(transactionalId, next));
+  }
+
+  @Override
+  public void close() {
+    scheduler.execute(
+        () -> {
+          timeoutsById.values().forEach(Scheduler.Timer::cancel);
+          if (expiryTimer != null) {
+            expiryTimer.cancel();
+          }
+          List.copyOf(completionWaitersById.keySet()).forEach(this::releaseWaiters);
+        });
+  }
+
+  private CompletableFuture<TransactionRecord> repeatAfter(
+      CompletableFuture<Void> condition, String transactionalId, Transition transition) {
+    return condition.thenCompose(
+        _ ->
+            logAccess.callWhenActive(
+                partition.getPartitionId(),
+                _ ->
+                    isClosed()
+                        ? CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception())
+                        : applyTransition(transactionalId, transition)));
+  }
+
+  /**
+   * Waits here instead of answering CONCURRENT_TRANSACTIONS at once, which costs a client backoff.
+   */
+  private CompletableFuture<Void> awaitCompletion(String transactionalId) {
+    var waiter = new CompletableFuture<Void>();
+    List<CompletableFuture<Void>> waiters =
+        completionWaitersById.computeIfAbsent(transactionalId, _ -> new ArrayList<>());
+    waiters.removeIf(CompletableFuture::isDone);
+    waiters.add(waiter);
+    scheduler.execute(
+        () -> {
+          Scheduler.Timer timer =
+              scheduler.scheduleMs(
+                  LogAccess.MAX_WAIT_MS,
+                  () -> waiter.completeExceptionally(Errors.CONCURRENT_TRANSACTIONS.exception()));
+          scheduler.onCompletion(waiter, _ -> timer.cancel(), _ -> {});
+        });
+    return waiter;
+  }
+
+  private void releaseWaiters(String transactionalId) {
+    List<CompletableFuture<Void>> waiters = completionWaitersById.remove(transactionalId);
+    if (waiters != null) {
+      waiters.forEach(waiter -> waiter.complete(null));
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private CompletableFuture<TransactionRecord> storeRecord(
+      String transactionalId, TransactionRecord record) {
+    if (table.getSizeBytes() > context.maxStateBytes()
+        && !table.expireRecords(Long.MIN_VALUE, context.maxStateBytes())
+        && table.findRecord(transactionalId) == null) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+          "Open transactions fill transaction.state.max.bytes");
+    }
+    CompletableFuture<TransactionRecord> durability =
+        logAccess.confirmTicket(table.storeRecord(transactionalId, record), record);
+    if (!record.state().isIdle()) {
+      // A failed ticket closes the partition, and its next owner continues from the confirmed
+      // state.
+      scheduler.onCompletion(durability, _ -> advanceTransaction(transactionalId, record), _ -> {});
+    }
+    return durability;
+  }
+
+  /** Starts the timeout of an ongoing transaction, or the markers of a prepared one. */
+  private void advanceTransaction(String transactionalId, TransactionRecord confirmed) {
+    if (isClosed() || confirmed.state().isIdle()) {
+      return;
+    }
+    if (confirmed.state() == TransactionRecord.State.ONGOING) {
+      // The start time may come from another broker's clock.
+      long remainingMs =
+          Math.clamp(
+              confirmed.startTimeMs() + confirmed.timeoutMs() - scheduler.getWallTimeMs(),
+              0,
+              confirmed.timeoutMs());
+      timeoutsById.computeIfAbsent(
+          transactionalId,
+          _ -> scheduler.scheduleMs(remainingMs, () -> abortTransaction(transactionalId)));
+      return;
+    }
+    Scheduler.Timer timeout = timeoutsById.remove(transactionalId);
+    if (timeout != null) {
+      timeout.cancel();
+    }
+    context
+        .markerSender()
+        .sendMarker(
+            requireNonNull(confirmed.marker()),
+            confirmed.partitionIds(),
+            this::isClosed,
+            () -> completeTransaction(transactionalId, confirmed));
+  }
+
+  private void completeTransaction(String transactionalId, TransactionRecord prepared) {
+    if (isClosed()) {
+      return;
+    }
+    try {
+      // Nothing waits for this record: a later one confirms it, and without it markers are
+      // repeated.
+      storeRecord(transactionalId, prepared.complete(scheduler.getWallTimeMs()));
+    } catch (ApiException e) {
+      scheduler.scheduleMs(RETRY_DELAY_MS, () -> completeTransaction(transactionalId, prepared));
+      return;
+    }
+    releaseWaiters(transactionalId);
+  }
+
+  private void abortTransaction(String transactionalId) {
+    TransactionRecord current = table.findRecord(transactionalId);
+    if (isClosed() || current == null || current.state() != TransactionRecord.State.ONGOING) {
+      return;
+    }
+    // Preparing the transaction cancels this retry.
+    timeoutsById.put(
+        transactionalId,
+        scheduler.scheduleMs(LogAccess.MAX_WAIT_MS, () -> abortTransaction(transactionalId)));
+    if (TransactionRules.mayNeedProducerId(current) && context.producerIds().isEmpty()) {
+      context.producerIds().requestRefill();
+      return;
+    }
+    try {
+      storeRecord(transactionalId, context.rules().abortAfterTimeout(current));
+    } catch (ApiException e) {
+      // The partition is paused or the WAL is full, so the retry applies.
+    }
+  }
+
+  private void expireIds() {
+    if (isClosed()) {
+      return;
+    }
+    boolean unfinished;
+    try {
+      unfinished =
+          table.expireRecords(
+              scheduler.getWallTimeMs() - context.idExpirationMs(), context.maxStateBytes());
+    } catch (ApiException e) {
+      unfinished = true;
+    }
+    expiryTimer =
+        scheduler.scheduleMs(
+            unfinished
+                ? RETRY_DELAY_MS
+                : Math.min(MAX_EXPIRY_INTERVAL_MS, context.idExpirationMs()),
+            this::expireIds);
+  }
+
+  private boolean isClosed() {
+    return partition.getStatus() == LeaderPartition.Status.CLOSED;
+  }
+}

@@ -1,0 +1,126 @@
+package io.tidelog.broker.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.Marker;
+import io.tidelog.storage.api.AppendResult;
+import io.tidelog.storage.api.KeyedRecord;
+import io.tidelog.storage.api.LeaderPartition;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of one partition of {@code __transaction_state}, by transactional id. A change
+ * applies at once and is durable when its ticket is confirmed. Guarded by the log's lock.
+ */
+final class TransactionTable {
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+  private static final int MAX_TOMBSTONE_BATCH_BYTES = 64 << 10;
+
+  private final LeaderPartition partition;
+  private final LogAccess logAccess;
+  private final LongSupplier wallClockMs;
+  // In the order of their updates.
+  private final Map<String, TransactionRecord> recordsById = new LinkedHashMap<>();
+  private long sizeBytes;
+
+  TransactionTable(LeaderPartition partition, LogAccess logAccess, LongSupplier wallClockMs) {
+    this.partition = partition;
+    this.logAccess = logAccess;
+    this.wallClockMs = wallClockMs;
+    for (KeyedRecord record : partition.getKeyedRecords()) {
+      applyRecord(
+          new String(record.key(), StandardCharsets.UTF_8),
+          TransactionRecord.decode(requireNonNull(record.value())));
+    }
+  }
+
+  @Nullable TransactionRecord findRecord(String transactionalId) {
+    return recordsById.get(transactionalId);
+  }
+
+  Map<String, TransactionRecord> getRecords() {
+    return Collections.unmodifiableMap(recordsById);
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Stores a record and returns its ticket, or throws as {@link LogAccess#append} does. */
+  long storeRecord(String transactionalId, TransactionRecord record) {
+    long ticket = appendBatch(List.of(buildRecord(transactionalId, record.encode())));
+    applyRecord(transactionalId, record);
+    return ticket;
+  }
+
+  /**
+   * Removes one batch of idle ids, oldest first: those last updated before {@code cutoffTimeMs},
+   * and others while the table exceeds {@code maxSizeBytes}. Returns whether it removed any, or
+   * throws as {@link LogAccess#append} does.
+   */
+  @CanIgnoreReturnValue
+  boolean expireRecords(long cutoffTimeMs, long maxSizeBytes) {
+    List<String> expiredIds = new ArrayList<>();
+    long freedBytes = 0;
+    for (Map.Entry<String, TransactionRecord> entry : recordsById.entrySet()) {
+      if (freedBytes >= MAX_TOMBSTONE_BATCH_BYTES
+          || (entry.getValue().updateTimeMs() >= cutoffTimeMs
+              && sizeBytes - freedBytes <= maxSizeBytes)) {
+        break;
+      }
+      if (entry.getValue().state().isIdle()) {
+        expiredIds.add(entry.getKey());
+        freedBytes += estimateSizeBytes(entry.getKey(), entry.getValue());
+      }
+    }
+    if (expiredIds.isEmpty()) {
+      return false;
+    }
+    appendBatch(expiredIds.stream().map(id -> buildRecord(id, null)).toList());
+    expiredIds.forEach(recordsById::remove);
+    sizeBytes -= freedBytes;
+    return true;
+  }
+
+  private void applyRecord(String transactionalId, TransactionRecord record) {
+    TransactionRecord previous = recordsById.remove(transactionalId);
+    recordsById.put(transactionalId, record);
+    sizeBytes +=
+        estimateSizeBytes(transactionalId, record)
+            - (previous == null ? 0 : estimateSizeBytes(transactionalId, previous));
+  }
+
+  private SimpleRecord buildRecord(String transactionalId, byte @Nullable [] value) {
+    return new SimpleRecord(
+        wallClockMs.getAsLong(), transactionalId.getBytes(StandardCharsets.UTF_8), value);
+  }
+
+  @CanIgnoreReturnValue
+  private long appendBatch(List<SimpleRecord> records) {
+    AppendResult result =
+        logAccess.append(
+            partition,
+            MemoryRecords.withRecords(
+                org.apache.kafka.common.compress.Compression.NONE,
+                records.toArray(SimpleRecord[]::new)));
+    Marker.throwIfRefused(result);
+    return result.getTicket();
+  }
+
+  private static long estimateSizeBytes(String transactionalId, TransactionRecord record) {
+    return ENTRY_OVERHEAD_BYTES
+        + transactionalId.length()
+        + (long) Long.BYTES * record.partitionIds().size();
+  }
+}
