@@ -102,6 +102,14 @@ public final class HistorySettings {
           MAX_INTERVAL_MS,
           "How often a broker asks the controller for a maintenance job.");
 
+  public static final Setting<Integer> CLEANER_MAP_BYTES =
+      Setting.ofInt(
+          "history.cleaner.map.bytes",
+          64 * MIB,
+          1024,
+          1024 * MIB,
+          "The most memory for the keys of one pass over a compacted topic's partition, at 30 bytes per key.");
+
   private HistorySettings() {}
 
   public static MaintenancePolicy readMaintenancePolicy(Settings settings) {

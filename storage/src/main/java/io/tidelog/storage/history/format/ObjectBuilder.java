@@ -1,5 +1,6 @@
 package io.tidelog.storage.history.format;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexCodec;
@@ -31,6 +32,7 @@ public final class ObjectBuilder {
   }
 
   /** Appends an extent, which must follow the partition's earlier ones in this object. */
+  @CanIgnoreReturnValue
   public Extent addExtent(PendingExtent pending) {
     var extent =
         new Extent(
@@ -53,6 +55,7 @@ public final class ObjectBuilder {
   }
 
   /** Appends a block that the footer does not list. */
+  @CanIgnoreReturnValue
   public BlockLocation addBlock(BlockPayload payload) {
     var location =
         new BlockLocation(

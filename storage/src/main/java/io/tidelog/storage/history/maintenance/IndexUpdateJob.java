@@ -10,6 +10,7 @@ import io.tidelog.metadata.history.PageReference;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.storage.history.AsyncLoops;
 import io.tidelog.storage.history.HistorySettings;
+import io.tidelog.storage.history.cleaner.CleanedOutput;
 import io.tidelog.storage.history.format.BlockPayload;
 import io.tidelog.storage.history.format.Ledger;
 import io.tidelog.storage.history.format.ObjectBuilder;
@@ -24,8 +25,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites one shard's root object. It folds recent extents into the index, applies retention and
- * deletions, and merges the pending changes into the ledger, which reveals the dead objects.
+ * Rewrites one shard's root object. It folds recent extents into the index, applies retention,
+ * deletions and key compaction, and merges the pending changes into the ledger, which reveals the
+ * dead objects.
  */
 final class IndexUpdateJob {
   /** The partitions whose root pages are in memory at once. */
@@ -36,6 +38,8 @@ final class IndexUpdateJob {
   private final int pageExtentCount;
   private final LedgerChanges ledgerChanges = new LedgerChanges();
   private final List<HistoryCommand.IndexChange> indexChanges = new ArrayList<>();
+  private final List<ObjectId> writtenIds = new ArrayList<>();
+  private final CleanedOutput cleanedOutput;
   private final ObjectBuilder rootObject;
   private @Nullable ObjectBuilder leafObject;
 
@@ -43,6 +47,11 @@ final class IndexUpdateJob {
     this.context = context;
     this.job = job;
     pageExtentCount = context.getSetting(HistorySettings.PAGE_EXTENT_COUNT);
+    cleanedOutput =
+        new CleanedOutput(
+            context.history().settings(),
+            () -> context.startObject(ObjectFooter.Kind.DATA),
+            this::writeCountedObject);
     rootObject = context.startObject(ObjectFooter.Kind.ROOT_PAGES);
   }
 
@@ -80,6 +89,17 @@ final class IndexUpdateJob {
                               ledgerChanges)));
               List<RootEditor> unfinished = new ArrayList<>(editors);
               return AsyncLoops.repeatWhile(context.getExecutor(), () -> applyRetention(unfinished))
+                  .thenCompose(
+                      _ ->
+                          AsyncLoops.forEach(
+                              context.getExecutor(),
+                              editors.stream()
+                                  .filter(
+                                      editor ->
+                                          job.cleanedPartitionIds()
+                                              .contains(editor.getPartitionId()))
+                                  .toList(),
+                              editor -> editor.cleanKeys(context, cleanedOutput)))
                   .thenRunAsync(() -> editors.forEach(this::writePages), context.getExecutor());
             });
   }
@@ -120,6 +140,13 @@ final class IndexUpdateJob {
     indexChanges.add(editor.writeRoot(rootObject));
   }
 
+  /** Writes an object that a ledger will list, which is any but the root object. */
+  private CompletableFuture<Void> writeCountedObject(ObjectContent content) {
+    writtenIds.add(content.getUsage().objectId());
+    ledgerChanges.addChange(content.getUsage());
+    return context.writer().writeObject(content);
+  }
+
   private CompletableFuture<Long> commitShard(Ledger previousLedger) {
     List<ObjectId> deadIds = new ArrayList<>();
     BlockLocation ledger =
@@ -131,11 +158,14 @@ final class IndexUpdateJob {
             merged ->
                 ledgerChanges.addChange(
                     new LedgerEntry(merged.objectId(), -merged.sizeBytes(), -merged.liveBytes())));
-    List<ObjectContent> contents = new ArrayList<>(List.of(rootObject.finishObject()));
-    if (leafObject != null) {
-      contents.add(leafObject.finishObject());
-      ledgerChanges.addChange(contents.getLast().getUsage());
-    }
+    writtenIds.add(ledger.objectId());
+    List<CompletableFuture<Void>> writes =
+        List.of(
+            context.writer().writeObject(rootObject.finishObject()),
+            cleanedOutput.flush(),
+            leafObject == null
+                ? CompletableFuture.completedFuture(null)
+                : writeCountedObject(leafObject.finishObject()));
     var command =
         new HistoryCommand.CommitIndex(
             context.brokerEpoch(),
@@ -143,7 +173,7 @@ final class IndexUpdateJob {
             job.shard(),
             job.header().generation(),
             !job.cleanedPartitionIds().isEmpty(),
-            contents.stream().map(content -> content.getUsage().objectId()).sorted().toList(),
+            writtenIds.stream().sorted().toList(),
             ledger,
             indexChanges,
             job.partitions().stream()
@@ -152,7 +182,6 @@ final class IndexUpdateJob {
                 .toList(),
             ledgerChanges.toList(),
             deadIds);
-    return AsyncLoops.awaitAll(contents.stream().map(context.writer()::writeObject).toList())
-        .thenCompose(_ -> context.writer().commit(command));
+    return AsyncLoops.awaitAll(writes).thenCompose(_ -> context.writer().commit(command));
   }
 }

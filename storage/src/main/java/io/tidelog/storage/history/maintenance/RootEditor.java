@@ -10,9 +10,13 @@ import io.tidelog.metadata.history.IndexRoot.FirstExtent;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.PageReference;
 import io.tidelog.metadata.protocol.HistoryCommand;
+import io.tidelog.storage.history.cleaner.CleanedOutput;
+import io.tidelog.storage.history.cleaner.PartitionCleaner;
 import io.tidelog.storage.history.format.ObjectBuilder;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +92,43 @@ final class RootEditor {
     entries.remove(index);
     entries.addAll(index, IndexCodec.decodeExtents(payload));
     ledgerChanges.releaseBlock(page.location());
+  }
+
+  /** Compacts the partition by key, which inlines every leaf page. */
+  CompletableFuture<Void> cleanKeys(JobContext context, CleanedOutput output) {
+    CleanerState state = cleanerState;
+    if (state == null || entries.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<PageReference> pages =
+        entries.stream()
+            .filter(PageReference.class::isInstance)
+            .map(PageReference.class::cast)
+            .toList();
+    return context
+        .reader()
+        .readPages(pages.stream().map(PageReference::location).toList())
+        .thenCompose(
+            payloads -> {
+              IntStream.range(0, pages.size())
+                  .forEach(index -> inlinePage(pages.get(index), payloads.get(index)));
+              return new PartitionCleaner(
+                      context.history(),
+                      context.reader(),
+                      output,
+                      getPartitionId(),
+                      entries.stream().map(Extent.class::cast).toList())
+                  .clean(partition.policy(), state, context.timeMs());
+            })
+        .thenAccept(
+            result -> {
+              result
+                  .releasedExtents()
+                  .forEach(extent -> ledgerChanges.releaseBlock(extent.location()));
+              entries.clear();
+              entries.addAll(result.extents());
+              cleanerState = result.state();
+            });
   }
 
   /**
