@@ -1,0 +1,166 @@
+package io.tidelog.bench.checker;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tidelog.bench.checker.Event.Deletion;
+import io.tidelog.bench.checker.Event.Failure;
+import io.tidelog.bench.checker.Event.FaultFreePeriod;
+import io.tidelog.bench.checker.Event.FinalRead;
+import io.tidelog.bench.checker.Event.OffsetCommit;
+import io.tidelog.bench.checker.Event.OffsetFetch;
+import io.tidelog.bench.checker.Event.OffsetQuery;
+import io.tidelog.bench.checker.Event.Outcome;
+import io.tidelog.bench.checker.Event.Poll;
+import io.tidelog.bench.checker.Event.Send;
+import io.tidelog.bench.checker.Event.Subscription;
+import io.tidelog.bench.checker.Event.Transaction;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+
+/** Checks a history against the guarantees. It knows only what Kafka clients can observe. */
+public final class HistoryChecker {
+  private record Position(String group, TopicPartition partition) {}
+
+  private static final long MAX_MOVE_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ClientHistory history;
+  private final Violations violations = new Violations();
+
+  private HistoryChecker(ClientHistory history) {
+    this.history = history;
+  }
+
+  public static Violations checkHistory(ClientHistory history) {
+    var checker = new HistoryChecker(history);
+    for (Failure failure : history.getEvents(Failure.class)) {
+      checker.violations.addViolation(
+          failure.anomaly(), "%s at timeNs=%d", failure.description(), failure.timeNs());
+    }
+    checker.checkLogs(checker.createLogs());
+    checker.checkCommittedOffsets();
+    checker.checkMoveDelays();
+    return checker.violations;
+  }
+
+  private List<ObservedLog> createLogs() {
+    var pollsByPartition = groupEvents(Poll.class, Poll::partition);
+    var readsByPartition = groupEvents(FinalRead.class, FinalRead::partition);
+    var logs = new ArrayList<ObservedLog>();
+    groupEvents(Send.class, Send::partition)
+        .forEach(
+            (partition, sends) -> {
+              Map<Boolean, FinalRead> reads =
+                  readsByPartition.getOrDefault(partition, List.of()).stream()
+                      .collect(Collectors.toMap(FinalRead::committedOnly, read -> read));
+              FinalRead fullRead = reads.get(false);
+              FinalRead committedRead = reads.get(true);
+              if (fullRead == null || committedRead == null) {
+                violations.addViolation(
+                    Anomaly.NO_PROGRESS,
+                    "%s could not be read to its end, so it is unchecked",
+                    partition);
+              } else {
+                logs.add(
+                    ObservedLog.create(
+                        fullRead,
+                        committedRead,
+                        sends,
+                        pollsByPartition.getOrDefault(partition, List.of())));
+              }
+            });
+    return logs;
+  }
+
+  private void checkLogs(List<ObservedLog> logs) {
+    var queriesByPartition = groupEvents(OffsetQuery.class, OffsetQuery::partition);
+    var deletionsByPartition = groupEvents(Deletion.class, Deletion::partition);
+    List<Subscription> subscriptions = history.getEvents(Subscription.class);
+    for (ObservedLog log : logs) {
+      new WriteChecks(log, violations).runChecks();
+      var readChecks = new ReadChecks(log, violations);
+      readChecks.checkPolls();
+      readChecks.checkOffsetQueries(
+          queriesByPartition.getOrDefault(log.partition(), List.of()),
+          deletionsByPartition.getOrDefault(log.partition(), List.of()));
+      subscriptions.stream()
+          .filter(subscription -> subscription.partitions().contains(log.partition()))
+          .map(Subscription::reader)
+          .distinct()
+          .forEach(readChecks::checkSubscriberSawEverything);
+    }
+    new TransactionChecks(
+            logs,
+            history.getEvents(Transaction.class).stream()
+                .collect(Collectors.toMap(Transaction::transactionId, transaction -> transaction)),
+            violations)
+        .runChecks();
+  }
+
+  /** A fetch must return a commit that no other had certainly replaced when the fetch began. */
+  private void checkCommittedOffsets() {
+    var commitsByPosition =
+        groupEvents(OffsetCommit.class, commit -> new Position(commit.group(), commit.partition()));
+    groupEvents(OffsetFetch.class, fetch -> new Position(fetch.group(), fetch.partition()))
+        .forEach(
+            (position, fetches) -> {
+              List<OffsetCommit> commits = commitsByPosition.getOrDefault(position, List.of());
+              var commitsByOffset = commits.stream().collect(groupingBy(OffsetCommit::offset));
+              var acknowledgedStartTimes = new RunningMaximum();
+              commits.stream()
+                  .filter(commit -> commit.outcome() == Outcome.SUCCEEDED)
+                  .forEach(
+                      commit ->
+                          acknowledgedStartTimes.addObservation(commit.endNs(), commit.startNs()));
+              for (OffsetFetch fetch : fetches) {
+                long latestStartNs = acknowledgedStartTimes.getMaximumBefore(fetch.startNs());
+                List<OffsetCommit> candidates =
+                    commitsByOffset.getOrDefault(fetch.offset(), List.of());
+                boolean valid =
+                    fetch.offset() < 0
+                        ? latestStartNs < 0
+                        : candidates.stream()
+                            .anyMatch(
+                                commit ->
+                                    commit.outcome() != Outcome.FAILED
+                                        && commit.startNs() < fetch.endNs()
+                                        && (commit.outcome() == Outcome.UNKNOWN
+                                            || commit.resent()
+                                            || commit.endNs() >= latestStartNs));
+                if (!valid) {
+                  violations.addViolation(
+                      Anomaly.WRONG_COMMITTED_OFFSET,
+                      "%s; the latest acknowledged commit has startNs=%d, and those of that offset are %s",
+                      fetch,
+                      latestStartNs,
+                      candidates);
+                }
+              }
+            });
+  }
+
+  private void checkMoveDelays() {
+    for (FaultFreePeriod period : history.getEvents(FaultFreePeriod.class)) {
+      for (Send send : history.getEvents(Send.class)) {
+        long deadlineNs = send.startNs() + MAX_MOVE_DELAY_NS;
+        boolean retriedByClient = send.idempotent() && send.transactionId() == Event.NO_TRANSACTION;
+        if (retriedByClient
+            && send.startNs() >= period.startNs()
+            && Math.min(deadlineNs, send.endNs()) <= period.endNs()
+            && (send.endNs() > deadlineNs || send.outcome() != Outcome.SUCCEEDED)) {
+          violations.addViolation(Anomaly.SLOW_MOVE, "%s", send);
+        }
+      }
+    }
+  }
+
+  private <T extends Event, K> Map<K, List<T>> groupEvents(Class<T> type, Function<T, K> getKey) {
+    return history.getEvents(type).stream()
+        .collect(groupingBy(getKey, LinkedHashMap::new, Collectors.toList()));
+  }
+}

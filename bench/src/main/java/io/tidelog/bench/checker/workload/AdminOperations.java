@@ -1,0 +1,171 @@
+package io.tidelog.bench.checker.workload;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.bench.checker.Event.Deletion;
+import io.tidelog.bench.checker.Event.OffsetFetch;
+import io.tidelog.bench.checker.Event.OffsetQuery;
+import io.tidelog.bench.checker.Event.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+
+/** The calls of Kafka's Admin client that a run uses, and their events. Thread-safe. */
+final class AdminOperations implements AutoCloseable {
+  private final WorkloadContext context;
+  private final Admin admin;
+
+  AdminOperations(WorkloadContext context) {
+    this.context = context;
+    admin =
+        Admin.create(
+            context.createConfig(
+                "admin",
+                Map.of("default.api.timeout.ms", (int) WorkloadContext.CALL_TIMEOUT.toMillis())));
+  }
+
+  /** Returns whether the topic is known to exist. */
+  boolean createTopic(String name, int partitionCount) throws InterruptedException {
+    try {
+      return awaitSuccess(
+          admin
+              .createTopics(
+                  List.of(new NewTopic(name, Optional.of(partitionCount), Optional.empty())))
+              .all());
+    } catch (TopicExistsException _) {
+      return true;
+    }
+  }
+
+  /** Makes one attempt. */
+  void deleteTopics(Collection<String> names) throws InterruptedException {
+    var _ = awaitSuccess(admin.deleteTopics(names).all());
+  }
+
+  /** Commits offset 0 for every partition, so that a consumer never has a reason to reset. */
+  boolean initializeGroup(String group) throws InterruptedException {
+    Map<TopicPartition, Long> offsets =
+        context.getRetainedPartitions().stream()
+            .collect(Collectors.toMap(partition -> partition, _ -> 0L));
+    long startNs = context.getTimeNs();
+    boolean succeeded =
+        awaitSuccess(
+            admin.alterConsumerGroupOffsets(group, JavaConsumer.toKafkaOffsets(offsets)).all());
+    context.addOffsetCommit(
+        group, offsets, startNs, succeeded ? Outcome.SUCCEEDED : Outcome.UNKNOWN);
+    return succeeded;
+  }
+
+  /** Queries and records the bounds of each partition, and returns those that were answered. */
+  @CanIgnoreReturnValue
+  List<OffsetQuery> queryOffsets(List<TopicPartition> partitions) throws InterruptedException {
+    long startNs = context.getTimeNs();
+    var earliest =
+        admin.listOffsets(
+            partitions.stream()
+                .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.earliest())));
+    var latest =
+        admin.listOffsets(
+            partitions.stream()
+                .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())));
+    var queries = new ArrayList<OffsetQuery>();
+    for (TopicPartition partition : partitions) {
+      if (awaitSuccess(earliest.partitionResult(partition))
+          && awaitSuccess(latest.partitionResult(partition))) {
+        queries.add(
+            new OffsetQuery(
+                partition,
+                getResult(earliest.partitionResult(partition)).offset(),
+                getResult(latest.partitionResult(partition)).offset(),
+                startNs,
+                context.getTimeNs()));
+      }
+    }
+    queries.forEach(context.getHistory()::addEvent);
+    return queries;
+  }
+
+  void fetchCommittedOffsets(String group) throws InterruptedException {
+    long progressId = context.allocateValueId();
+    long startNs = context.getTimeNs();
+    var result =
+        admin
+            .listConsumerGroupOffsets(
+                Map.of(
+                    group,
+                    new ListConsumerGroupOffsetsSpec()
+                        .topicPartitions(context.getRetainedPartitions())),
+                new ListConsumerGroupOffsetsOptions().requireStable(true))
+            .partitionsToOffsetAndMetadata();
+    if (!awaitSuccess(result)) {
+      return;
+    }
+    getResult(result)
+        .forEach(
+            (partition, offset) ->
+                context
+                    .getHistory()
+                    .addEvent(
+                        new OffsetFetch(
+                            group,
+                            partition,
+                            offset == null ? -1 : offset.offset(),
+                            startNs,
+                            context.getTimeNs())));
+    context.reportProgress(group + " offset fetches", progressId);
+  }
+
+  void deleteRecords(TopicPartition partition, long beforeOffset) throws InterruptedException {
+    long startNs = context.getTimeNs();
+    Outcome outcome = Outcome.UNKNOWN;
+    try {
+      if (awaitSuccess(
+          admin
+              .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(beforeOffset)))
+              .all())) {
+        outcome = Outcome.SUCCEEDED;
+      }
+    } finally {
+      context
+          .getHistory()
+          .addEvent(new Deletion(partition, beforeOffset, startNs, context.getTimeNs(), outcome));
+    }
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+
+  /** Returns false after a retriable error, and throws any other. */
+  private static boolean awaitSuccess(KafkaFuture<?> future) throws InterruptedException {
+    try {
+      future.get();
+      return true;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RetriableException) {
+        return false;
+      }
+      throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
+    }
+  }
+
+  private static <T> T getResult(KafkaFuture<T> completedFuture) {
+    return completedFuture.toCompletionStage().toCompletableFuture().join();
+  }
+}

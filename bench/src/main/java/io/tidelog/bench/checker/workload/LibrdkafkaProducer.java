@@ -1,0 +1,115 @@
+package io.tidelog.bench.checker.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.bench.checker.Event.Outcome;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+
+/** An idempotent librdkafka producer. Confined to one thread. */
+final class LibrdkafkaProducer implements ProducerClient {
+  private static final int COPY_PAYLOAD = 0x2;
+  private static final long CLOSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
+
+  private final Librdkafka library;
+  private final MemorySegment client;
+  private final MemorySegment queue;
+  private final Map<String, MemorySegment> topicsByName = new HashMap<>();
+  private final Map<Long, Callback> callbacksByValueId = new HashMap<>();
+
+  LibrdkafkaProducer(WorkloadContext context, String clientId, Librdkafka library) {
+    this.library = library;
+    client =
+        library.createClient(
+            false,
+            Librdkafka.EVENT_DELIVERY_REPORT | Librdkafka.EVENT_ERROR,
+            context.createConfig(
+                clientId,
+                Map.of(
+                    "enable.idempotence",
+                    true,
+                    "compression.type",
+                    "lz4",
+                    "socket.timeout.ms",
+                    WorkloadContext.REQUEST_TIMEOUT_MS,
+                    "reconnect.backoff.max.ms",
+                    1000,
+                    "log_level",
+                    2)));
+    queue = library.callPointer("queue_get_main", client);
+  }
+
+  @Override
+  public boolean isIdempotent() {
+    return true;
+  }
+
+  @Override
+  public void sendRecord(TopicPartition partition, long valueId, Callback callback) {
+    MemorySegment topic =
+        topicsByName.computeIfAbsent(
+            partition.topic(),
+            name -> library.callPointer("topic_new", client, name, MemorySegment.NULL));
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment value = arena.allocateFrom(ValueLayout.JAVA_BYTE, Values.createValue(valueId));
+      if (library.callInt(
+              "produce",
+              topic,
+              partition.partition(),
+              COPY_PAYLOAD,
+              value,
+              value.byteSize(),
+              MemorySegment.NULL,
+              0L,
+              MemorySegment.ofAddress(valueId))
+          == 0) {
+        callbacksByValueId.put(valueId, callback);
+      } else {
+        callback.onCompletion(
+            Outcome.FAILED, -1, library.callString("err2str", library.callInt("last_error")));
+      }
+    }
+  }
+
+  @Override
+  public void deliverCallbacks() {
+    while (library.pollEvent(queue, 0, this::handleEvent)) {}
+  }
+
+  /** Error events are ignored: a fatal error also fails the pending and all later sends. */
+  private void handleEvent(int type, MemorySegment event) {
+    if (type != Librdkafka.EVENT_DELIVERY_REPORT) {
+      return;
+    }
+    for (Librdkafka.Message message : library.readMessages(event)) {
+      Callback callback = requireNonNull(callbacksByValueId.remove(message.opaque()));
+      if (message.errorCode() == 0) {
+        callback.onCompletion(Outcome.SUCCEEDED, message.offset(), null);
+      } else {
+        callback.onCompletion(
+            Outcome.UNKNOWN, -1, library.callString("err2str", message.errorCode()));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    long startNs = System.nanoTime();
+    while (!callbacksByValueId.isEmpty() && System.nanoTime() - startNs < CLOSE_TIMEOUT_NS) {
+      var _ = library.pollEvent(queue, 100, this::handleEvent);
+    }
+    callbacksByValueId
+        .values()
+        .forEach(
+            callback ->
+                callback.onCompletion(
+                    Outcome.UNKNOWN, -1, "no response before the producer closed"));
+    topicsByName.values().forEach(topic -> library.callVoid("topic_destroy", topic));
+    library.destroyClient(client, queue);
+  }
+}
