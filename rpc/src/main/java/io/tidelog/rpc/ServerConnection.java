@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.tidelog.common.codec.CodecException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,8 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
     CompletableFuture<R> result;
     try {
       result = endpoint.handler().apply(request.decodeBody(endpoint.method().requestType()), this);
+    } catch (CodecException e) {
+      result = CompletableFuture.failedFuture(e);
     } catch (RuntimeException e) {
       LOG.warn("The handler of method={} failed", endpoint.method().name(), e);
       result = CompletableFuture.failedFuture(e);

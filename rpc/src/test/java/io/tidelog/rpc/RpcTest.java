@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
@@ -65,6 +66,7 @@ class RpcTest {
     Transport.closeGroup(group);
   }
 
+  @CanIgnoreReturnValue
   static RpcException assertFails(Kind expectedKind, CompletableFuture<?> call) {
     var error =
         assertInstanceOf(
