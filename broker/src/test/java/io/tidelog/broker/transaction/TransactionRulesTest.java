@@ -1,0 +1,134 @@
+package io.tidelog.broker.transaction;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.tidelog.broker.control.Marker;
+import io.tidelog.broker.transaction.TransactionRecord.State;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+class TransactionRulesTest {
+  private static final ProducerIdentity FIRST = new ProducerIdentity(100, (short) 0);
+  private static final ProducerIdentity SECOND = FIRST.incrementEpoch();
+
+  private final AtomicLong nextProducerId = new AtomicLong(FIRST.id());
+  private final TransactionRules rules =
+      new TransactionRules(nextProducerId::getAndIncrement, () -> 5000);
+  private final TransactionRecord empty = rules.initialize(null, ProducerIdentity.NONE, 1000);
+  private final TransactionRecord ongoing = rules.addPartitions(empty, FIRST, List.of(9L, 3L));
+
+  @Test
+  void addsEachPartitionOnce() {
+    assertEquals(
+        List.of(3L, 5L, 9L), rules.addPartitions(ongoing, FIRST, List.of(5L, 9L)).partitionIds());
+    assertEquals(ongoing, rules.addPartitions(ongoing, FIRST, List.of(3L)));
+    assertError(Errors.PRODUCER_FENCED, () -> rules.addPartitions(ongoing, SECOND, List.of(3L)));
+    assertError(
+        Errors.INVALID_PRODUCER_ID_MAPPING, () -> rules.addPartitions(null, FIRST, List.of(3L)));
+  }
+
+  @Test
+  void givesEachTransactionItsOwnEpochAndAnswersRetries() {
+    TransactionRecord committed = rules.endWithNewEpoch(ongoing, FIRST, true).complete(0);
+
+    assertEquals(new Marker(100, (short) 1, 0, true), committed.marker());
+    assertEquals(SECOND, committed.producer());
+    assertEquals(committed, rules.endWithNewEpoch(committed, FIRST, true));
+    assertError(Errors.INVALID_TXN_STATE, () -> rules.endWithNewEpoch(committed, FIRST, false));
+    assertError(Errors.INVALID_TXN_STATE, () -> rules.endWithNewEpoch(committed, SECOND, true));
+    assertEquals(State.PREPARE_ABORT, rules.endWithNewEpoch(committed, SECOND, false).state());
+  }
+
+  @Test
+  void refusesDelayedEndOfPreviousTransaction() {
+    TransactionRecord next =
+        rules.addPartitions(
+            rules.endWithNewEpoch(ongoing, FIRST, true).complete(0), SECOND, List.of(3L));
+
+    assertError(Errors.PRODUCER_FENCED, () -> rules.endWithNewEpoch(next, FIRST, true));
+    assertError(Errors.PRODUCER_FENCED, () -> rules.initialize(next, FIRST, 1000));
+  }
+
+  @Test
+  void numbersMarkersOfTheOlderProtocol() {
+    TransactionRecord first = rules.endWithSameEpoch(ongoing, FIRST, true).complete(0);
+    TransactionRecord second =
+        rules.endWithSameEpoch(rules.addPartitions(first, FIRST, List.of(3L)), FIRST, false);
+
+    assertEquals(new Marker(100, (short) 0, 0, true), first.marker());
+    assertEquals(new Marker(100, (short) 0, 1, false), second.marker());
+    assertError(Errors.INVALID_TXN_STATE, () -> rules.endWithSameEpoch(empty, FIRST, false));
+  }
+
+  @Test
+  void keepsMarkerSequenceAcrossInitialization() {
+    TransactionRecord restarted =
+        rules.initialize(
+            rules.endWithSameEpoch(ongoing, FIRST, true).complete(0), ProducerIdentity.NONE, 1000);
+
+    assertEquals(
+        1,
+        rules
+            .endWithSameEpoch(rules.addPartitions(restarted, SECOND, List.of(3L)), SECOND, true)
+            .marker()
+            .sequence());
+  }
+
+  @Test
+  void neverLetsFencedInstanceRecover() {
+    TransactionRecord aborted = rules.initialize(ongoing, ProducerIdentity.NONE, 1000).complete(0);
+
+    assertEquals(new Marker(100, (short) 1, 0, false), aborted.marker());
+    assertError(Errors.PRODUCER_FENCED, () -> rules.initialize(aborted, FIRST, 1000));
+    assertError(Errors.PRODUCER_FENCED, () -> rules.endWithNewEpoch(aborted, FIRST, false));
+  }
+
+  @Test
+  void letsProducerRecoverFromTimeoutButNotCommit() {
+    TransactionRecord aborted = rules.abortAfterTimeout(ongoing).complete(0);
+
+    assertEquals(SECOND, rules.initialize(aborted, FIRST, 1000).producer());
+    assertEquals(aborted, rules.endWithNewEpoch(aborted, FIRST, false));
+    assertError(Errors.INVALID_TXN_STATE, () -> rules.endWithNewEpoch(aborted, FIRST, true));
+    assertError(Errors.PRODUCER_FENCED, () -> rules.endWithSameEpoch(aborted, FIRST, true));
+  }
+
+  @Test
+  void replacesProducerIdWhenEpochsAreExhausted() {
+    TransactionRecord record = empty;
+    ProducerIdentity last = FIRST;
+    while (record.producer().id() == FIRST.id()) {
+      last = record.producer();
+      record =
+          rules
+              .endWithNewEpoch(rules.addPartitions(record, last, List.of(3L)), last, true)
+              .complete(0);
+    }
+
+    assertEquals(new Marker(100, Short.MAX_VALUE, Short.MAX_VALUE - 1, true), record.marker());
+    assertEquals(new ProducerIdentity(101, (short) 0), record.producer());
+    assertEquals(record, rules.endWithNewEpoch(record, last, true));
+    assertEquals(
+        new Marker(101, (short) 1, 0, false),
+        rules.endWithNewEpoch(record, record.producer(), false).marker());
+  }
+
+  @Test
+  void decodesItsOwnVersionOnly() {
+    TransactionRecord prepared = rules.endWithNewEpoch(ongoing, FIRST, true);
+    byte[] encoded = prepared.encode();
+
+    assertEquals(prepared, TransactionRecord.decode(encoded));
+    encoded[0]++;
+    assertThrows(IllegalStateException.class, () -> TransactionRecord.decode(encoded));
+  }
+
+  private static void assertError(Errors expected, Executable operation) {
+    assertEquals(expected, Errors.forException(assertThrows(ApiException.class, operation)));
+  }
+}
