@@ -1,5 +1,6 @@
 package io.tidelog.cli;
 
+import io.tidelog.bench.checker.CheckCommand;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.command.DownCommand;
 import io.tidelog.cli.command.DrainCommand;
@@ -11,6 +12,7 @@ import io.tidelog.cli.command.StatusCommand;
 import io.tidelog.cli.command.UpCommand;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsReference;
+import io.tidelog.cli.faults.FaultTestCommand;
 import io.tidelog.cli.node.NodeCommand;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.UncheckedIOException;
@@ -37,6 +39,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       MoveCommand.class,
       RestartCommand.class,
       FaultCommand.class,
+      FaultTestCommand.class,
+      CheckCommand.class,
       SettingsReference.class
     },
     exitCodeListHeading = "%nExit codes:%n",

@@ -156,7 +156,8 @@ public final class LocalNode {
     return id.toString();
   }
 
-  void requestTermination() {
+  /** Sends SIGTERM and returns at once. */
+  public void requestTermination() {
     pidFile.findProcess().ifPresent(ProcessHandle::destroy);
     resume();
   }
@@ -229,7 +230,7 @@ public final class LocalNode {
     }
   }
 
-  private String readLogTail() {
+  public String readLogTail() {
     try (var file = new RandomAccessFile(getLogFile().toFile(), "r")) {
       byte[] tail = new byte[(int) Math.min(file.length(), LOG_TAIL_SIZE_BYTES)];
       file.seek(file.length() - tail.length);

@@ -1,0 +1,213 @@
+package io.tidelog.cli.faults;
+
+import io.tidelog.bench.checker.Anomaly;
+import io.tidelog.bench.checker.ClientHistory;
+import io.tidelog.bench.checker.Event;
+import io.tidelog.bench.checker.workload.Workload;
+import io.tidelog.bench.checker.workload.WorkloadOptions;
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.faults.Disruption.ActiveFault;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.common.settings.ConfigurationException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Injects faults in rounds. In each round one or more threads inject and heal faults independently,
+ * so that faults occur singly and overlap. Between rounds every node must become ready and every
+ * client must make progress, without help.
+ */
+final class FaultTest {
+  private static final Duration FAULT_FREE_DURATION = Duration.ofSeconds(12);
+  private static final long ROUND_DURATION_NS = TimeUnit.SECONDS.toNanos(14);
+  private static final List<Integer> THREAD_COUNTS = List.of(1, 2, 3, 4, 6, 8, 10);
+  private static final int MIN_FAULT_DURATION_MS = 100;
+  private static final int MAX_FAULT_DURATION_MS = 4000;
+
+  /**
+   * Beyond every timeout that ends a session, which one fault in {@link #LONG_FAULT_PERIOD} lasts.
+   */
+  private static final int LONG_FAULT_DURATION_MS = 12_000;
+
+  private static final int LONG_FAULT_PERIOD = 60;
+
+  private final SandboxCluster cluster;
+  private final ClientHistory history = new ClientHistory();
+  private final NodeMonitor monitor;
+  private final PrintWriter output;
+  private final PrintWriter faultLog;
+  private final AtomicInteger faultCount = new AtomicInteger();
+
+  FaultTest(SandboxCluster cluster, PrintWriter output, PrintWriter faultLog) {
+    this.cluster = cluster;
+    this.output = output;
+    this.faultLog = faultLog;
+    monitor = new NodeMonitor(cluster.getNodes(), history);
+  }
+
+  /**
+   * Runs until both {@code minFaultCount} and {@code minDuration} are reached, or progress ends.
+   */
+  ClientHistory runTest(
+      WorkloadOptions options,
+      int minFaultCount,
+      Duration minDuration,
+      Predicate<String> typeFilter)
+      throws IOException, InterruptedException, ExecutionException {
+    var seeds = new Random(options.getSeed());
+    var processFaults = new ProcessFaults(cluster, monitor);
+    var networkFaults = new NetworkFaults(cluster);
+    try (var serviceFaults = new ServiceFaults(cluster, networkFaults);
+        var monitorThread = Executors.newSingleThreadScheduledExecutor()) {
+      List<Disruption> disruptions =
+          Stream.of(
+                  processFaults.listDisruptions(),
+                  networkFaults.listDisruptions(),
+                  serviceFaults.listDisruptions())
+              .flatMap(List::stream)
+              .filter(disruption -> typeFilter.test(disruption.type()))
+              .flatMap(disruption -> Collections.nCopies(disruption.weight(), disruption).stream())
+              .toList();
+      if (disruptions.isEmpty()) {
+        throw new ConfigurationException("--types matches no fault type.");
+      }
+      cluster.getCluster().start();
+      var _ =
+          monitorThread.scheduleWithFixedDelay(
+              monitor::restartExitedNodes, 0, 200, TimeUnit.MILLISECONDS);
+      Workload workload = Workload.start(cluster.getBootstrap(), history, options);
+      BooleanSupplier unfinished =
+          () -> faultCount.get() < minFaultCount || history.getTimeNs() < minDuration.toNanos();
+      try (var ownershipChanges = new OwnershipChanges(cluster)) {
+        boolean recovered = waitForRecovery(workload);
+        ownershipChanges.start(seeds);
+        runFaultFreePeriod();
+        while (recovered && unfinished.getAsBoolean()) {
+          processFaults.saveControllerDisks();
+          runRound(disruptions, seeds, unfinished);
+          long healTimeNs = history.getTimeNs();
+          recovered = waitForRecovery(workload);
+          output.printf(
+              Locale.ROOT,
+              "%4d s: %d faults, %d moves, %d drains, %d failures; recovered in %.1f s%n",
+              TimeUnit.NANOSECONDS.toSeconds(history.getTimeNs()),
+              faultCount.get(),
+              ownershipChanges.getRequestedMoveCount(),
+              monitor.getRetirementCount(),
+              history.getEvents(Event.Failure.class).size(),
+              (double) (history.getTimeNs() - healTimeNs) / 1e9);
+        }
+      }
+      workload.finishRun();
+    }
+    return history;
+  }
+
+  private void runFaultFreePeriod() throws InterruptedException {
+    long startNs = history.getTimeNs();
+    Thread.sleep(FAULT_FREE_DURATION);
+    history.addEvent(new Event.FaultFreePeriod(startNs, history.getTimeNs()));
+  }
+
+  private void runRound(List<Disruption> disruptions, Random seeds, BooleanSupplier unfinished)
+      throws InterruptedException, ExecutionException {
+    long deadlineNs = history.getTimeNs() + ROUND_DURATION_NS;
+    var tasks = new ArrayList<Callable<Boolean>>();
+    for (int count = Disruption.chooseElement(seeds, THREAD_COUNTS); count > 0; count--) {
+      var random = new Random(seeds.nextLong());
+      tasks.add(
+          () -> {
+            while (history.getTimeNs() < deadlineNs && unfinished.getAsBoolean()) {
+              Thread.sleep(random.nextInt(300));
+              runFault(
+                  Disruption.chooseElement(random, disruptions), new Random(random.nextLong()));
+            }
+            return true;
+          });
+    }
+    try (var threads = Executors.newCachedThreadPool()) {
+      for (Future<Boolean> result : threads.invokeAll(tasks)) {
+        result.get();
+      }
+    }
+  }
+
+  private void runFault(Disruption disruption, Random random)
+      throws IOException, InterruptedException {
+    long startNs = history.getTimeNs();
+    ActiveFault fault = disruption.injector().injectFault(random);
+    if (fault == null) {
+      return;
+    }
+    faultCount.incrementAndGet();
+    logFault("inject", disruption, fault);
+    Thread.sleep(
+        random.nextInt(LONG_FAULT_PERIOD) == 0
+            ? LONG_FAULT_DURATION_MS
+            : random.nextInt(MIN_FAULT_DURATION_MS, MAX_FAULT_DURATION_MS));
+    fault.heal().run();
+    logFault("heal", disruption, fault);
+    history.addEvent(
+        new Event.Fault(disruption.type(), fault.description(), startNs, history.getTimeNs()));
+  }
+
+  private void logFault(String step, Disruption disruption, ActiveFault fault) {
+    faultLog.printf(
+        Locale.ROOT,
+        "%s %.3f s %s %s: %s%n",
+        Instant.now(),
+        (double) history.getTimeNs() / 1e9,
+        step,
+        disruption.type(),
+        fault.description());
+  }
+
+  private boolean waitForRecovery(Workload workload) throws InterruptedException {
+    var pendingNodes = new ArrayList<>(cluster.getNodes());
+    boolean recovered =
+        workload.waitForProgress()
+            && Polling.pollUntil(
+                Workload.PROGRESS_TIMEOUT,
+                () -> {
+                  pendingNodes.removeIf(LocalNode::isReady);
+                  return pendingNodes.isEmpty();
+                });
+    if (!recovered) {
+      pendingNodes.removeIf(LocalNode::isReady);
+      history.addFailure(
+          Anomaly.NO_PROGRESS,
+          "the run ends early; nodes that are not ready: "
+              + pendingNodes
+              + "; "
+              + describeCluster());
+    }
+    return recovered;
+  }
+
+  private String describeCluster() {
+    try (var admin =
+        new ClusterAdmin(cluster.getCluster().getClientSettings(), Duration.ofSeconds(5))) {
+      return admin.describeCluster().toString();
+    } catch (OperationException e) {
+      return e.toString();
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.tidelog.cli.faults;
+
+import io.tidelog.bench.checker.Anomaly;
+import io.tidelog.bench.checker.ClientHistory;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.local.NodeId;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Knows which nodes a fault currently controls, and reports any other node that has exited.
+ * Thread-safe.
+ */
+final class NodeMonitor {
+  /** A retired node logs its retirement within this many final lines. */
+  private static final int RETIREMENT_LINE_COUNT = 5;
+
+  private final List<LocalNode> nodes;
+  private final ClientHistory history;
+  private final Set<NodeId> claimedIds = new HashSet<>();
+  private int retirementCount;
+
+  NodeMonitor(List<LocalNode> nodes, ClientHistory history) {
+    this.nodes = nodes;
+    this.history = history;
+  }
+
+  /** Returns whether the caller now has the exclusive right to stop the node's process. */
+  synchronized boolean tryClaim(LocalNode node) {
+    restartExitedNodes();
+    return claimedIds.add(node.getId());
+  }
+
+  /** Ends a claim. The node must be running. */
+  synchronized void releaseClaim(LocalNode node) {
+    claimedIds.remove(node.getId());
+  }
+
+  /** Returns the number of completed drains. */
+  synchronized int getRetirementCount() {
+    return retirementCount;
+  }
+
+  synchronized void restartExitedNodes() {
+    for (LocalNode node : nodes) {
+      if (!claimedIds.contains(node.getId()) && !node.isRunning()) {
+        String logTail = node.readLogTail();
+        // A drained broker exits by design.
+        if (logTail.lines().toList().reversed().stream()
+            .limit(RETIREMENT_LINE_COUNT)
+            .anyMatch(line -> line.contains("Retired " + Role.BROKER))) {
+          retirementCount++;
+        } else {
+          history.addFailure(Anomaly.NODE_CRASH, node + " exited:\n" + logTail + "\n");
+        }
+        node.start();
+      }
+    }
+  }
+}

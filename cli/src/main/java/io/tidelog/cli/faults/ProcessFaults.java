@@ -1,0 +1,170 @@
+package io.tidelog.cli.faults;
+
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.faults.Disruption.Action;
+import io.tidelog.cli.faults.Disruption.ActiveFault;
+import io.tidelog.cli.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Faults that stop a process or damage its disk. */
+final class ProcessFaults {
+  /** Injects a fault into a claimed node, and returns the action that heals it. */
+  private interface NodeFault {
+    Action injectFault(LocalNode node) throws IOException;
+  }
+
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(4);
+
+  private final SandboxCluster cluster;
+  private final NodeMonitor monitor;
+
+  /** A quorum cannot survive the loss of a second disk before the first has been replaced. */
+  private final AtomicBoolean controllerDiskLost = new AtomicBoolean();
+
+  ProcessFaults(SandboxCluster cluster, NodeMonitor monitor) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+  }
+
+  List<Disruption> listDisruptions() {
+    var disruptions = new ArrayList<Disruption>();
+    for (Role role : Role.values()) {
+      int weight =
+          switch (role) {
+            case BROKER -> 8;
+            case CONTROLLER -> 4;
+            case VOLUME_SERVICE, OBJECT_SERVICE -> 2;
+          };
+      disruptions.add(createDisruption("kill " + role, weight, role, ProcessFaults::killNode));
+      disruptions.add(
+          createDisruption(
+              "pause " + role,
+              weight,
+              role,
+              node -> {
+                node.pause();
+                return node::resume;
+              }));
+      disruptions.add(
+          createDisruption(
+              "restart " + role,
+              weight / 2,
+              role,
+              node -> {
+                node.requestTermination();
+                Polling.pollUntil(TERMINATION_TIMEOUT, () -> !node.isRunning());
+                node.kill();
+                node.start();
+                return () -> {};
+              }));
+      if (role != Role.BROKER) {
+        disruptions.add(createDisruption("full disk " + role, 1, role, this::fillDisk));
+      }
+    }
+    disruptions.add(new Disruption("kill many nodes", 1, this::killManyNodes));
+    disruptions.add(
+        new Disruption("empty disk controller", 2, random -> replaceControllerDisk(random, false)));
+    disruptions.add(
+        new Disruption("older disk controller", 2, random -> replaceControllerDisk(random, true)));
+    return disruptions;
+  }
+
+  /**
+   * Copies the disks that a later fault restores. No fault may be active, and all must be ready.
+   */
+  void saveControllerDisks() throws IOException {
+    controllerDiskLost.set(false);
+    for (LocalNode node : cluster.getNodes(Role.CONTROLLER)) {
+      Utils.delete(getSavedDisk(node).toFile());
+      node.pause();
+      Sandbox.runCommand("cp", "-r", node.getDataDirectory(), getSavedDisk(node));
+      node.resume();
+    }
+  }
+
+  private Disruption createDisruption(String type, int weight, Role role, NodeFault fault) {
+    return new Disruption(
+        type,
+        weight,
+        random -> injectFault(Disruption.chooseElement(random, cluster.getNodes(role)), fault));
+  }
+
+  private @Nullable ActiveFault injectFault(LocalNode node, NodeFault fault) throws IOException {
+    if (!monitor.tryClaim(node)) {
+      return null;
+    }
+    Action heal = fault.injectFault(node);
+    return new ActiveFault(
+        node.toString(),
+        () -> {
+          heal.run();
+          monitor.releaseClaim(node);
+        });
+  }
+
+  private static Action killNode(LocalNode node) {
+    node.kill();
+    return node::start;
+  }
+
+  /** A controller that cannot write its log is expected to stop, so it is restarted afterwards. */
+  private Action fillDisk(LocalNode node) throws IOException {
+    Runnable restoreCapacity = cluster.fillDisk(node);
+    return () -> {
+      restoreCapacity.run();
+      if (node.getId().role() == Role.CONTROLLER) {
+        node.kill();
+      }
+      node.start();
+    };
+  }
+
+  /** Kills all nodes, or all of one role, that no other fault controls. */
+  private ActiveFault killManyNodes(Random random) {
+    List<LocalNode> candidates =
+        Disruption.chooseElement(
+            random,
+            List.of(
+                cluster.getNodes(),
+                cluster.getNodes(Role.BROKER),
+                cluster.getNodes(Role.CONTROLLER)));
+    List<LocalNode> nodes = candidates.stream().filter(monitor::tryClaim).toList();
+    nodes.parallelStream().forEach(LocalNode::kill);
+    return new ActiveFault(
+        nodes.toString(),
+        () -> {
+          nodes.forEach(LocalNode::start);
+          nodes.forEach(monitor::releaseClaim);
+        });
+  }
+
+  private @Nullable ActiveFault replaceControllerDisk(Random random, boolean restoreOlderDisk)
+      throws IOException {
+    if (!controllerDiskLost.compareAndSet(false, true)) {
+      return null;
+    }
+    return injectFault(
+        Disruption.chooseElement(random, cluster.getNodes(Role.CONTROLLER)),
+        node -> {
+          node.kill();
+          Utils.delete(node.getDataDirectory().toFile());
+          if (restoreOlderDisk) {
+            Sandbox.runCommand("cp", "-r", getSavedDisk(node), node.getDataDirectory());
+          }
+          return node::start;
+        });
+  }
+
+  private static Path getSavedDisk(LocalNode node) {
+    return Path.of("/run", node + ".saved");
+  }
+}
