@@ -95,7 +95,9 @@ final class VolumeTransitions {
         "volumeNumber=%d has not been created",
         volume.volumeNumber());
     require(
-        command.expected() != Volume.Attachment.ATTACHED || !isHolderHost(volume, hostId),
+        command.expected() != Volume.Attachment.ATTACHED
+            || command.updated() == Volume.Attachment.ATTACHING
+            || !isHolderHost(volume, hostId),
         Status.INVALID,
         "hostId=%s holds the WAL on volumeId=%s",
         hostId,

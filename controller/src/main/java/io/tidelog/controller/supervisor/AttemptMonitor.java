@@ -1,0 +1,164 @@
+package io.tidelog.controller.supervisor;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.metadata.model.Attempt;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.BrokerCommand.Handoff;
+import io.tidelog.metadata.protocol.SupervisorCommand.Move;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the attempts in progress, aborts those that are stuck, and remembers recent failures. */
+final class AttemptMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(AttemptMonitor.class);
+
+  /** How long a batch may go without a commit. A live source abandons an attempt sooner. */
+  private static final long TIMEOUT_MS = 4_000;
+
+  /** How long after an abort its target is avoided. */
+  private static final long TARGET_BACKOFF_MS = 2_000;
+
+  /** How long after an abort its source begins no planned move, so that pauses do not add up. */
+  private static final long SOURCE_BACKOFF_MS = 1_000;
+
+  private record AbortKey(long sourceWalEpoch) {}
+
+  private record Pending(long partitionId, Attempt attempt) {}
+
+  /** The attempts from one WAL, until it has none. */
+  private static final class Batch {
+    final List<Pending> attempts = new ArrayList<>();
+    long holderEpoch;
+    long startTimeMs;
+    long progressTimeMs;
+    int committedCount;
+  }
+
+  private final LeaderContext context;
+  private final EventLog events;
+  private final Map<Long, Batch> batchesBySourceWalEpoch = new TreeMap<>();
+  private final Map<Long, Long> targetBackoffEndMs = new HashMap<>();
+  private final Map<Long, Long> sourceBackoffEndMs = new HashMap<>();
+
+  AttemptMonitor(LeaderContext context, EventLog events) {
+    this.context = context;
+    this.events = events;
+  }
+
+  /** Adopts the attempts that an earlier leader began. */
+  void trackExistingAttempts() {
+    context
+        .getFleet()
+        .getWals()
+        .forEach(
+            wal ->
+                context.getPartitions().getIncomingIds(wal.walEpoch()).forEach(this::trackAttempt));
+  }
+
+  void trackMoves(List<Move> moves) {
+    moves.forEach(move -> trackAttempt(move.partitionId()));
+  }
+
+  int getAttemptCount(long sourceWalEpoch) {
+    Batch batch = batchesBySourceWalEpoch.get(sourceWalEpoch);
+    return batch == null ? 0 : batch.attempts.size();
+  }
+
+  boolean isIdle() {
+    return batchesBySourceWalEpoch.isEmpty();
+  }
+
+  boolean isTargetBackedOff(long walEpoch) {
+    return targetBackoffEndMs.containsKey(walEpoch);
+  }
+
+  boolean isSourceBackedOff(long walEpoch) {
+    return sourceBackoffEndMs.containsKey(walEpoch);
+  }
+
+  void reconcile() {
+    long nowMs = context.getTimeMs();
+    targetBackoffEndMs.values().removeIf(endMs -> endMs <= nowMs);
+    sourceBackoffEndMs.values().removeIf(endMs -> endMs <= nowMs);
+    batchesBySourceWalEpoch.forEach((walEpoch, batch) -> reconcileBatch(walEpoch, batch, nowMs));
+    batchesBySourceWalEpoch.values().removeIf(batch -> batch.attempts.isEmpty());
+  }
+
+  private void trackAttempt(long partitionId) {
+    Partition partition = context.getPartitions().findPartition(partitionId);
+    if (partition != null && partition.attempt() != null) {
+      Batch batch = batchesBySourceWalEpoch.computeIfAbsent(partition.walEpoch(), _ -> new Batch());
+      if (batch.attempts.isEmpty()) {
+        batch.startTimeMs = context.getTimeMs();
+        batch.progressTimeMs = batch.startTimeMs;
+      }
+      batch.holderEpoch =
+          requireNonNull(context.getFleet().findWal(partition.walEpoch())).holderEpoch();
+      batch.attempts.add(new Pending(partitionId, partition.attempt()));
+    }
+  }
+
+  private void reconcileBatch(long sourceWalEpoch, Batch batch, long nowMs) {
+    Wal source = context.getFleet().findWal(sourceWalEpoch);
+    boolean holderChanged = source == null || source.holderEpoch() != batch.holderEpoch;
+    int abortedCount = 0;
+    List<Pending> remaining = new ArrayList<>();
+    for (Pending pending : batch.attempts) {
+      Partition partition = context.getPartitions().findPartition(pending.partitionId());
+      if (partition == null) {
+        continue;
+      }
+      if (pending.attempt().equals(partition.attempt())) {
+        remaining.add(pending);
+      } else if (partition.leaderEpoch() >= pending.attempt().leaderEpoch()) {
+        batch.committedCount++;
+        batch.progressTimeMs = nowMs;
+        context.metrics.committedHandoffs.inc();
+      } else {
+        abortedCount++;
+        if (!holderChanged) {
+          targetBackoffEndMs.put(pending.attempt().targetWalEpoch(), nowMs + TARGET_BACKOFF_MS);
+        }
+      }
+    }
+    batch.attempts.clear();
+    batch.attempts.addAll(remaining);
+    if (abortedCount > 0) {
+      LOG.info("{} attempts from walEpoch={} were aborted", abortedCount, sourceWalEpoch);
+      context.metrics.abortedHandoffs.inc(abortedCount);
+      sourceBackoffEndMs.put(sourceWalEpoch, nowMs + SOURCE_BACKOFF_MS);
+    }
+    if (source == null) {
+      return;
+    }
+    if (remaining.isEmpty()) {
+      if (source.isWritable() && batch.committedCount > 0) {
+        events.recordEvent(
+            ClusterStatus.EventType.MOVE,
+            batch.startTimeMs,
+            source.holderBrokerId(),
+            batch.committedCount);
+      }
+    } else if (source.phase() == Wal.Phase.REVOKED && source.endPosition() == Wal.UNKNOWN_END) {
+      batch.progressTimeMs = nowMs; // RecoveryManager times this phase.
+    } else if (nowMs - batch.progressTimeMs > TIMEOUT_MS) {
+      context.submitCommand(
+          new AbortKey(sourceWalEpoch),
+          new BrokerCommand.AbortHandoffs(
+              remaining.stream()
+                  .map(
+                      pending ->
+                          new Handoff(pending.partitionId(), pending.attempt().leaderEpoch(), 0))
+                  .toList()));
+    }
+  }
+}

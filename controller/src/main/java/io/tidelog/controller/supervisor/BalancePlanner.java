@@ -1,0 +1,177 @@
+package io.tidelog.controller.supervisor;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.metadata.protocol.SupervisorCommand.Move;
+import io.tidelog.metadata.state.PartitionTable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * Plans the moves that empty the draining WALs and minimize the sum of the targets' squared
+ * normalized loads, by local search. That objective moves traffic away from a hot partition.
+ *
+ * <p>The first pass moves only from above the mean to below it and fills one target at a time, so
+ * it needs few moves and few pairs of brokers. Later passes accept any move with a clear gain. The
+ * work is split into short steps, so that a large plan does not delay a takeover. Ownership may
+ * change between steps; a move that has become stale is dropped when it is dispatched.
+ */
+final class BalancePlanner {
+  private static final int PASS_COUNT = 5;
+  private static final int STEP_PARTITION_COUNT = 2_000;
+
+  /** The normalized difference between source and target that must remain after a move. */
+  private static final double MIN_MARGIN = 0.02;
+
+  private static final class Item {
+    final long partitionId;
+    final Load load;
+    final Bin origin;
+    Bin bin;
+
+    Item(long partitionId, Load load, Bin origin) {
+      this.partitionId = partitionId;
+      this.load = load;
+      this.origin = origin;
+      bin = origin;
+    }
+  }
+
+  private final LeaderContext context;
+  private final LoadTracker loads;
+  private final Load unit;
+  private final List<Bin> targets;
+  private final Set<Long> drainingWalEpochs;
+  private final Deque<Bin> unreadBins = new ArrayDeque<>();
+  private final Map<Long, Load> initialLoadsByWalEpoch = new HashMap<>();
+  private final List<Item> items = new ArrayList<>();
+  private final List<Move> moves = new ArrayList<>();
+  private final boolean balancing;
+  private Load mean = Load.ZERO;
+  private Bin fillingTarget;
+  private int passIndex;
+  private int itemIndex;
+  private boolean passChanged;
+
+  /** If not {@code balancing}, only the partitions of the draining WALs move. */
+  BalancePlanner(
+      LeaderContext context,
+      LoadTracker loads,
+      List<Long> targetWalEpochs,
+      List<Long> drainingWalEpochs,
+      boolean balancing) {
+    this.context = context;
+    this.loads = loads;
+    this.balancing = balancing;
+    this.drainingWalEpochs = new HashSet<>(drainingWalEpochs);
+    unit = loads.computeUnit(targetWalEpochs.size());
+    targets = targetWalEpochs.stream().map(walEpoch -> new Bin(walEpoch, Load.ZERO)).toList();
+    fillingTarget = targets.getFirst();
+    drainingWalEpochs.forEach(walEpoch -> unreadBins.add(new Bin(walEpoch, Load.ZERO)));
+    unreadBins.addAll(targets);
+  }
+
+  /** Does a bounded amount of work, and returns whether the plan is complete. */
+  boolean runStep() {
+    int remainingCount = STEP_PARTITION_COUNT;
+    while (remainingCount > 0 && !unreadBins.isEmpty()) {
+      remainingCount -= readBin(unreadBins.removeFirst());
+    }
+    for (; remainingCount > 0 && itemIndex < items.size(); remainingCount--) {
+      Item item = items.get(itemIndex++);
+      if (passIndex == 0) {
+        fillTargets(item);
+      } else if (passIndex < PASS_COUNT) {
+        improvePlacement(item);
+      } else if (item.bin != item.origin) {
+        moves.add(new Move(item.partitionId, item.origin.walEpoch, item.bin.walEpoch));
+      }
+    }
+    if (unreadBins.isEmpty() && itemIndex == items.size()) {
+      if (passIndex == PASS_COUNT) {
+        return true;
+      }
+      passIndex = passIndex == 0 || passChanged ? passIndex + 1 : PASS_COUNT;
+      passChanged = false;
+      itemIndex = 0;
+    }
+    return false;
+  }
+
+  List<Move> getMoves() {
+    return moves;
+  }
+
+  /** Returns the largest change that the plan makes to any target, as a fraction of the mean. */
+  double computeMaxLoadChange() {
+    return targets.stream()
+        .mapToDouble(
+            bin ->
+                bin.load
+                    .subtract(requireNonNull(initialLoadsByWalEpoch.get(bin.walEpoch)))
+                    .computeMaxMagnitude())
+        .max()
+        .orElse(0);
+  }
+
+  /** Adds the bin's movable partitions in a pseudo-random order, and returns their count. */
+  private int readBin(Bin bin) {
+    PartitionTable partitions = context.getPartitions();
+    boolean draining = drainingWalEpochs.contains(bin.walEpoch);
+    int firstIndex = items.size();
+    for (Long partitionId : partitions.getOwnedIds(bin.walEpoch)) {
+      Load load = loads.getPartitionLoad(partitionId).divide(unit);
+      bin.load = bin.load.add(load);
+      if (draining || (balancing && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
+        items.add(new Item(partitionId, load, bin));
+      }
+    }
+    // A sample in id order would move whole topics, and with them a skewed share of the traffic.
+    Collections.shuffle(
+        items.subList(firstIndex, items.size()), new SplittableRandom(bin.walEpoch));
+    initialLoadsByWalEpoch.put(bin.walEpoch, bin.load);
+    mean = mean.add(bin.load.multiply(1.0 / targets.size()));
+    return items.size() - firstIndex;
+  }
+
+  private void fillTargets(Item item) {
+    boolean draining = drainingWalEpochs.contains(item.bin.walEpoch);
+    double halfSquare = item.load.computeProduct(item.load) / 2;
+    if (draining || item.bin.load.subtract(mean).computeProduct(item.load) > halfSquare) {
+      if (mean.subtract(fillingTarget.load).computeProduct(item.load) <= halfSquare) {
+        fillingTarget = Bin.chooseBestFit(targets, item.load);
+      }
+      if (draining || hasClearGain(item, fillingTarget)) {
+        moveItem(item, fillingTarget);
+      }
+    }
+  }
+
+  private void improvePlacement(Item item) {
+    Bin target = Bin.chooseBestFit(targets, item.load);
+    if (hasClearGain(item, target)) {
+      moveItem(item, target);
+    }
+  }
+
+  private static boolean hasClearGain(Item item, Bin target) {
+    double square = item.load.computeProduct(item.load);
+    return item.bin.load.subtract(target.load).computeProduct(item.load) - square
+        > MIN_MARGIN * Math.sqrt(square);
+  }
+
+  private void moveItem(Item item, Bin target) {
+    item.bin.load = item.bin.load.subtract(item.load);
+    target.load = target.load.add(item.load);
+    item.bin = target;
+    passChanged = true;
+  }
+}

@@ -1,0 +1,28 @@
+package io.tidelog.controller.supervisor;
+
+import java.util.List;
+
+/** A WAL and its normalized load during the planning of moves. */
+final class Bin {
+  final long walEpoch;
+  Load load;
+
+  Bin(long walEpoch, Load load) {
+    this.walEpoch = walEpoch;
+    this.load = load;
+  }
+
+  /** Returns the bin where {@code load} adds least to the sum of squared loads. */
+  static Bin chooseBestFit(List<Bin> bins, Load load) {
+    Bin best = bins.getFirst();
+    double bestProduct = Double.MAX_VALUE;
+    for (Bin bin : bins) {
+      double product = bin.load.computeProduct(load);
+      if (product < bestProduct) {
+        best = bin;
+        bestProduct = product;
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,173 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.state.FleetTable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fences a broker whose connection closed or whose heartbeats stopped, once another broker cannot
+ * reach it either, or after the session timeout regardless. A wrong decision costs only time.
+ */
+final class FailureDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+  private static final long PROBE_INTERVAL_MS = 400;
+  private static final int PROBER_COUNT = 2;
+  private static final long MAX_RECONCILIATION_GAP_MS = 500;
+
+  /** How long a FENCED or DRAINED broker stays listed after its last heartbeat. */
+  private static final long RETENTION_MS = 300_000;
+
+  private static final class Session {
+    long lastContactMs;
+    long nextProbeMs = Long.MIN_VALUE;
+    long contactCount;
+    int probeCount;
+    boolean disconnected;
+  }
+
+  private final LeaderContext context;
+  private final BrokerProber prober;
+  private final long suspicionTimeoutMs;
+  private final long sessionTimeoutMs;
+  private final Map<Long, Session> sessionsByBrokerEpoch = new HashMap<>();
+  private long lastReconciliationMs;
+
+  FailureDetector(LeaderContext context, BrokerProber prober) {
+    this.context = context;
+    this.prober = prober;
+    suspicionTimeoutMs = context.settings.get(SupervisorSettings.SUSPICION_TIMEOUT_MS);
+    sessionTimeoutMs = context.settings.get(SupervisorSettings.SESSION_TIMEOUT_MS);
+    lastReconciliationMs = context.getTimeMs();
+  }
+
+  /** Records a heartbeat or a registration. */
+  void recordContact(Broker broker) {
+    if (!isResponsive(broker)) {
+      context.requestReconciliation();
+    }
+    Session session = getSession(broker);
+    session.lastContactMs = context.getTimeMs();
+    session.contactCount++;
+    session.disconnected = false;
+  }
+
+  void recordDisconnection(Broker broker) {
+    Session session = getSession(broker);
+    session.disconnected = true;
+    session.nextProbeMs = Long.MIN_VALUE;
+    context.requestReconciliation();
+  }
+
+  /** Returns whether the broker is running, has contacted this leader and is not suspected. */
+  boolean isResponsive(@Nullable Broker broker) {
+    if (broker == null || !broker.isRunning()) {
+      return false;
+    }
+    Session session = getSession(broker);
+    return session.contactCount > 0 && !isSuspected(session);
+  }
+
+  boolean isHolderResponsive(Wal wal) {
+    return isResponsive(context.getFleet().findBroker(wal.holderBrokerId()));
+  }
+
+  void reconcile() {
+    long nowMs = context.getTimeMs();
+    long gapMs = nowMs - lastReconciliationMs;
+    lastReconciliationMs = nowMs;
+    Set<Long> brokerEpochs = new HashSet<>();
+    for (Broker broker : context.getFleet().getBrokers()) {
+      brokerEpochs.add(broker.brokerEpoch());
+      Session session = getSession(broker);
+      if (gapMs > MAX_RECONCILIATION_GAP_MS) {
+        // This process was paused, so the missing heartbeats say nothing about the broker.
+        session.lastContactMs = Math.min(nowMs, session.lastContactMs + gapMs);
+      }
+      long silenceMs = nowMs - session.lastContactMs;
+      if (!broker.isRunning()) {
+        if (silenceMs > RETENTION_MS) {
+          context.submitCommand(
+              new SupervisorCommand.RemoveBroker(broker.brokerId(), broker.brokerEpoch()));
+        }
+      } else if (silenceMs > sessionTimeoutMs) {
+        fenceBroker(broker, "no heartbeat for " + silenceMs + " ms");
+      } else if (isSuspected(session) && nowMs >= session.nextProbeMs) {
+        probeBroker(broker, session);
+      }
+    }
+    sessionsByBrokerEpoch.keySet().retainAll(brokerEpochs);
+  }
+
+  private boolean isSuspected(Session session) {
+    return session.disconnected || context.getTimeMs() - session.lastContactMs > suspicionTimeoutMs;
+  }
+
+  /** Asks the standbys first, and other brokers in rotation, since any of them may be dead too. */
+  private void probeBroker(Broker suspect, Session session) {
+    FleetTable fleet = context.getFleet();
+    List<Broker> candidates =
+        Stream.concat(
+                fleet.getHeldWals(suspect.brokerId()).stream()
+                    .flatMap(wal -> fleet.getStandbys(wal).stream()),
+                fleet.getBrokers().stream())
+            .distinct()
+            .filter(this::isResponsive)
+            .toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    session.nextProbeMs = context.getTimeMs() + PROBE_INTERVAL_MS;
+    long contactCount = session.contactCount;
+    for (int index = 0; index < Math.min(PROBER_COUNT, candidates.size()); index++) {
+      Broker standby = candidates.get(session.probeCount++ % candidates.size());
+      context.onCompletion(
+          prober.probe(standby, suspect),
+          reached -> {
+            if (!reached && session.contactCount == contactCount) {
+              fenceBroker(suspect, "brokerId=" + standby.brokerId() + " cannot reach it either");
+            }
+          },
+          error ->
+              LOG.debug(
+                  "brokerId={} did not answer a probe: {}", standby.brokerId(), error.toString()));
+    }
+  }
+
+  private void fenceBroker(Broker broker, String reason) {
+    var command = new SupervisorCommand.FenceBroker(broker.brokerId(), broker.brokerEpoch());
+    Broker current = context.getFleet().findBroker(broker.brokerId());
+    if (current != null
+        && current.isRunning()
+        && current.brokerEpoch() == broker.brokerEpoch()
+        && !context.isPending(command)) {
+      LOG.warn(
+          "Fencing brokerId={}, brokerEpoch={}: {}",
+          broker.brokerId(),
+          broker.brokerEpoch(),
+          reason);
+      context.metrics.fencedBrokers.inc();
+      context.submitCommand(command);
+    }
+  }
+
+  /** A session starts when this leader first sees the broker, so a new leader waits one timeout. */
+  private Session getSession(Broker broker) {
+    return sessionsByBrokerEpoch.computeIfAbsent(
+        broker.brokerEpoch(),
+        _ -> {
+          var session = new Session();
+          session.lastContactMs = context.getTimeMs();
+          return session;
+        });
+  }
+}

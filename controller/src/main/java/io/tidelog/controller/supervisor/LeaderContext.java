@@ -1,0 +1,145 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.metadata.state.FleetTable;
+import io.tidelog.metadata.state.PartitionTable;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the parts of one {@link Supervisor} share: the state, the clock and command submission.
+ * After {@link #close} no task or callback that was registered here runs.
+ */
+final class LeaderContext {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderContext.class);
+  private static final long RETRY_DELAY_MS = 100;
+
+  final Settings settings;
+  final SupervisorMetrics metrics;
+  private final Scheduler scheduler;
+  private final ClusterState state;
+  private final Function<Command, CompletableFuture<CommandResult>> submitter;
+  private final Runnable reconciler;
+  private final Set<Object> pendingKeys = new HashSet<>();
+  private boolean reconciliationRequested;
+  private boolean closed;
+
+  LeaderContext(
+      Settings settings,
+      SupervisorMetrics metrics,
+      Scheduler scheduler,
+      ClusterState state,
+      Function<Command, CompletableFuture<CommandResult>> submitter,
+      Runnable reconciler) {
+    this.settings = settings;
+    this.metrics = metrics;
+    this.scheduler = scheduler;
+    this.state = state;
+    this.submitter = submitter;
+    this.reconciler = reconciler;
+  }
+
+  FleetTable getFleet() {
+    return state.getFleet();
+  }
+
+  PartitionTable getPartitions() {
+    return state.getPartitions();
+  }
+
+  /** Returns a monotonic time. */
+  long getTimeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs());
+  }
+
+  long getWallTimeMs() {
+    return scheduler.getWallTimeMs();
+  }
+
+  /** Runs the reconciler soon, once for any number of requests. */
+  void requestReconciliation() {
+    if (!reconciliationRequested) {
+      reconciliationRequested = true;
+      scheduleMs(
+          0,
+          () -> {
+            reconciliationRequested = false;
+            reconciler.run();
+          });
+    }
+  }
+
+  void scheduleMs(long delayMs, Runnable task) {
+    scheduler.scheduleMs(delayMs, () -> runUnlessClosed(task));
+  }
+
+  <T> void onCompletion(
+      CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    scheduler.onCompletion(
+        future,
+        value -> runUnlessClosed(() -> onSuccess.accept(value)),
+        error -> runUnlessClosed(() -> onFailure.accept(error)));
+  }
+
+  /** Submits {@code command} unless an equal one is pending. */
+  void submitCommand(Command command) {
+    submitCommand(command, command);
+  }
+
+  /**
+   * Submits {@code command} unless one with an equal {@code key} is pending. A command that fails
+   * or is refused is not repeated: the next reconciliation decides again, from the state.
+   */
+  void submitCommand(Object key, Command command) {
+    if (pendingKeys.add(key)) {
+      Runnable releaseKey =
+          () -> {
+            pendingKeys.remove(key);
+            requestReconciliation();
+          };
+      Consumer<Object> onRefusal =
+          cause -> {
+            LOG.debug("{} was not applied: {}", command.getClass().getSimpleName(), cause);
+            scheduleMs(RETRY_DELAY_MS, releaseKey);
+          };
+      onCompletion(
+          submitter.apply(command),
+          result -> {
+            if (result.status() == CommandResult.Status.OK) {
+              releaseKey.run();
+            } else {
+              onRefusal.accept(result);
+            }
+          },
+          onRefusal::accept);
+    }
+  }
+
+  boolean isPending(Object key) {
+    return pendingKeys.contains(key);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void runUnlessClosed(Runnable task) {
+    if (!closed) {
+      task.run();
+    }
+  }
+}

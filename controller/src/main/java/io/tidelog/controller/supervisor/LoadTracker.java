@@ -1,0 +1,138 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.PartitionLoad;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.state.FleetTable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Smooths the load that brokers report. An estimate follows its partition to a new owner. */
+final class LoadTracker {
+  /** The weight of a new sample; brokers report once a second. */
+  private static final double SMOOTHING_FACTOR = 0.1;
+
+  /** Traffic below this mean per broker is mostly noise, and weighs proportionally less. */
+  private static final Load MIN_UNIT = new Load(200_000, 600_000, 200, 1);
+
+  private static final class Estimate {
+    Load load = Load.IDLE_PARTITION;
+    int sampleCount;
+    long walEpoch;
+  }
+
+  /** The last report of a registration, with its rates summed and not smoothed. */
+  private record Report(long unuploadedBytes, long walUsedBytes, Load load) {}
+
+  private final LeaderContext context;
+  private final Long2ObjectHashMap<Estimate> estimates = new Long2ObjectHashMap<>();
+  private final Map<Long, Load> loadsByWalEpoch = new HashMap<>();
+  private final Map<Long, Report> reportsByBrokerEpoch = new HashMap<>();
+
+  LoadTracker(LeaderContext context) {
+    this.context = context;
+  }
+
+  void recordReport(Broker broker, BrokerLoad report) {
+    var samples = new Long2ObjectHashMap<Load>();
+    Load total = Load.ZERO;
+    for (PartitionLoad partition : report.partitions()) {
+      Load sample =
+          new Load(
+                  (double) partition.bytesInPerSecond(),
+                  (double) partition.bytesOutPerSecond(),
+                  (double) partition.batchesPerSecond(),
+                  1)
+              .raiseTo(Load.ZERO);
+      samples.put(partition.partitionId(), sample);
+      total = total.add(sample);
+    }
+    reportsByBrokerEpoch.put(
+        broker.brokerEpoch(), new Report(report.unuploadedBytes(), report.walUsedBytes(), total));
+    for (Wal wal : context.getFleet().getHeldWals(broker.brokerId())) {
+      if (wal.phase() == Wal.Phase.OPEN) {
+        updateEstimates(wal.walEpoch(), samples);
+      }
+    }
+  }
+
+  Load getPartitionLoad(long partitionId) {
+    Estimate estimate = estimates.get(partitionId);
+    return estimate == null ? Load.IDLE_PARTITION : estimate.load;
+  }
+
+  /** Returns the WAL's rates as of its last report, and its current partition count. */
+  Load getWalLoad(long walEpoch) {
+    return loadsByWalEpoch
+        .getOrDefault(walEpoch, Load.ZERO)
+        .withPartitions(context.getPartitions().getOwnedIds(walEpoch).size());
+  }
+
+  /** Returns the load of the WALs that own partitions. */
+  Load getTotalLoad() {
+    return context.getFleet().getWals().stream()
+        .map(wal -> getWalLoad(wal.walEpoch()))
+        .filter(load -> load.partitions() > 0)
+        .reduce(Load.ZERO, Load::add);
+  }
+
+  /** Returns the divisor that normalizes loads, so that the mean of that many brokers is 1. */
+  Load computeUnit(int brokerCount) {
+    return getTotalLoad().multiply(1.0 / brokerCount).raiseTo(MIN_UNIT);
+  }
+
+  ClusterStatus.BrokerStatus addReportedLoad(ClusterStatus.BrokerStatus status) {
+    Report report = reportsByBrokerEpoch.get(status.broker().brokerEpoch());
+    return report == null || !status.broker().isRunning()
+        ? status
+        : new ClusterStatus.BrokerStatus(
+            status.broker(),
+            status.hasOpenWal(),
+            status.partitionCount(),
+            report.unuploadedBytes(),
+            report.walUsedBytes(),
+            (long) report.load().bytesIn(),
+            (long) report.load().bytesOut(),
+            (long) report.load().batches());
+  }
+
+  /** Drops what belongs to deleted partitions, removed WALs and earlier registrations. */
+  void removeObsoleteEntries() {
+    FleetTable fleet = context.getFleet();
+    loadsByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);
+    reportsByBrokerEpoch
+        .keySet()
+        .retainAll(
+            fleet.getBrokers().stream().map(Broker::brokerEpoch).collect(Collectors.toSet()));
+    if (estimates.size() > context.getPartitions().getPartitionCount()) {
+      estimates
+          .keySet()
+          .removeIf(partitionId -> context.getPartitions().findPartition(partitionId) == null);
+    }
+  }
+
+  private void updateEstimates(long walEpoch, Long2ObjectHashMap<Load> samples) {
+    Load total = Load.ZERO;
+    for (long partitionId : context.getPartitions().getOwnedIds(walEpoch)) {
+      Estimate estimate = estimates.computeIfAbsent(partitionId, _ -> new Estimate());
+      // An owner's first report covers only a part of the interval.
+      if (estimate.walEpoch == walEpoch) {
+        estimate.sampleCount = Math.min(estimate.sampleCount + 1, 1000);
+        double weight = Math.max(SMOOTHING_FACTOR, 1.0 / estimate.sampleCount);
+        estimate.load =
+            estimate.load.add(
+                samples
+                    .getOrDefault(partitionId, Load.IDLE_PARTITION)
+                    .subtract(estimate.load)
+                    .multiply(weight));
+      }
+      estimate.walEpoch = walEpoch;
+      total = total.add(estimate.load);
+    }
+    loadsByWalEpoch.put(walEpoch, total);
+  }
+}

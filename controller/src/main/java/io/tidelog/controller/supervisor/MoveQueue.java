@@ -1,0 +1,162 @@
+package io.tidelog.controller.supervisor;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.protocol.SupervisorCommand.Move;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Begins planned moves in rounds. A partition is paused while its round runs, so each broker sends
+ * and receives a bounded number at a time. Manual reassignments go first.
+ */
+final class MoveQueue {
+  private static final int MAX_COMMAND_MOVE_COUNT = 10_000;
+
+  private final LeaderContext context;
+  private final FailureDetector detector;
+  private final AttemptMonitor attempts;
+  private final int movesPerBroker;
+  private final Map<Long, Deque<Move>> manualMovesBySource = new TreeMap<>();
+  private final Map<Long, Deque<Move>> plannedMovesBySource = new TreeMap<>();
+
+  MoveQueue(LeaderContext context, FailureDetector detector, AttemptMonitor attempts) {
+    this.context = context;
+    this.detector = detector;
+    this.attempts = attempts;
+    movesPerBroker = context.settings.get(SupervisorSettings.MOVES_PER_BROKER);
+  }
+
+  /** Returns whether no move is queued or in progress. */
+  boolean isIdle() {
+    return plannedMovesBySource.isEmpty()
+        && manualMovesBySource.isEmpty()
+        && attempts.isIdle()
+        && !context.isPending(this);
+  }
+
+  void replacePlannedMoves(List<Move> moves) {
+    replaceMoves(plannedMovesBySource, moves);
+  }
+
+  /** Queues a move for each reassigned partition that is not yet on its broker. */
+  void refreshManualMoves() {
+    Map<Integer, Long> walEpochsByBrokerId =
+        context.getFleet().getTargetWals().stream()
+            .collect(Collectors.toMap(Wal::holderBrokerId, Wal::walEpoch));
+    List<Move> moves = new ArrayList<>();
+    context
+        .getPartitions()
+        .getPinnedBrokerIds()
+        .forEach(
+            (partitionId, brokerId) -> {
+              Long target = walEpochsByBrokerId.get(brokerId);
+              long source = context.getPartitions().getPartition(partitionId).walEpoch();
+              if (target != null && target != source) {
+                moves.add(new Move(partitionId, source, target));
+              }
+            });
+    replaceMoves(manualMovesBySource, moves);
+  }
+
+  void dispatchMoves() {
+    if (context.isPending(this)) {
+      return;
+    }
+    var round = new Round();
+    round.takeMoves(manualMovesBySource, false);
+    round.takeMoves(plannedMovesBySource, true);
+    if (!round.moves.isEmpty()) {
+      context.submitCommand(this, new SupervisorCommand.BeginHandoffs(round.moves));
+    }
+  }
+
+  private void replaceMoves(Map<Long, Deque<Move>> queues, List<Move> moves) {
+    queues.clear();
+    moves.forEach(
+        move -> queues.computeIfAbsent(move.sourceWalEpoch(), _ -> new ArrayDeque<>()).add(move));
+    if (!moves.isEmpty()) {
+      context.requestReconciliation();
+    }
+  }
+
+  /** The moves of one command. */
+  private final class Round {
+    final List<Move> moves = new ArrayList<>();
+    private final Set<Long> usedSources = new HashSet<>();
+    private final Map<Long, Integer> incomingCounts = new HashMap<>();
+
+    void takeMoves(Map<Long, Deque<Move>> queues, boolean planned) {
+      queues.forEach(
+          (source, queue) -> {
+            if (!isUsable(source)) {
+              queue.clear();
+            } else if (attempts.getAttemptCount(source) == 0
+                && !attempts.isSourceBackedOff(source)
+                && moves.size() < MAX_COMMAND_MOVE_COUNT
+                && usedSources.add(source)) {
+              takeSourceMoves(queue, planned);
+            }
+          });
+      queues.values().removeIf(Deque::isEmpty);
+    }
+
+    /** Examines a bounded number of moves, and rotates those whose target is busy to the end. */
+    private void takeSourceMoves(Deque<Move> queue, boolean planned) {
+      int maxMoveCount = moves.size() + movesPerBroker;
+      for (int count = Math.min(queue.size(), 4 * movesPerBroker);
+          count > 0 && moves.size() < maxMoveCount;
+          count--) {
+        Move move = queue.removeFirst();
+        long target = move.targetWalEpoch();
+        if (isCurrent(move, planned)) {
+          int incomingCount =
+              incomingCounts.computeIfAbsent(
+                  target, walEpoch -> context.getPartitions().getIncomingIds(walEpoch).size());
+          if (incomingCount < movesPerBroker && !attempts.isTargetBackedOff(target)) {
+            incomingCounts.put(target, incomingCount + 1);
+            moves.add(move);
+          } else {
+            queue.addLast(move);
+          }
+        }
+      }
+    }
+
+    private boolean isCurrent(Move move, boolean planned) {
+      Partition partition = context.getPartitions().findPartition(move.partitionId());
+      Wal target = context.getFleet().findWal(move.targetWalEpoch());
+      if (partition == null
+          || partition.walEpoch() != move.sourceWalEpoch()
+          || target == null
+          || !isUsable(target.walEpoch())
+          || !context.getFleet().isHolderInPhase(target, Broker.Phase.ACTIVE)) {
+        return false;
+      }
+      return !planned
+          || !context.getPartitions().getPinnedBrokerIds().containsKey(move.partitionId())
+          || context
+              .getFleet()
+              .isHolderInPhase(
+                  requireNonNull(context.getFleet().findWal(move.sourceWalEpoch())),
+                  Broker.Phase.DRAINING);
+    }
+
+    private boolean isUsable(long walEpoch) {
+      Wal wal = context.getFleet().findWal(walEpoch);
+      return wal != null && wal.phase() == Wal.Phase.OPEN && detector.isHolderResponsive(wal);
+    }
+  }
+}

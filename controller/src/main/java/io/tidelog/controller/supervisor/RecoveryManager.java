@@ -1,0 +1,118 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.state.FleetTable;
+import io.tidelog.metadata.state.PartitionTable;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives each REVOKED WAL a recoverer, and replaces one that makes no progress. */
+final class RecoveryManager {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryManager.class);
+
+  /** Doubles with each replacement, so that a recovery that is merely slow completes. */
+  private static final long INITIAL_TIMEOUT_MS = 3_000;
+
+  /** Also the timeout of the upload, which an outage of the object store stops on any broker. */
+  private static final long MAX_TIMEOUT_MS = 120_000;
+
+  private record Progress(long holderEpoch, long endPosition, int ownedCount, int tailCount) {}
+
+  private record RecovererKey(long walEpoch) {}
+
+  private static final class Recovery {
+    final Map<Integer, Integer> assignmentCountByBrokerId = new HashMap<>();
+    @Nullable Progress progress;
+    long progressTimeMs;
+    long timeoutMs = INITIAL_TIMEOUT_MS;
+  }
+
+  private final LeaderContext context;
+  private final FailureDetector detector;
+  private final Map<Long, Recovery> recoveriesByWalEpoch = new HashMap<>();
+
+  RecoveryManager(LeaderContext context, FailureDetector detector) {
+    this.context = context;
+    this.detector = detector;
+  }
+
+  void reconcile() {
+    FleetTable fleet = context.getFleet();
+    recoveriesByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);
+    for (Wal wal : fleet.getWals()) {
+      if (wal.phase() == Wal.Phase.REVOKED
+          && !context.getPartitions().getTailIds(wal.walEpoch()).isEmpty()
+          && !context.isPending(new RecovererKey(wal.walEpoch()))) {
+        Recovery recovery =
+            recoveriesByWalEpoch.computeIfAbsent(wal.walEpoch(), _ -> new Recovery());
+        if (wal.holderBrokerId() == Broker.NO_BROKER || isStuck(wal, recovery)) {
+          assignRecoverer(wal, recovery);
+        }
+      }
+    }
+  }
+
+  private boolean isStuck(Wal wal, Recovery recovery) {
+    PartitionTable partitions = context.getPartitions();
+    var progress =
+        new Progress(
+            wal.holderEpoch(),
+            wal.endPosition(),
+            partitions.getOwnedIds(wal.walEpoch()).size(),
+            partitions.getTailIds(wal.walEpoch()).size());
+    boolean waitsForTarget =
+        progress.ownedCount() > 0
+            && wal.endPosition() != Wal.UNKNOWN_END
+            && context.getFleet().getTargetWals().isEmpty();
+    if (waitsForTarget || !progress.equals(recovery.progress)) {
+      recovery.progress = progress;
+      recovery.progressTimeMs = context.getTimeMs();
+    }
+    boolean onlyUploads = progress.ownedCount() == 0 && wal.endPosition() != Wal.UNKNOWN_END;
+    return context.getTimeMs() - recovery.progressTimeMs
+        > (onlyUploads ? MAX_TIMEOUT_MS : recovery.timeoutMs);
+  }
+
+  private void assignRecoverer(Wal wal, Recovery recovery) {
+    FleetTable fleet = context.getFleet();
+    Broker recoverer =
+        fleet.getStandbys(wal).stream()
+            .filter(detector::isResponsive)
+            .min(
+                Comparator.<Broker>comparingInt(
+                        broker ->
+                            recovery.assignmentCountByBrokerId.getOrDefault(broker.brokerId(), 0))
+                    .thenComparing(Broker::phase)
+                    .thenComparingInt(this::countRecoveries))
+            .orElse(null);
+    if (recoverer == null) {
+      return;
+    }
+    if (wal.holderBrokerId() != Broker.NO_BROKER) {
+      LOG.warn(
+          "brokerId={} made no progress with walEpoch={}", wal.holderBrokerId(), wal.walEpoch());
+      recovery.timeoutMs = Math.min(MAX_TIMEOUT_MS, 2 * recovery.timeoutMs);
+    }
+    LOG.info(
+        "Assigning walEpoch={} to recoverer brokerId={}", wal.walEpoch(), recoverer.brokerId());
+    recovery.assignmentCountByBrokerId.merge(recoverer.brokerId(), 1, Integer::sum);
+    context.submitCommand(
+        new RecovererKey(wal.walEpoch()),
+        new SupervisorCommand.AssignRecoverer(
+            wal.walEpoch(), wal.holderEpoch(), recoverer.brokerId(), recoverer.brokerEpoch()));
+  }
+
+  /** Counts submitted assignments too, so that simultaneous takeovers use different standbys. */
+  private int countRecoveries(Broker broker) {
+    return (int)
+        recoveriesByWalEpoch.values().stream()
+            .filter(recovery -> recovery.assignmentCountByBrokerId.containsKey(broker.brokerId()))
+            .count();
+  }
+}

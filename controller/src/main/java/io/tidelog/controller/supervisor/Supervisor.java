@@ -1,0 +1,186 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import io.tidelog.metadata.protocol.Query;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.metadata.state.ClusterState;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decisions of one controller leader. It compares the state with what should be, after each
+ * relevant command and on a timer, and submits commands for the difference. Everything that a
+ * successor needs is in the state. Confined to the scheduler that owns the {@link ClusterState}.
+ */
+public final class Supervisor implements AutoCloseable {
+  private static final long TICK_MS = 100;
+  private static final int TICKS_PER_SECOND = 10;
+
+  private final ClusterState state;
+  private final LeaderContext context;
+  private final FailureDetector detector;
+  private final LoadTracker loads;
+  private final EventLog events;
+  private final AttemptMonitor attempts;
+  private final RecoveryManager recoveries;
+  private final TakeoverPlanner takeovers;
+  private final WalManager wals;
+  private final VolumePlanner volumePlanner;
+  private final VolumeDriver volumeDriver;
+  private final VolumeAuditor volumeAuditor;
+  private final MoveQueue moveQueue;
+  private final Balancer balancer;
+  private final Autoscaler autoscaler;
+  private long tickCount;
+
+  /** Whether brokers, WALs or volumes may have changed; a handoff alone changes none of them. */
+  private boolean fleetChanged = true;
+
+  /** {@code submitter} completes its future after the command has been applied to {@code state}. */
+  public Supervisor(
+      Settings settings,
+      Scheduler scheduler,
+      ClusterState state,
+      Function<Command, CompletableFuture<CommandResult>> submitter,
+      VolumeManager volumeManager,
+      BrokerProber prober,
+      Provisioner provisioner,
+      SupervisorMetrics metrics) {
+    this.state = state;
+    context = new LeaderContext(settings, metrics, scheduler, state, submitter, this::reconcile);
+    detector = new FailureDetector(context, prober);
+    loads = new LoadTracker(context);
+    events = new EventLog(context);
+    attempts = new AttemptMonitor(context, events);
+    recoveries = new RecoveryManager(context, detector);
+    takeovers = new TakeoverPlanner(context, detector, loads, attempts);
+    wals = new WalManager(context, detector);
+    volumePlanner = new VolumePlanner(context, detector);
+    volumeDriver = new VolumeDriver(context, volumeManager);
+    volumeAuditor = new VolumeAuditor(context, volumeManager);
+    moveQueue = new MoveQueue(context, detector, attempts);
+    balancer = new Balancer(context, detector, loads, moveQueue);
+    autoscaler = new Autoscaler(context, loads, provisioner);
+  }
+
+  public void start() {
+    attempts.trackExistingAttempts();
+    volumeAuditor.scheduleAudit();
+    context.scheduleMs(0, this::runTick);
+  }
+
+  /** Records a heartbeat. {@code load} should be present about once a second. */
+  public void onHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
+    Broker broker = findRegistration(brokerId, brokerEpoch);
+    if (broker != null) {
+      detector.recordContact(broker);
+      if (load != null) {
+        loads.recordReport(broker, load);
+      }
+    }
+  }
+
+  public void onConnectionClosed(int brokerId, long brokerEpoch) {
+    Broker broker = findRegistration(brokerId, brokerEpoch);
+    if (broker != null) {
+      detector.recordDisconnection(broker);
+    }
+  }
+
+  /** Must be called for each command, before the next one is applied. */
+  public void onCommandApplied(Command command, CommandResult result) {
+    if (context.isClosed() || result.status() != CommandResult.Status.OK) {
+      return;
+    }
+    switch (command) {
+      case HistoryCommand _, BrokerCommand.AllocateProducerIds _ -> {
+        return;
+      }
+      case BrokerCommand.RegisterBroker register -> {
+        onHeartbeat(register.brokerId(), result.value(), null);
+        fleetChanged = true;
+      }
+      case SupervisorCommand.BeginHandoffs begin -> attempts.trackMoves(begin.moves());
+      case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
+      case BrokerCommand.CommitHandoffs _, BrokerCommand.AbortHandoffs _, TopicCommand _ -> {}
+      default -> fleetChanged = true;
+    }
+    context.requestReconciliation();
+  }
+
+  /** Answers a query from the state, and adds the leader's observations to a cluster status. */
+  public <R> R query(Query<R> query) {
+    return query instanceof ClusterQuery.DescribeCluster
+        ? query.getResultType().cast(describeCluster())
+        : state.query(query);
+  }
+
+  @Override
+  public void close() {
+    context.close();
+    context.metrics.clearStatus();
+  }
+
+  private void runTick() {
+    context.scheduleMs(TICK_MS, this::runTick);
+    volumeDriver.refillBudget();
+    fleetChanged = true;
+    reconcile();
+    balancer.reconcile();
+    if (tickCount++ % TICKS_PER_SECOND == 0) {
+      moveQueue.refreshManualMoves();
+      loads.removeObsoleteEntries();
+      autoscaler.reconcile();
+      context.metrics.publishStatus(describeCluster());
+    }
+  }
+
+  /** The steps of a takeover come first. */
+  private void reconcile() {
+    detector.reconcile();
+    attempts.reconcile();
+    recoveries.reconcile();
+    takeovers.reconcile();
+    moveQueue.dispatchMoves();
+    events.reconcile();
+    if (fleetChanged) {
+      fleetChanged = false;
+      wals.reconcile();
+      volumePlanner.reconcile();
+      volumeDriver.reconcile();
+    }
+  }
+
+  private ClusterStatus describeCluster() {
+    ClusterStatus status = state.query(new ClusterQuery.DescribeCluster());
+    return new ClusterStatus(
+        status.clusterId(),
+        status.version(),
+        status.topicCount(),
+        status.partitionCount(),
+        status.unavailablePartitionCount(),
+        status.movingPartitionCount(),
+        autoscaler.getDesiredBrokerCount(),
+        status.brokers().stream().map(loads::addReportedLoad).toList(),
+        status.wals(),
+        status.volumes(),
+        events.getEvents());
+  }
+
+  private @Nullable Broker findRegistration(int brokerId, long brokerEpoch) {
+    Broker broker = state.getFleet().findBroker(brokerId);
+    return broker != null && broker.brokerEpoch() == brokerEpoch ? broker : null;
+  }
+}

@@ -1,0 +1,129 @@
+package io.tidelog.controller.supervisor;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Wal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+
+/**
+ * The leader's metrics. One instance per process; its gauges are 0 while the node is a follower.
+ */
+public final class SupervisorMetrics {
+  private record StatusGauge(Gauge gauge, ToLongFunction<ClusterStatus> getValue) {}
+
+  private final List<StatusGauge> gauges = new ArrayList<>();
+  private final Histogram eventDurations;
+  final Counter committedHandoffs;
+  final Counter abortedHandoffs;
+  final Counter fencedBrokers;
+  final Counter volumeCallFailures;
+  final Counter provisionerFailures;
+
+  public SupervisorMetrics(PrometheusRegistry registry) {
+    addGauge(
+        registry,
+        "desired_brokers",
+        "Brokers that the load needs",
+        ClusterStatus::desiredBrokerCount);
+    addGauge(
+        registry,
+        "active_brokers",
+        "Brokers in phase ACTIVE",
+        status -> countBrokers(status, Broker.Phase.ACTIVE));
+    addGauge(
+        registry,
+        "draining_brokers",
+        "Brokers in phase DRAINING",
+        status -> countBrokers(status, Broker.Phase.DRAINING));
+    addGauge(registry, "partitions", "Partitions of all topics", ClusterStatus::partitionCount);
+    addGauge(
+        registry,
+        "unavailable_partitions",
+        "Partitions whose WAL is not OPEN",
+        ClusterStatus::unavailablePartitionCount);
+    addGauge(
+        registry,
+        "moving_partitions",
+        "Partitions with a handoff attempt",
+        ClusterStatus::movingPartitionCount);
+    addGauge(
+        registry,
+        "volumes",
+        "Volumes, including spare and released ones",
+        status -> status.volumes().size());
+    addGauge(
+        registry,
+        "revoked_wals",
+        "WALs that are being recovered or uploaded after a revocation",
+        status ->
+            status.wals().stream().filter(wal -> wal.wal().phase() == Wal.Phase.REVOKED).count());
+    addGauge(
+        registry,
+        "wals_without_standby",
+        "WALs whose volume is attached to no other running broker",
+        status -> status.wals().stream().filter(wal -> wal.standbyBrokerIds().isEmpty()).count());
+    committedHandoffs =
+        addCounter(registry, "committed_handoffs", "Partitions that changed their owner");
+    abortedHandoffs =
+        addCounter(registry, "aborted_handoffs", "Handoff attempts that ended without a commit");
+    fencedBrokers = addCounter(registry, "fenced_brokers", "Brokers declared failed");
+    volumeCallFailures =
+        addCounter(
+            registry,
+            "volume_call_failures",
+            "Volume management calls that failed for a reason other than throttling");
+    provisionerFailures =
+        addCounter(registry, "provisioner_failures", "Provisioner calls that failed");
+    eventDurations =
+        Histogram.builder()
+            .name("tidelog_controller_ownership_change_seconds")
+            .help("Duration of move batches, takeovers, evacuations and drains")
+            .labelNames("type")
+            .classicOnly()
+            .classicExponentialUpperBounds(0.01, 2, 14)
+            .register(registry);
+  }
+
+  void publishStatus(ClusterStatus status) {
+    gauges.forEach(entry -> entry.gauge().set((double) entry.getValue().applyAsLong(status)));
+  }
+
+  void clearStatus() {
+    gauges.forEach(entry -> entry.gauge().set(0));
+  }
+
+  void recordEvent(ClusterStatus.Event event) {
+    eventDurations
+        .labelValues(event.type().name().toLowerCase(Locale.ROOT))
+        .observe(event.durationMs() / 1000.0);
+  }
+
+  private void addGauge(
+      PrometheusRegistry registry,
+      String name,
+      String help,
+      ToLongFunction<ClusterStatus> getValue) {
+    gauges.add(
+        new StatusGauge(
+            Gauge.builder().name("tidelog_controller_" + name).help(help).register(registry),
+            getValue));
+  }
+
+  private static Counter addCounter(PrometheusRegistry registry, String name, String help) {
+    return Counter.builder()
+        .name("tidelog_controller_" + name + "_total")
+        .help(help)
+        .register(registry);
+  }
+
+  private static long countBrokers(ClusterStatus status, Broker.Phase phase) {
+    return status.brokers().stream().filter(broker -> broker.broker().phase() == phase).count();
+  }
+}

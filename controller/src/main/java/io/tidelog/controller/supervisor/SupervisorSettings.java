@@ -1,0 +1,139 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
+import java.util.List;
+
+/** Settings of the controller leader's decisions. Every controller should have the same values. */
+public final class SupervisorSettings {
+  public static final Setting<Long> WAL_CAPACITY_BYTES =
+      Setting.ofLong(
+          "wal.capacity.bytes",
+          4L << 30,
+          16L << 20,
+          1L << 40,
+          "The size of each new WAL and of its volume. It bounds a broker's backlog.");
+  public static final Setting<Integer> STANDBY_COUNT =
+      Setting.ofInt(
+          "volume.standby.count",
+          2,
+          1,
+          8,
+          "The number of other brokers to which each volume is attached in advance.");
+  public static final Setting<Integer> SPARE_COUNT =
+      Setting.ofInt(
+          "volume.spare.count",
+          3,
+          0,
+          1000,
+          "The number of brokers, those with the lowest ids, that have a spare volume attached.");
+  public static final Setting<Integer> ATTACH_TIMEOUT_MS =
+      Setting.ofInt(
+          "volume.attach.timeout.ms",
+          8_000,
+          100,
+          600_000,
+          "How long an attachment may take before the controller cancels it and starts again.");
+  public static final Setting<Integer> SUSPICION_TIMEOUT_MS =
+      Setting.ofInt(
+          "broker.suspicion.timeout.ms",
+          1_000,
+          400,
+          600_000,
+          "The time without a heartbeat after which a broker is fenced if a standby cannot reach it either.");
+  public static final Setting<Integer> SESSION_TIMEOUT_MS =
+      Setting.ofInt(
+          "broker.session.timeout.ms",
+          10_000,
+          1_000,
+          3_600_000,
+          "The time without a heartbeat after which a broker is fenced even if a standby reaches it.");
+  public static final Setting<Boolean> BALANCER_ENABLED =
+      Setting.ofBoolean(
+          "balancer.enabled",
+          true,
+          "Whether partitions move to even out load. Takeovers, drains and reassignments always run.");
+  public static final Setting<Integer> MOVES_PER_BROKER =
+      Setting.ofInt(
+          "balancer.moves.per.broker",
+          64,
+          1,
+          10_000,
+          "The most planned moves in progress from one broker, and to one broker. More is faster, and lengthens each write pause.");
+  public static final Setting<Integer> AUTOSCALE_MIN_BROKERS =
+      Setting.ofInt(
+          "autoscale.min.brokers", 3, 1, 5_000, "The lower bound of the desired broker count.");
+  public static final Setting<Integer> AUTOSCALE_MAX_BROKERS =
+      Setting.ofInt(
+          "autoscale.max.brokers", 120, 1, 5_000, "The upper bound of the desired broker count.");
+  public static final Setting<Long> AUTOSCALE_BYTES_IN =
+      Setting.ofLong(
+          "autoscale.broker.bytes.in.per.second",
+          25_000_000,
+          1,
+          Long.MAX_VALUE,
+          "The produced bytes per second that one broker should carry.");
+  public static final Setting<Long> AUTOSCALE_BYTES_OUT =
+      Setting.ofLong(
+          "autoscale.broker.bytes.out.per.second",
+          100_000_000,
+          1,
+          Long.MAX_VALUE,
+          "The fetched bytes per second that one broker should carry.");
+  public static final Setting<Long> AUTOSCALE_BATCHES =
+      Setting.ofLong(
+          "autoscale.broker.batches.per.second",
+          35_000,
+          1,
+          Long.MAX_VALUE,
+          "The produced batches per second that one broker should carry.");
+  public static final Setting<Integer> AUTOSCALE_PARTITIONS =
+      Setting.ofInt(
+          "autoscale.broker.partitions",
+          4_000,
+          1,
+          1_000_000,
+          "The number of partitions that one broker should own at most.");
+  public static final Setting<Integer> AUTOSCALE_DOWN_DELAY_MS =
+      Setting.ofInt(
+          "autoscale.down.delay.ms",
+          60_000,
+          1_000,
+          86_400_000,
+          "How long the load must need fewer brokers before the desired broker count falls.");
+  public static final Setting<List<String>> PROVISIONER_COMMAND =
+      Setting.ofList(
+          "autoscale.provisioner.command",
+          "",
+          "A program and its arguments, separated by commas. The leader runs it without a shell, with the desired broker count appended, to start or drain brokers. Empty: the count is only published.",
+          argument -> argument);
+
+  private SupervisorSettings() {}
+
+  /** Throws ConfigurationException if a value is invalid, before this node becomes the leader. */
+  static void validateSettings(Settings settings) {
+    List.of(
+            WAL_CAPACITY_BYTES,
+            STANDBY_COUNT,
+            SPARE_COUNT,
+            ATTACH_TIMEOUT_MS,
+            SUSPICION_TIMEOUT_MS,
+            SESSION_TIMEOUT_MS,
+            BALANCER_ENABLED,
+            MOVES_PER_BROKER,
+            AUTOSCALE_BYTES_IN,
+            AUTOSCALE_BYTES_OUT,
+            AUTOSCALE_BATCHES,
+            AUTOSCALE_PARTITIONS,
+            AUTOSCALE_DOWN_DELAY_MS)
+        .forEach(settings::get);
+    if (settings.get(AUTOSCALE_MIN_BROKERS) > settings.get(AUTOSCALE_MAX_BROKERS)) {
+      throw new ConfigurationException(
+          "Setting "
+              + AUTOSCALE_MIN_BROKERS.key()
+              + " must not exceed "
+              + AUTOSCALE_MAX_BROKERS.key());
+    }
+  }
+}

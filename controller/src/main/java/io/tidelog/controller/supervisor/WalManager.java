@@ -1,0 +1,86 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Volume;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.state.FleetTable;
+import io.tidelog.metadata.state.PartitionTable;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Assigns WALs to brokers, retires and removes finished ones, and completes drains. */
+final class WalManager {
+  private static final long OPEN_TIMEOUT_MS = 15_000;
+
+  private final LeaderContext context;
+  private final FailureDetector detector;
+  private final long capacityBytes;
+  private final Map<Long, Long> assignmentTimeMsByWalEpoch = new HashMap<>();
+
+  WalManager(LeaderContext context, FailureDetector detector) {
+    this.context = context;
+    this.detector = detector;
+    capacityBytes = context.settings.get(SupervisorSettings.WAL_CAPACITY_BYTES);
+  }
+
+  void reconcile() {
+    FleetTable fleet = context.getFleet();
+    assignmentTimeMsByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);
+    fleet.getWals().forEach(this::reconcileWal);
+    for (Broker broker : fleet.getBrokers()) {
+      if (broker.phase() == Broker.Phase.DRAINING
+          && fleet.getHeldWals(broker.brokerId()).isEmpty()
+          && !isStandby(broker)) {
+        context.submitCommand(
+            new SupervisorCommand.CompleteDrain(broker.brokerId(), broker.brokerEpoch()));
+      } else if (broker.phase() == Broker.Phase.ACTIVE
+          && detector.isResponsive(broker)
+          && !fleet.hasWritableWal(broker.brokerId())) {
+        Volume spare = fleet.findSpareVolume(broker.hostId());
+        if (spare != null
+            && spare.isAttached(broker.hostId())
+            && spare.capacityBytes() == capacityBytes) {
+          context.submitCommand(
+              new SupervisorCommand.AssignWal(
+                  broker.brokerId(), broker.brokerEpoch(), spare.volumeNumber()));
+        }
+      }
+    }
+  }
+
+  private void reconcileWal(Wal wal) {
+    long walEpoch = wal.walEpoch();
+    PartitionTable partitions = context.getPartitions();
+    if (!wal.isWritable()) {
+      if (partitions.getTailIds(walEpoch).isEmpty()) {
+        context.submitCommand(new SupervisorCommand.RemoveWal(walEpoch));
+      }
+      return;
+    }
+    long nowMs = context.getTimeMs();
+    boolean timedOut =
+        wal.phase() == Wal.Phase.ASSIGNED
+            && nowMs - assignmentTimeMsByWalEpoch.computeIfAbsent(walEpoch, _ -> nowMs)
+                > OPEN_TIMEOUT_MS;
+    boolean drained =
+        context.getFleet().isHolderInPhase(wal, Broker.Phase.DRAINING)
+            && partitions.getOwnedIds(walEpoch).isEmpty()
+            && partitions.getIncomingIds(walEpoch).isEmpty();
+    if (timedOut || drained) {
+      context.submitCommand(new BrokerCommand.RetireWal(walEpoch, true));
+    }
+  }
+
+  /** A host that also runs an ACTIVE broker stays a standby through that broker. */
+  private boolean isStandby(Broker broker) {
+    FleetTable fleet = context.getFleet();
+    return fleet.getActiveBrokers().stream()
+            .noneMatch(other -> other.hostId().equals(broker.hostId()))
+        && fleet.getVolumes().stream()
+            .anyMatch(
+                volume ->
+                    volume.phase() == Volume.Phase.IN_USE && volume.isAttached(broker.hostId()));
+  }
+}
