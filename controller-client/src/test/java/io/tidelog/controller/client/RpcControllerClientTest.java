@@ -1,0 +1,96 @@
+package io.tidelog.controller.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.rpc.Transport;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RpcControllerClientTest {
+  /** Leads once {@code leaderTerm} completes, and answers commands once {@code result} does. */
+  private final class FakeController {
+    final CompletableFuture<Long> leaderTerm = new CompletableFuture<>();
+    final CompletableFuture<CommandResult> result = new CompletableFuture<>();
+    final CompletableFuture<Command> received = new CompletableFuture<>();
+    final AtomicInteger remainingFailureCount = new AtomicInteger();
+    final Address address;
+
+    FakeController() {
+      var server = new RpcServer(group, new Settings(Map.of()));
+      server.addHandler(
+          ControllerProtocol.AWAIT_LEADER_TERM,
+          known -> known == 0 ? leaderTerm : new CompletableFuture<>());
+      server.addHandler(
+          ControllerProtocol.SUBMIT,
+          command -> {
+            received.complete(command);
+            return remainingFailureCount.getAndDecrement() > 0
+                ? CompletableFuture.failedFuture(new IOException("The log is busy"))
+                : result;
+          });
+      address = server.start(0);
+    }
+  }
+
+  private static final Command COMMAND = new BrokerCommand.AllocateProducerIds(1);
+  private static final CommandResult RESULT =
+      new CommandResult(CommandResult.Status.OK, "", 5, 6, List.of());
+
+  private final EventLoopGroup group = Transport.createGroup("test", 1);
+  private final FakeController first = new FakeController();
+  private final FakeController second = new FakeController();
+  private final RpcControllerClient client =
+      new RpcControllerClient(
+          new Settings(Map.of("controller.addresses", first.address + "," + second.address)),
+          group.next());
+
+  @AfterEach
+  void closeGroup() {
+    Transport.closeGroup(group);
+  }
+
+  @Test
+  void resendsToANewLeaderWhileTheOldOneIsSilent() throws Exception {
+    CompletableFuture<CommandResult> result = client.submit(COMMAND);
+    first.leaderTerm.complete(1L);
+    assertEquals(COMMAND, first.received.get());
+    second.result.complete(RESULT);
+    second.leaderTerm.complete(2L);
+    assertEquals(RESULT, result.get());
+    assertNull(client.getLastError());
+  }
+
+  @Test
+  void retriesAFailedCall() throws Exception {
+    first.remainingFailureCount.set(2);
+    first.result.complete(RESULT);
+    first.leaderTerm.complete(1L);
+    assertEquals(RESULT, client.submit(COMMAND).get());
+    assertFalse(second.received.isDone());
+  }
+
+  @Test
+  void cancelsUnansweredCallsWhenClosed() {
+    CompletableFuture<CommandResult> result = client.submit(COMMAND);
+    client.close();
+    assertThrows(CancellationException.class, result::get);
+  }
+}

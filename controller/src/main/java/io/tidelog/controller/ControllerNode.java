@@ -1,0 +1,116 @@
+package io.tidelog.controller;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cloud.volume.RemoteVolumeManager;
+import io.tidelog.common.Node;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.BrokerProbes;
+import io.tidelog.controller.client.ControllerProtocol;
+import io.tidelog.controller.raft.RaftMember;
+import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
+import io.tidelog.controller.supervisor.BrokerProber;
+import io.tidelog.controller.supervisor.Provisioner;
+import io.tidelog.controller.supervisor.Supervisor;
+import io.tidelog.controller.supervisor.SupervisorMetrics;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.rpc.Transport;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.ToLongFunction;
+
+/** A controller process: a member of the Raft group that supervises the fleet while it leads. */
+public final class ControllerNode implements Node {
+  private static final long PROBE_TIMEOUT_MS = BrokerProbes.PING_TIMEOUT_MS + 500;
+
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final RaftMember member;
+
+  public static ControllerNode start(Settings settings, PrometheusRegistry registry) {
+    return new ControllerNode(settings, registry);
+  }
+
+  private ControllerNode(Settings settings, PrometheusRegistry registry) {
+    try {
+      EventLoopGroup networkGroup = createGroup("controller-network");
+      EventLoopGroup stateGroup = createGroup("controller-state");
+      var server = new RpcServer(networkGroup, settings);
+      var client = new RpcClient(networkGroup.next(), settings);
+      var service =
+          new ControllerService(
+              stateGroup.next(), createSupervisorFactory(settings, client, registry));
+      member =
+          new RaftMember(
+              settings, networkGroup.next(), server, service, service::onLeaderTermChanged);
+      closeActions.push(member::close);
+      closeActions.push(server::close);
+      closeActions.push(service::close);
+      service.start(member, server);
+      server.start();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+    registerGauge(
+        registry,
+        "leader",
+        "1 while this controller is the leader",
+        status -> status.leader() ? 1 : 0);
+    registerGauge(registry, "term", "The current Raft term", MemberStatus::term);
+    registerGauge(
+        registry,
+        "applied_index",
+        "The index of the last applied Raft entry",
+        MemberStatus::appliedIndex);
+    registerGauge(
+        registry,
+        "awaited_peers",
+        "The controllers for which the recovery gate waits",
+        status -> status.awaitedPeerIds().size());
+  }
+
+  /** Returns whether this controller has caught up with a leader, so that another may stop. */
+  @Override
+  public boolean isReady() {
+    return member.getStatus().caughtUp();
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!closeActions.isEmpty()) {
+      closeActions.pop().run();
+    }
+  }
+
+  private EventLoopGroup createGroup(String name) {
+    EventLoopGroup group = Transport.createGroup(name, 1);
+    closeActions.push(() -> Transport.closeGroup(group));
+    return group;
+  }
+
+  private static ControllerService.SupervisorFactory createSupervisorFactory(
+      Settings settings, RpcClient client, PrometheusRegistry registry) {
+    var volumes = new RemoteVolumeManager(settings, client);
+    var provisioner = Provisioner.fromSettings(settings);
+    var metrics = new SupervisorMetrics(registry);
+    BrokerProber prober =
+        (standby, suspect) ->
+            client.call(standby.rpcAddress(), ControllerProtocol.PROBE, suspect, PROBE_TIMEOUT_MS);
+    return (scheduler, state, submit) ->
+        new Supervisor(settings, scheduler, state, submit, volumes, prober, provisioner, metrics);
+  }
+
+  private void registerGauge(
+      PrometheusRegistry registry,
+      String name,
+      String help,
+      ToLongFunction<MemberStatus> getValue) {
+    GaugeWithCallback.builder()
+        .name("tidelog_controller_" + name)
+        .help(help)
+        .callback(callback -> callback.call((double) getValue.applyAsLong(member.getStatus())))
+        .register(registry);
+  }
+}
