@@ -51,7 +51,7 @@ public final class ObjectWriter {
               .whenComplete((_, _) -> body.revokeAccess())
               .thenApply(_ -> false)
               .exceptionallyCompose(
-                  failure -> prepareRetry(key, attemptCount.incrementAndGet(), failure));
+                  failure -> prepareRetry(key, body, attemptCount.incrementAndGet(), failure));
         });
   }
 
@@ -72,15 +72,17 @@ public final class ObjectWriter {
             });
   }
 
-  private CompletableFuture<Boolean> prepareRetry(String key, int attemptCount, Throwable failure) {
+  private CompletableFuture<Boolean> prepareRetry(
+      String key, ObjectContent.Body body, int attemptCount, Throwable failure) {
     if (!epochCurrent.getAsBoolean()) {
       return CompletableFuture.failedFuture(
           new IllegalStateException("The writer epoch of key=" + key + " has ended", failure));
     }
     if (attemptCount % ATTEMPTS_PER_WARNING == 2) {
       LOG.warn(
-          "Retrying PUT: key={}, attemptCount={}: {}",
+          "Retrying PUT: key={}, kind={}, attemptCount={}: {}",
           key,
+          body.getKind(),
           attemptCount,
           AsyncLoops.unwrapFailure(failure).getMessage());
     }
