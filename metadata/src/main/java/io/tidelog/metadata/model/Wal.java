@@ -17,6 +17,12 @@ public record Wal(
     long endPosition) {
   public static final long UNKNOWN_END = -1;
 
+  /** The endPosition of a WAL whose volume an operator has declared lost. */
+  public static final long LOST_END = -2;
+
+  /** The offsets that the open tail of a lost WAL spans, so that none is assigned twice. */
+  public static final int LOST_OFFSET_COUNT = 1 << 30;
+
   /** The life cycle of a WAL. It only advances, and may skip phases. */
   public enum Phase {
     /** Granted to its writer, which has not yet reserved the volume. */

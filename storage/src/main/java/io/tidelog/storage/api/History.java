@@ -20,7 +20,7 @@ public interface History {
   /**
    * Reads at least one batch, from the one that contains {@code offset}, and none at or after
    * {@code endOffset}. The caller knows that [offset, endOffset) is in objects or deleted. A
-   * failure is retriable.
+   * failure is retriable. The result is empty if key compaction removed every batch of the range.
    *
    * @param uploadedOffset the start of the partition's first tail; the result includes every
    *     overlapping aborted transaction whose marker is below it

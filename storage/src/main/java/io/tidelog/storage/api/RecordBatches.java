@@ -1,8 +1,12 @@
 package io.tidelog.storage.api;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.Optional;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -93,6 +97,25 @@ public final class RecordBatches {
   /** Sets the two fields that the broker assigns, which the checksum does not cover. */
   public static void assignOffset(ByteBuf buffer, int index, long baseOffset, int leaderEpoch) {
     buffer.setLong(index, baseOffset).setInt(index + LEADER_EPOCH_OFFSET, leaderEpoch);
+  }
+
+  /** Returns a batch without records, which moves a consumer from its start to its end. */
+  public static ByteBuf createEmptyBatch(long startOffset, long endOffset, int leaderEpoch) {
+    var batch = ByteBuffer.allocate(HEADER_SIZE_BYTES);
+    DefaultRecordBatch.writeEmptyHeader(
+        batch,
+        RecordBatch.MAGIC_VALUE_V2,
+        RecordBatch.NO_PRODUCER_ID,
+        RecordBatch.NO_PRODUCER_EPOCH,
+        RecordBatch.NO_SEQUENCE,
+        startOffset,
+        endOffset - 1,
+        leaderEpoch,
+        TimestampType.CREATE_TIME,
+        RecordBatch.NO_TIMESTAMP,
+        false,
+        false);
+    return Unpooled.wrappedBuffer(batch.array());
   }
 
   /** Returns Kafka's view of the batch, which shares the buffer's memory. */

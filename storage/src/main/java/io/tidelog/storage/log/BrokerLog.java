@@ -1,0 +1,372 @@
+package io.tidelog.storage.log;
+
+import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.TopicView;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.Log;
+import io.tidelog.storage.wal.WalLayout;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A broker's log. It acts on the controller's state alone: each update decides which WALs it holds
+ * and which partitions it serves. Guarded by the lock, which the scheduler holds during each task.
+ */
+public final class BrokerLog implements Log {
+  private final Map<Long, HeldWal> heldWalsByHolderEpoch = new TreeMap<>();
+  private final Long2ObjectHashMap<OwnedPartition> partitionsById = new Long2ObjectHashMap<>();
+  private final List<Listener> listeners = new ArrayList<>();
+  private final Tickets tickets = new Tickets();
+  private final WalOwner walOwner = new WalOwner();
+  private final LogContext context;
+  private final Scheduler scheduler;
+  private List<OwnedPartition> changedPartitions = new ArrayList<>();
+  private @Nullable HeldWal writerWal;
+  private volatile int maxBatchSizeBytes = Integer.MAX_VALUE;
+  private boolean closed;
+
+  public BrokerLog(LogDependencies dependencies) {
+    context = new LogContext(dependencies, heldWalsByHolderEpoch::size);
+    scheduler = dependencies.scheduler();
+  }
+
+  /** Starts the periodic work. */
+  public void start() {
+    scheduler.scheduleMs(HeldWal.TICK_MS, this::runTick);
+  }
+
+  /** Acts on an update for the registration {@code brokerEpoch}. Call it on the scheduler. */
+  public void applyUpdate(long brokerEpoch, ClusterUpdate update) {
+    if (closed) {
+      return;
+    }
+    ClusterView view = context.getView().applyUpdate(update);
+    context.setView(view);
+    // A fenced WAL must stop before any of its partitions follows the new view.
+    reconcileWals(brokerEpoch, view);
+    if (activateWals() || update.full() || !update.deletedTopicNumbers().isEmpty()) {
+      reconcileAllPartitions();
+    } else {
+      update.partitions().forEach(partition -> reconcilePartition(partition.partitionId()));
+    }
+    finishReconciliation(!update.partitions().isEmpty());
+    listeners.forEach(listener -> listener.onViewChanged(view));
+  }
+
+  /** Answers another broker's {@link PeerClient}. Call it on the scheduler. */
+  public CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request) {
+    for (HeldWal held : heldWalsByHolderEpoch.values()) {
+      if (held.getWal().walEpoch() == request.walEpoch() && held.isReady()) {
+        return held.handlePeerRequest(request);
+      }
+    }
+    return PeerResponse.refuse(
+        "brokerId=%d has not opened walEpoch=%d",
+        context.dependencies.brokerId(), request.walEpoch());
+  }
+
+  /** Returns whether this broker writes a WAL that the view shows as OPEN. */
+  public boolean hasOpenWal() {
+    Wal wal =
+        writerWal == null || !writerWal.isWritable()
+            ? null
+            : getView().wals().get(writerWal.getWal().walEpoch());
+    return wal != null && wal.phase() == Wal.Phase.OPEN;
+  }
+
+  public LogStatistics getStatistics() {
+    WalAppender appender = findAppender();
+    return new LogStatistics(
+        partitionsById.size(),
+        heldWalsByHolderEpoch.size(),
+        sumOverTails(WalTail::getUnuploadedBytes),
+        appender == null ? 0 : appender.getUsedBytes(),
+        appender == null ? 0 : appender.getVolume().getLayout().dataRing().getSizeBytes(),
+        sumOverTails(WalTail::getSnapshotSizeBytes));
+  }
+
+  public long getEventCount(LogEvent event) {
+    return context.getEventCount(event);
+  }
+
+  /** Releases every volume and all memory. Call it on the scheduler. */
+  public void close() {
+    closed = true;
+    List.copyOf(heldWalsByHolderEpoch.values()).forEach(held -> held.close(false));
+    heldWalsByHolderEpoch.clear();
+  }
+
+  @Override
+  public Object getLock() {
+    return context.dependencies.lock();
+  }
+
+  @Override
+  public ClusterView getView() {
+    return context.getView();
+  }
+
+  @Override
+  public int getMaxBatchSizeBytes() {
+    return maxBatchSizeBytes;
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public @Nullable LeaderPartition findPartition(long partitionId) {
+    return partitionsById.get(partitionId);
+  }
+
+  @Override
+  public long requestTicket() {
+    WalAppender appender = findAppender();
+    return appender == null ? tickets.getResolvedTicket() : appender.getCommitter().requestTicket();
+  }
+
+  @Override
+  public TicketStatus getTicketStatus(long ticket) {
+    return tickets.getStatus(ticket);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitTicket(long ticket) {
+    var result = new CompletableFuture<Boolean>();
+    tickets.awaitTicket(ticket, result::complete);
+    return result;
+  }
+
+  private @Nullable WalAppender findAppender() {
+    return writerWal == null || !writerWal.isWritable() ? null : writerWal.getAppender();
+  }
+
+  private long sumOverTails(ToLongFunction<WalTail> getValue) {
+    return heldWalsByHolderEpoch.values().stream()
+        .mapToLong(held -> held.getTails().sumOverTails(getValue))
+        .sum();
+  }
+
+  private void reconcileWals(long brokerEpoch, ClusterView view) {
+    int brokerId = context.dependencies.brokerId();
+    Broker broker = view.brokers().get(brokerId);
+    boolean registered =
+        broker != null
+            && broker.brokerEpoch() == brokerEpoch
+            && broker.phase() != Broker.Phase.FENCED;
+    for (HeldWal held : List.copyOf(heldWalsByHolderEpoch.values())) {
+      Wal wal = view.wals().get(held.getWal().walEpoch());
+      if (!registered
+          || wal == null
+          || wal.holderBrokerId() != brokerId
+          || wal.holderEpoch() != held.getWal().holderEpoch()) {
+        heldWalsByHolderEpoch.remove(held.getWal().holderEpoch());
+        held.close(wal != null || !registered);
+      } else if (wal.phase() == Wal.Phase.RETIRED) {
+        held.retire();
+      }
+    }
+    for (Wal wal : view.wals().values()) {
+      boolean granted = wal.phase() == Wal.Phase.ASSIGNED || wal.phase() == Wal.Phase.REVOKED;
+      if (registered
+          && granted
+          && wal.holderBrokerId() == brokerId
+          && !heldWalsByHolderEpoch.containsKey(wal.holderEpoch())) {
+        var held = new HeldWal(context, wal, walOwner);
+        heldWalsByHolderEpoch.put(wal.holderEpoch(), held);
+        if (held.isWriter()) {
+          writerWal = held;
+          maxBatchSizeBytes = WalAppender.getMaxBatchSizeBytes(WalLayout.of(wal).dataRing());
+        }
+        held.open();
+      }
+    }
+  }
+
+  /** Returns whether a WAL became ready. */
+  private boolean activateWals() {
+    boolean activated = false;
+    for (HeldWal held : heldWalsByHolderEpoch.values()) {
+      activated |= held.becomeReady();
+    }
+    return activated;
+  }
+
+  private void reconcileAllPartitions() {
+    Set<Long> partitionIds = new LinkedHashSet<>();
+    Set<Long> walEpochs = new HashSet<>();
+    for (HeldWal held : heldWalsByHolderEpoch.values()) {
+      walEpochs.add(held.getWal().walEpoch());
+      held.getTails().getAllTails().forEach(tail -> partitionIds.add(tail.key.partitionId()));
+    }
+    for (TopicView topic : getView().topicsByNumber().values()) {
+      for (Partition partition : topic.partitions()) {
+        for (Tail tail : partition.tails()) {
+          if (walEpochs.contains(tail.walEpoch())) {
+            partitionIds.add(partition.partitionId());
+          }
+        }
+      }
+    }
+    partitionIds.forEach(this::reconcilePartition);
+  }
+
+  private void reconcilePartition(long partitionId) {
+    Partition partition = getView().findPartition(partitionId);
+    HeldWal leaderWal = null;
+    WalTail leaderTail = null;
+    for (HeldWal held : heldWalsByHolderEpoch.values()) {
+      if (held.isReady()) {
+        held.reconcilePartition(partitionId, partition);
+        for (WalTail tail :
+            held.isWriter() ? held.getTails().getTails(partitionId) : List.<WalTail>of()) {
+          // The open tail leads. Without one, requests wait for the newest incoming handoff.
+          if (tail.phase == WalTail.Phase.OPEN
+              || (tail.phase == WalTail.Phase.INCOMING
+                  && (leaderTail == null
+                      || (leaderTail.phase != WalTail.Phase.OPEN
+                          && leaderTail.key.leaderEpoch() < tail.key.leaderEpoch())))) {
+            leaderWal = held;
+            leaderTail = tail;
+          }
+        }
+      }
+    }
+    updateLeader(
+        partitionId, leaderWal, leaderTail, partition == null ? 0 : partition.logStartOffset());
+  }
+
+  private void updateLeader(
+      long partitionId, @Nullable HeldWal held, @Nullable WalTail tail, long logStartOffset) {
+    OwnedPartition owned = partitionsById.get(partitionId);
+    if (owned != null && owned.getTail() != tail) {
+      owned.close();
+      owned.getTail().leader = null;
+      partitionsById.remove(partitionId);
+      changedPartitions.add(owned);
+      owned = null;
+    }
+    if (held == null || tail == null) {
+      return;
+    }
+    boolean created = owned == null;
+    if (owned == null) {
+      owned = new OwnedPartition(context, held.getAppender(), tail);
+      tail.leader = owned;
+      partitionsById.put(partitionId, owned);
+    }
+    boolean active =
+        tail.phase == WalTail.Phase.OPEN
+            && tail.frozenAttemptEpoch == WalTail.NOT_FROZEN
+            && held.isWritable();
+    if (owned.update(
+            active ? LeaderPartition.Status.ACTIVE : LeaderPartition.Status.PAUSED, logStartOffset)
+        || created) {
+      changedPartitions.add(owned);
+    }
+  }
+
+  private void finishReconciliation(boolean tailsChanged) {
+    for (HeldWal held : List.copyOf(heldWalsByHolderEpoch.values())) {
+      if (held.isReady()) {
+        held.startHandoffs();
+        if (tailsChanged) {
+          held.maintainBacklog();
+        }
+      }
+    }
+    publishChanges();
+  }
+
+  private void publishChanges() {
+    if (!changedPartitions.isEmpty()) {
+      List<OwnedPartition> changed = changedPartitions;
+      changedPartitions = new ArrayList<>();
+      listeners.forEach(listener -> listener.onPartitionsChanged(changed));
+    }
+  }
+
+  private void runTick() {
+    if (!closed) {
+      scheduler.scheduleMs(HeldWal.TICK_MS, this::runTick);
+      for (HeldWal held : List.copyOf(heldWalsByHolderEpoch.values())) {
+        if (held.isReady()) {
+          held.runTick();
+        }
+      }
+    }
+  }
+
+  /** Receives the events of every held WAL. */
+  private final class WalOwner implements HeldWal.Owner {
+    @Override
+    public Tickets getTickets() {
+      return tickets;
+    }
+
+    @Override
+    public void onReady() {
+      if (activateWals()) {
+        reconcileAllPartitions();
+        finishReconciliation(true);
+      }
+    }
+
+    // Listeners may append, so they run only after every status is current.
+    @Override
+    public void onTailsChanged(List<WalTail> tails) {
+      tails.forEach(tail -> reconcilePartition(tail.key.partitionId()));
+      if (!changedPartitions.isEmpty()) {
+        scheduler.execute(BrokerLog.this::publishChanges);
+      }
+    }
+
+    @Override
+    public void onWritesStopped(boolean fenced) {
+      scheduler.execute(
+          () -> {
+            publishChanges();
+            if (fenced) {
+              context.countEvent(LogEvent.WAL_FENCED);
+              listeners.forEach(Listener::onFenced);
+            }
+            publishResolvedTickets(List.of());
+          });
+    }
+
+    @Override
+    public void onConfirmed(long ticket, List<OwnedPartition> advanced) {
+      tickets.confirmTickets(ticket);
+      publishResolvedTickets(advanced);
+    }
+
+    @Override
+    public void onCapacityAvailable() {
+      scheduler.execute(() -> listeners.forEach(Listener::onCapacityAvailable));
+    }
+
+    private void publishResolvedTickets(List<OwnedPartition> advanced) {
+      for (int index = 0; index < listeners.size(); index++) {
+        listeners.get(index).onTicketsResolved(advanced);
+      }
+      tickets.notifyWaiters();
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.tidelog.storage.log;
+
+import org.jspecify.annotations.Nullable;
+
+/** The offsets that one tail has in one segment of the data ring. */
+final class SegmentRun {
+  /** The stored form. */
+  record Snapshot(
+      long segmentNumber, long startOffset, long endOffset, long maxTimestamp, int sizeBytes) {}
+
+  final long segmentNumber;
+  final long startOffset;
+  long endOffset;
+  long maxTimestamp = Long.MIN_VALUE;
+  int sizeBytes;
+
+  /** Present while the segment is in the hot cache. */
+  @Nullable BatchList batches;
+
+  SegmentRun(long segmentNumber, long startOffset) {
+    this.segmentNumber = segmentNumber;
+    this.startOffset = startOffset;
+    this.endOffset = startOffset;
+  }
+
+  static SegmentRun fromSnapshot(Snapshot snapshot) {
+    var run = new SegmentRun(snapshot.segmentNumber(), snapshot.startOffset());
+    run.endOffset = snapshot.endOffset();
+    run.maxTimestamp = snapshot.maxTimestamp();
+    run.sizeBytes = snapshot.sizeBytes();
+    return run;
+  }
+
+  Snapshot toSnapshot() {
+    return new Snapshot(segmentNumber, startOffset, endOffset, maxTimestamp, sizeBytes);
+  }
+}

@@ -1,0 +1,55 @@
+package io.tidelog.storage.log;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The tails of one WAL, in a deterministic order. */
+final class TailTable {
+  private final Map<Long, List<WalTail>> tailsByPartitionId = new LinkedHashMap<>();
+
+  void addTail(WalTail tail) {
+    List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
+    tails.add(tail);
+    tailsByPartitionId.put(tail.key.partitionId(), tails);
+  }
+
+  void removeTail(WalTail tail) {
+    tail.phase = WalTail.Phase.RELEASED;
+    List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
+    tails.remove(tail);
+    tailsByPartitionId.compute(tail.key.partitionId(), (_, _) -> tails.isEmpty() ? null : tails);
+  }
+
+  @Nullable WalTail findTail(TailKey key) {
+    for (WalTail tail : getTails(key.partitionId())) {
+      if (tail.key.leaderEpoch() == key.leaderEpoch()) {
+        return tail;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a partition's tails. Later changes to the table do not affect the list. */
+  List<WalTail> getTails(long partitionId) {
+    return tailsByPartitionId.getOrDefault(partitionId, List.of());
+  }
+
+  /** Returns every tail. Later changes to the table do not affect the list. */
+  List<WalTail> getAllTails() {
+    List<WalTail> tails = new ArrayList<>(tailsByPartitionId.size());
+    for (List<WalTail> partitionTails : tailsByPartitionId.values()) {
+      for (int index = 0; index < partitionTails.size(); index++) {
+        tails.add(partitionTails.get(index));
+      }
+    }
+    return tails;
+  }
+
+  long sumOverTails(ToLongFunction<WalTail> getValue) {
+    return getAllTails().stream().mapToLong(getValue).sum();
+  }
+}

@@ -1,0 +1,168 @@
+package io.tidelog.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.storage.api.RecordBatches;
+import io.tidelog.storage.state.PartitionState;
+import io.tidelog.storage.wal.CorruptWalException;
+import io.tidelog.storage.wal.Ring;
+import io.tidelog.storage.wal.RingReader;
+import io.tidelog.storage.wal.WalLayout;
+import io.tidelog.storage.wal.WalMarkers;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Rebuilds the tails of a fenced WAL from its state ring and from the data frames after the last
+ * descriptors, which are about one segment whatever the backlog. Runs on the worker.
+ */
+final class WalRecovery {
+  /** The end of the data ring, and every tail that has state in the WAL. */
+  record Result(long endPosition, Collection<WalTail> tails) {}
+
+  private static final int READ_PARALLELISM = 8;
+
+  private final BlockVolume volume;
+  private final WalLayout layout;
+  private final Executor worker;
+  private final ClusterView view;
+  private final Map<TailKey, StateRecord.TailSnapshot> snapshots = new LinkedHashMap<>();
+  private final List<StateRecord.BatchDescriptors> descriptors = new ArrayList<>();
+  private final Map<TailKey, WalTail> tails = new LinkedHashMap<>();
+
+  /** The length prefix or the record that the state ring's byte stream is filling. */
+  private ByteBuffer partialField = ByteBuffer.allocate(Integer.BYTES);
+
+  private boolean readingLength = true;
+
+  private WalRecovery(BlockVolume volume, WalLayout layout, Executor worker, ClusterView view) {
+    this.volume = volume;
+    this.layout = layout;
+    this.worker = worker;
+    this.view = view;
+  }
+
+  /** Recovers up to the WAL's committed end, or up to the first hole if it has none. */
+  static CompletableFuture<Result> recoverWal(
+      BlockVolume volume, Wal wal, Executor worker, ClusterView view) {
+    var recovery = new WalRecovery(volume, WalLayout.of(wal), worker, view);
+    return WalMarkers.readMarkers(volume, recovery.layout)
+        .thenCompose(
+            markers ->
+                recovery
+                    .createReader(recovery.layout.stateRing())
+                    .scanFrames(markers.stateStartPosition(), recovery::readStateFrame)
+                    .thenCompose(_ -> recovery.replayBatches(markers, wal.endPosition())));
+  }
+
+  private RingReader createReader(Ring ring) {
+    return new RingReader(volume, ring, worker, READ_PARALLELISM);
+  }
+
+  private void readStateFrame(
+      long position, ByteBuf buffer, int payloadIndex, int payloadSizeBytes) {
+    ByteBuf payload = buffer.slice(payloadIndex, payloadSizeBytes);
+    while (payload.isReadable()) {
+      partialField.put(
+          payload
+              .readSlice(Math.min(payload.readableBytes(), partialField.remaining()))
+              .nioBuffer());
+      if (partialField.hasRemaining()) {
+        return;
+      }
+      int nextSizeBytes = readingLength ? partialField.getInt(0) : Integer.BYTES;
+      if (nextSizeBytes <= 0 || nextSizeBytes > layout.stateRing().getSizeBytes()) {
+        throw new CorruptWalException(
+            "State record of sizeBytes=%d in the frame at position=%d", nextSizeBytes, position);
+      }
+      if (!readingLength) {
+        switch (StateRecord.CODEC.decode(partialField.array())) {
+          case StateRecord.TailSnapshot snapshot -> snapshots.put(snapshot.key(), snapshot);
+          case StateRecord.BatchDescriptors record -> descriptors.add(record);
+        }
+      }
+      partialField = ByteBuffer.allocate(nextSizeBytes);
+      readingLength = !readingLength;
+    }
+  }
+
+  private CompletableFuture<Result> replayBatches(WalMarkers markers, long committedEndPosition) {
+    if (markers.stateStartPosition() > 0 && descriptors.isEmpty()) {
+      throw new CorruptWalException(
+          "No state record at stateStartPosition=%d", markers.stateStartPosition());
+    }
+    snapshots
+        .values()
+        .forEach(snapshot -> tails.put(snapshot.key(), WalTail.fromSnapshot(snapshot)));
+    snapshots.clear();
+    descriptors.forEach(this::replayDescriptors);
+    long scanPosition = descriptors.isEmpty() ? 0 : descriptors.getLast().scanPosition();
+    Ring ring = layout.dataRing();
+    RingReader.FrameVisitor visitor =
+        (position, frame, payloadIndex, payloadSizeBytes) ->
+            DataEntries.visitEntries(
+                frame,
+                payloadIndex,
+                payloadSizeBytes,
+                (key, buffer, index) ->
+                    replayBatch(key, ring.getSegmentNumber(position), buffer, index));
+    CompletableFuture<Long> end =
+        committedEndPosition == Wal.UNKNOWN_END
+            ? createReader(ring).scanFrames(scanPosition, visitor)
+            : createReader(ring)
+                .readFrames(scanPosition, committedEndPosition, visitor)
+                .thenApply(_ -> committedEndPosition);
+    return end.thenApply(
+        endPosition -> {
+          if (endPosition < Math.max(scanPosition, markers.durablePosition())) {
+            throw new CorruptWalException(
+                "endPosition=%d is below scanPosition=%d or durablePosition=%d",
+                endPosition, scanPosition, markers.durablePosition());
+          }
+          tails.values().forEach(tail -> tail.state.confirm(tail.state.getEndOffset()));
+          return new Result(endPosition, tails.values());
+        });
+  }
+
+  private void replayDescriptors(StateRecord.BatchDescriptors record) {
+    ByteBuf entries = Unpooled.wrappedBuffer(record.entries());
+    for (int index = 0;
+        index < entries.writerIndex();
+        index += Integer.BYTES + entries.getInt(index)) {
+      int batchIndex = index + Integer.BYTES + DataEntries.HEADER_SIZE_BYTES;
+      replayBatch(
+          DataEntries.getKey(entries, batchIndex), record.segmentNumber(), entries, batchIndex);
+    }
+  }
+
+  private void replayBatch(TailKey key, long segmentNumber, ByteBuf buffer, int index) {
+    long baseOffset = RecordBatches.getBaseOffset(buffer, index);
+    WalTail tail = tails.get(key);
+    if (tail == null) {
+      // Only a partition's first tail starts without a snapshot. Any other has been released.
+      Topic topic = view.findTopic(key.partitionId());
+      if (key.leaderEpoch() != 0 || baseOffset != 0 || topic == null) {
+        return;
+      }
+      tail =
+          new WalTail(key, PartitionState.createEmpty(0, topic.isInternal()), WalTail.Phase.OPEN);
+      tails.put(key, tail);
+    }
+    if (baseOffset == tail.state.getEndOffset()) {
+      tail.applyBatch(segmentNumber, buffer, index);
+    } else if (baseOffset > tail.state.getEndOffset()) {
+      throw new CorruptWalException(
+          "Batch of %s has baseOffset=%d, expected %d", key, baseOffset, tail.state.getEndOffset());
+    }
+  }
+}

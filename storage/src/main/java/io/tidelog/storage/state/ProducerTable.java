@@ -1,0 +1,309 @@
+package io.tidelog.storage.state;
+
+import io.tidelog.storage.api.AppendResult;
+import io.tidelog.storage.api.ProducerDescription;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.agrona.collections.Hashing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The epoch and the last five batches of each producer of one partition, as fixed-size entries in
+ * one int array: no object per producer, and a snapshot is one copy.
+ *
+ * <p>Time is the seconds for which the partition has had an owner, so a wrong clock expires
+ * nothing.
+ */
+final class ProducerTable {
+  /** The stored form. */
+  record Snapshot(int timeSeconds, long maxExpiredProducerId, byte[] entries) {}
+
+  static final int NO_ENTRY = -1;
+
+  private static final int MAX_BATCH_COUNT = 5;
+
+  // The ints of an entry. A batch is a base offset (2 ints) and an offset count; the newest is
+  // first.
+  private static final int PRODUCER_ID = 0;
+  private static final int EPOCH_AND_FLAGS = 2;
+  private static final int LAST_SEQUENCE = 3;
+  private static final int UPDATE_TIME = 4;
+  private static final int COORDINATOR_EPOCH = 5;
+  private static final int BATCHES = 6;
+  private static final int BATCH_LENGTH = 3;
+  private static final int BATCH_OFFSET_COUNT = 2;
+  private static final int ENTRY_LENGTH = BATCHES + MAX_BATCH_COUNT * BATCH_LENGTH;
+
+  /** Set if the producer resumed after its state expired, so earlier sequences may be missing. */
+  private static final int RESUMED_FLAG = 1 << Short.SIZE;
+
+  private int[] entries = {};
+  private int entryCount;
+
+  /** Open addressing by producer id; a slot is an entry's start plus one. Built on first use. */
+  private int @Nullable [] slots;
+
+  private int timeSeconds;
+  private long maxExpiredProducerId = -1;
+
+  static ProducerTable fromSnapshot(Snapshot snapshot) {
+    var table = new ProducerTable();
+    table.timeSeconds = snapshot.timeSeconds();
+    table.maxExpiredProducerId = snapshot.maxExpiredProducerId();
+    table.entryCount = snapshot.entries().length / Integer.BYTES / ENTRY_LENGTH;
+    table.entries = new int[table.entryCount * ENTRY_LENGTH];
+    ByteBuffer.wrap(snapshot.entries())
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asIntBuffer()
+        .get(table.entries);
+    return table;
+  }
+
+  Snapshot toSnapshot() {
+    var bytes = new byte[getSizeBytes()];
+    ByteBuffer.wrap(bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asIntBuffer()
+        .put(entries, 0, entryCount * ENTRY_LENGTH);
+    return new Snapshot(timeSeconds, maxExpiredProducerId, bytes);
+  }
+
+  int getSizeBytes() {
+    return entryCount * ENTRY_LENGTH * Integer.BYTES;
+  }
+
+  /** Returns the producer's entry, which is valid until the next expiry, or {@link #NO_ENTRY}. */
+  int findEntry(long producerId) {
+    int[] index = slots == null ? buildSlots() : slots;
+    for (int slot = hashProducerId(producerId); ; slot++) {
+      int entry = index[slot & (index.length - 1)] - 1;
+      if (entry == NO_ENTRY || getLong(entry + PRODUCER_ID) == producerId) {
+        return entry;
+      }
+    }
+  }
+
+  short getEpoch(int entry) {
+    return entry == NO_ENTRY ? -1 : (short) entries[entry + EPOCH_AND_FLAGS];
+  }
+
+  int getCoordinatorEpoch(int entry) {
+    return entry == NO_ENTRY ? -1 : entries[entry + COORDINATOR_EPOCH];
+  }
+
+  /** Decides whether a batch of the entry's epoch or a later one may be appended. */
+  void checkSequence(
+      int entry,
+      long producerId,
+      short epoch,
+      int baseSequence,
+      int offsetCount,
+      AppendResult result) {
+    if (entry == NO_ENTRY || epoch > getEpoch(entry)) {
+      boolean accepted =
+          baseSequence == 0 || (entry == NO_ENTRY && producerId <= maxExpiredProducerId);
+      result.set(
+          accepted ? AppendResult.Status.APPENDED : AppendResult.Status.OUT_OF_ORDER_SEQUENCE,
+          -1,
+          0);
+      return;
+    }
+    int sequence = addToSequence(entries[entry + LAST_SEQUENCE], 1);
+    if (baseSequence == sequence) {
+      result.set(AppendResult.Status.APPENDED, -1, 0);
+      return;
+    }
+    int batch = entry + BATCHES;
+    for (;
+        batch < entry + ENTRY_LENGTH && entries[batch + BATCH_OFFSET_COUNT] > 0;
+        batch += BATCH_LENGTH) {
+      sequence = addToSequence(sequence, -entries[batch + BATCH_OFFSET_COUNT]);
+      if (sequence == baseSequence && entries[batch + BATCH_OFFSET_COUNT] == offsetCount) {
+        result.set(AppendResult.Status.DUPLICATE, getLong(batch), 0);
+        return;
+      }
+    }
+    // Sequences wrap, so the batch counts as earlier only if the partition has the offsets for it.
+    int distance = addToSequence(sequence, -baseSequence);
+    boolean storedEarlier =
+        batch > entry + BATCHES
+            && (entries[entry + EPOCH_AND_FLAGS] & RESUMED_FLAG) == 0
+            && baseSequence >= 0
+            && baseSequence < sequence
+            && distance >= offsetCount
+            && distance <= getLong(batch - BATCH_LENGTH);
+    result.set(
+        storedEarlier
+            ? AppendResult.Status.OLD_DUPLICATE
+            : AppendResult.Status.OUT_OF_ORDER_SEQUENCE,
+        -1,
+        0);
+  }
+
+  void recordBatch(
+      long producerId, short epoch, int baseSequence, long baseOffset, int offsetCount) {
+    int entry = updateEntry(producerId, epoch);
+    if (baseSequence != addToSequence(entries[entry + LAST_SEQUENCE], 1)) {
+      Arrays.fill(entries, entry + BATCHES, entry + ENTRY_LENGTH, 0);
+      entries[entry + EPOCH_AND_FLAGS] |= RESUMED_FLAG;
+    }
+    int batch = entry + BATCHES;
+    System.arraycopy(
+        entries, batch, entries, batch + BATCH_LENGTH, (MAX_BATCH_COUNT - 1) * BATCH_LENGTH);
+    setLong(batch, baseOffset);
+    entries[batch + BATCH_OFFSET_COUNT] = offsetCount;
+    entries[entry + LAST_SEQUENCE] = addToSequence(baseSequence, offsetCount - 1);
+  }
+
+  void recordMarker(long producerId, short epoch, int coordinatorEpoch) {
+    int entry = updateEntry(producerId, epoch);
+    entries[entry + COORDINATOR_EPOCH] = coordinatorEpoch;
+  }
+
+  /** Forgets the batches from {@code endOffset}, so that their retries are appended. */
+  void truncate(long endOffset) {
+    for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
+      int batch = entry + BATCHES;
+      while (entries[batch + BATCH_OFFSET_COUNT] > 0 && getLong(batch) >= endOffset) {
+        entries[entry + LAST_SEQUENCE] =
+            addToSequence(entries[entry + LAST_SEQUENCE], -entries[batch + BATCH_OFFSET_COUNT]);
+        System.arraycopy(
+            entries, batch + BATCH_LENGTH, entries, batch, (MAX_BATCH_COUNT - 1) * BATCH_LENGTH);
+        entries[entry + ENTRY_LENGTH - BATCH_LENGTH + BATCH_OFFSET_COUNT] = 0;
+      }
+    }
+  }
+
+  void markAllExpired() {
+    maxExpiredProducerId = Long.MAX_VALUE;
+  }
+
+  void advanceTime(int elapsedSeconds) {
+    timeSeconds += elapsedSeconds;
+  }
+
+  /** Returns the median idle time of the producers, in seconds. */
+  int getMedianIdleSeconds() {
+    int[] idleSeconds =
+        IntStream.range(0, entryCount)
+            .map(index -> getIdleSeconds(index * ENTRY_LENGTH))
+            .sorted()
+            .toArray();
+    return entryCount == 0 ? 0 : idleSeconds[entryCount / 2];
+  }
+
+  /** Removes the producers that have been idle for {@code idleSeconds}, unless retained. */
+  void expireProducers(int idleSeconds, LongPredicate isRetained) {
+    int retainedLength = 0;
+    for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
+      long producerId = getLong(entry + PRODUCER_ID);
+      if (getIdleSeconds(entry) >= idleSeconds && !isRetained.test(producerId)) {
+        maxExpiredProducerId = Math.max(maxExpiredProducerId, producerId);
+        continue;
+      }
+      if (retainedLength != entry) {
+        System.arraycopy(entries, entry, entries, retainedLength, ENTRY_LENGTH);
+      }
+      retainedLength += ENTRY_LENGTH;
+    }
+    if (retainedLength < entryCount * ENTRY_LENGTH) {
+      entries = Arrays.copyOf(entries, retainedLength);
+      entryCount = retainedLength / ENTRY_LENGTH;
+      slots = null;
+    }
+  }
+
+  List<ProducerDescription> describeProducers(
+      long wallTimeMs, LongUnaryOperator getTransactionStartOffset) {
+    List<ProducerDescription> descriptions = new ArrayList<>(entryCount);
+    for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
+      long producerId = getLong(entry + PRODUCER_ID);
+      boolean hasBatch = entries[entry + BATCHES + BATCH_OFFSET_COUNT] > 0;
+      descriptions.add(
+          new ProducerDescription(
+              producerId,
+              getEpoch(entry),
+              hasBatch ? entries[entry + LAST_SEQUENCE] : -1,
+              wallTimeMs - TimeUnit.SECONDS.toMillis(getIdleSeconds(entry)),
+              getCoordinatorEpoch(entry),
+              getTransactionStartOffset.applyAsLong(producerId)));
+    }
+    return descriptions;
+  }
+
+  private int updateEntry(long producerId, short epoch) {
+    int entry = findEntry(producerId);
+    boolean created = entry == NO_ENTRY;
+    if (created) {
+      entry = createEntry(producerId);
+    }
+    if (created || epoch > getEpoch(entry)) {
+      entries[entry + EPOCH_AND_FLAGS] = Short.toUnsignedInt(epoch);
+      entries[entry + LAST_SEQUENCE] = -1;
+      Arrays.fill(entries, entry + BATCHES, entry + ENTRY_LENGTH, 0);
+    }
+    entries[entry + UPDATE_TIME] = timeSeconds;
+    return entry;
+  }
+
+  private int createEntry(long producerId) {
+    int entry = entryCount++ * ENTRY_LENGTH;
+    if (entry == entries.length) {
+      entries = Arrays.copyOf(entries, (entryCount + entryCount / 4 + 3) * ENTRY_LENGTH);
+    }
+    setLong(entry + PRODUCER_ID, producerId);
+    entries[entry + COORDINATOR_EPOCH] = -1;
+    if (slots != null && entryCount * 2 <= slots.length) {
+      insertSlot(slots, entry);
+    } else {
+      slots = null;
+    }
+    return entry;
+  }
+
+  private int[] buildSlots() {
+    var index = new int[Integer.highestOneBit(entryCount + 1) * 4];
+    for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
+      insertSlot(index, entry);
+    }
+    slots = index;
+    return index;
+  }
+
+  private void insertSlot(int[] index, int entry) {
+    int slot = hashProducerId(getLong(entry + PRODUCER_ID));
+    while (index[slot & (index.length - 1)] != 0) {
+      slot++;
+    }
+    index[slot & (index.length - 1)] = entry + 1;
+  }
+
+  private int getIdleSeconds(int entry) {
+    return timeSeconds - entries[entry + UPDATE_TIME];
+  }
+
+  private long getLong(int index) {
+    return (long) entries[index] << Integer.SIZE | Integer.toUnsignedLong(entries[index + 1]);
+  }
+
+  private void setLong(int index, long value) {
+    entries[index] = (int) (value >>> Integer.SIZE);
+    entries[index + 1] = (int) value;
+  }
+
+  private static int hashProducerId(long producerId) {
+    return Hashing.hash(producerId);
+  }
+
+  /** Sequences wrap from 2^31 - 1 to 0. */
+  private static int addToSequence(int sequence, int delta) {
+    return (sequence + delta) & Integer.MAX_VALUE;
+  }
+}
