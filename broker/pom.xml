@@ -84,5 +84,10 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+  <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+      <version>${prometheus.version}</version>
+    </dependency>
   </dependencies>
 </project>

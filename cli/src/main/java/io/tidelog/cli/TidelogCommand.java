@@ -2,6 +2,7 @@ package io.tidelog.cli;
 
 import io.tidelog.bench.checker.CheckCommand;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.command.ConsoleCommand;
 import io.tidelog.cli.command.DownCommand;
 import io.tidelog.cli.command.DrainCommand;
 import io.tidelog.cli.command.FaultCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       FaultCommand.class,
       FaultTestCommand.class,
       CheckCommand.class,
+      ConsoleCommand.class,
       SettingsReference.class
     },
     exitCodeListHeading = "%nExit codes:%n",

@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
     name = "fault",
     description = "Injects a fault into a stand-in service.",
     synopsisSubcommandLabel = "SERVICE",
-    subcommands = ObjectFaultCommand.class)
+    subcommands = {ObjectFaultCommand.class, VolumeFaultCommand.class})
 public final class FaultCommand {}

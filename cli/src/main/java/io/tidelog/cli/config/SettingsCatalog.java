@@ -1,5 +1,7 @@
 package io.tidelog.cli.config;
 
+import io.tidelog.broker.control.ControlSettings;
+import io.tidelog.cli.http.HttpSettings;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.cloud.volume.service.VolumeModelSettings;
@@ -11,6 +13,7 @@ import io.tidelog.controller.ControllerSettings;
 import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.emulator.object.ObjectServiceSettings;
 import io.tidelog.rpc.RpcSettings;
+import io.tidelog.storage.history.HistorySettings;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -42,11 +45,18 @@ public final class SettingsCatalog {
   public static final List<Section> SECTIONS =
       List.of(
           new Section(
-              "All roles", List.of(NodeSettings.class, ProcessSettings.class, RpcSettings.class)),
+              "All roles",
+              List.of(
+                  NodeSettings.class,
+                  ProcessSettings.class,
+                  RpcSettings.class,
+                  HttpSettings.class)),
           new Section(
               "Access to the controllers and the cloud",
               List.of(
                   ControllerClientSettings.class, VolumeSettings.class, ObjectStoreSettings.class)),
+          new Section("Broker: topics, groups and transactions", List.of(ControlSettings.class)),
+          new Section("Broker: objects", List.of(HistorySettings.class)),
           new Section("Controller", List.of(ControllerSettings.class)),
           new Section("Volume service", List.of(VolumeModelSettings.class)),
           new Section("Object service", List.of(ObjectServiceSettings.class)));

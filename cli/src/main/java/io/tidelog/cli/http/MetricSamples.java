@@ -1,8 +1,10 @@
 package io.tidelog.cli.http;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -21,10 +23,60 @@ public record MetricSamples(NavigableMap<String, Double> valueBySeries) {
               int separatorIndex = line.lastIndexOf(' ');
               valueBySeries.put(
                   line.substring(0, separatorIndex),
-                  Double.parseDouble(
-                      line.substring(separatorIndex + 1).replace("Inf", "Infinity")));
+                  parseValue(line.substring(separatorIndex + 1)));
             });
     return new MetricSamples(valueBySeries);
+  }
+
+  /** Adds up equal series. */
+  public static MetricSamples sumAll(Collection<MetricSamples> scrapes) {
+    NavigableMap<String, Double> sums = new TreeMap<>();
+    scrapes.forEach(
+        scrape ->
+            scrape.valueBySeries.forEach(
+                (series, value) -> sums.merge(series, value, Double::sum)));
+    return new MetricSamples(sums);
+  }
+
+  /**
+   * Returns each counter's increase per second since {@code previous}. A decrease counts as a
+   * restart from 0.
+   */
+  public MetricSamples computeRates(MetricSamples previous, double intervalSeconds) {
+    NavigableMap<String, Double> rates = new TreeMap<>(valueBySeries);
+    rates.replaceAll(
+        (series, value) -> {
+          double previousValue = previous.valueBySeries.getOrDefault(series, 0.0);
+          return (value >= previousValue ? value - previousValue : value) / intervalSeconds;
+        });
+    return new MetricSamples(rates);
+  }
+
+  /**
+   * Interpolates within a bucket of a classic histogram, as Prometheus does. Empty without
+   * observations.
+   */
+  public Optional<Double> estimateQuantile(String histogramName, double quantile) {
+    NavigableMap<Double, Double> countByUpperBound = new TreeMap<>();
+    getSeries(histogramName + "_bucket")
+        .forEach(
+            (series, count) ->
+                countByUpperBound.merge(
+                    parseValue(series.replaceFirst(".*\\ble=\"([^\"]+)\".*", "$1")),
+                    count,
+                    Double::sum));
+    double rank = quantile * countByUpperBound.getOrDefault(Double.POSITIVE_INFINITY, 0.0);
+    Map.Entry<Double, Double> lower = Map.entry(0.0, 0.0);
+    for (Map.Entry<Double, Double> upper : countByUpperBound.entrySet()) {
+      if (rank > 0 && upper.getValue() >= rank) {
+        double width = upper.getKey().isInfinite() ? 0 : upper.getKey() - lower.getKey();
+        return Optional.of(
+            lower.getKey()
+                + width * (rank - lower.getValue()) / (upper.getValue() - lower.getValue()));
+      }
+      lower = upper;
+    }
+    return Optional.empty();
   }
 
   /** Returns the series of the metric {@code name}. */
@@ -43,5 +95,9 @@ public record MetricSamples(NavigableMap<String, Double> valueBySeries) {
         .filter(series -> Arrays.stream(labels).allMatch(series.getKey()::contains))
         .mapToDouble(Map.Entry::getValue)
         .sum();
+  }
+
+  private static double parseValue(String text) {
+    return Double.parseDouble(text.replace("Inf", "Infinity"));
   }
 }

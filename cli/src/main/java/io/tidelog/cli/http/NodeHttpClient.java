@@ -2,6 +2,7 @@ package io.tidelog.cli.http;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Address;
+import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -9,9 +10,12 @@ import java.net.Proxy;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import javax.net.ssl.HttpsURLConnection;
 
-/** Reads the health and metrics endpoints of nodes. */
-public final class NodeHttpClient {
+/** Reads the health and metrics endpoints of the node with {@code settings} at {@code address}. */
+public record NodeHttpClient(Settings settings, Address address) {
+  private static final int TIMEOUT_MS = 2000;
+
   /** The outcome of a health check. A refused connection is NOT_READY. */
   public enum Health {
     READY,
@@ -19,13 +23,9 @@ public final class NodeHttpClient {
     NO_ANSWER
   }
 
-  private static final int TIMEOUT_MS = 2000;
-
-  private NodeHttpClient() {}
-
-  public static Health checkHealth(Address address) {
+  public Health checkHealth() {
     try {
-      fetchText(address, "/health");
+      fetchText(HttpEndpoint.HEALTH_PATH);
       return Health.READY;
     } catch (SocketTimeoutException e) {
       return Health.NO_ANSWER;
@@ -34,12 +34,22 @@ public final class NodeHttpClient {
     }
   }
 
-  /** Returns the body of a successful GET request. */
+  public MetricSamples scrapeMetrics() throws IOException {
+    return MetricSamples.parse(fetchText(HttpEndpoint.METRICS_PATH));
+  }
+
   @CanIgnoreReturnValue
-  public static String fetchText(Address address, String path) throws IOException {
+  private String fetchText(String path) throws IOException {
     var connection =
         (HttpURLConnection)
-            URI.create("http://" + address + path).toURL().openConnection(Proxy.NO_PROXY);
+            URI.create(HttpSettings.formatUrl(settings, address, path))
+                .toURL()
+                .openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(HttpTls.createClientContext(settings).getSocketFactory());
+    }
+    connection.setRequestProperty(
+        "Authorization", "Bearer " + settings.get(HttpSettings.READ_TOKEN));
     connection.setConnectTimeout(TIMEOUT_MS);
     connection.setReadTimeout(TIMEOUT_MS);
     try (InputStream body = connection.getInputStream()) {

@@ -1,7 +1,11 @@
 package io.tidelog.cli.local;
 
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.http.HttpSettings;
+import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.rpc.RpcSettings;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Collection;
@@ -9,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,13 +50,13 @@ public record ClusterDefinition(
   public static ClusterDefinition of(
       int basePort, int brokerCount, int controllerCount, Map<String, String> settings) {
     Map<String, String> secrets =
-        Map.of(
-            "cluster.secret",
-            generateSecret(),
-            "object.access.key",
-            generateSecret(),
-            "object.secret.key",
-            generateSecret());
+        Stream.of(
+                RpcSettings.CLUSTER_SECRET,
+                ObjectStoreSettings.ACCESS_KEY,
+                ObjectStoreSettings.SECRET_KEY,
+                HttpSettings.OPERATOR_TOKEN,
+                HttpSettings.READ_TOKEN)
+            .collect(Collectors.toMap(Setting::key, _ -> generateSecret()));
     return new ClusterDefinition(FORMAT_VERSION, basePort, Map.of(), secrets)
         .withNodeCount(Role.VOLUME_SERVICE, 1)
         .withNodeCount(Role.OBJECT_SERVICE, 1)

@@ -7,6 +7,7 @@ import io.tidelog.cli.admin.ProgressReporter;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsCatalog;
+import io.tidelog.cli.http.HttpSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import java.nio.file.Path;
@@ -108,13 +109,13 @@ public final class LocalCluster {
   /** Returns the console of the first running controller. */
   public String getConsoleUrl() {
     List<LocalNode> controllers = getNodes(Role.CONTROLLER);
-    return "http://"
-        + controllers.stream()
+    LocalNode controller =
+        controllers.stream()
             .filter(LocalNode::isRunning)
             .findFirst()
-            .orElse(controllers.getFirst())
-            .getAddress(ProcessSettings.HTTP_PORT)
-        + "/";
+            .orElse(controllers.getFirst());
+    return HttpSettings.formatUrl(
+        controller.getSettings(), controller.getAddress(ProcessSettings.HTTP_PORT), "/");
   }
 
   /**

@@ -85,9 +85,7 @@ public final class LocalNode {
   }
 
   public NodeHttpClient.Health checkHealth() {
-    return isRunning()
-        ? NodeHttpClient.checkHealth(getAddress(ProcessSettings.HTTP_PORT))
-        : NodeHttpClient.Health.NOT_READY;
+    return isRunning() ? createHttpClient().checkHealth() : NodeHttpClient.Health.NOT_READY;
   }
 
   public boolean isReady() {
@@ -95,8 +93,7 @@ public final class LocalNode {
   }
 
   public MetricSamples scrapeMetrics() throws IOException {
-    return MetricSamples.parse(
-        NodeHttpClient.fetchText(getAddress(ProcessSettings.HTTP_PORT), "/metrics"));
+    return createHttpClient().scrapeMetrics();
   }
 
   /** Launches the process unless it is running, and returns without waiting for it. */
@@ -172,6 +169,10 @@ public final class LocalNode {
       throw new OperationException(
           id + " exited. The end of " + getLogFile() + ":\n" + readLogTail());
     }
+  }
+
+  private NodeHttpClient createHttpClient() {
+    return new NodeHttpClient(getSettings(), getAddress(ProcessSettings.HTTP_PORT));
   }
 
   private Map<String, String> getEntries() {

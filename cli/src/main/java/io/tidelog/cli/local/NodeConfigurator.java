@@ -2,6 +2,7 @@ package io.tidelog.cli.local;
 
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.NodeSettings;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,9 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
     Map<String, String> entries = new TreeMap<>();
     entries.put(NodeSettings.NODE_ID.key(), String.valueOf(node.id()));
     getDefaultPorts(node).forEach((key, port) -> entries.put(key, port.toString()));
-    if (node.role() != Role.BROKER) {
+    if (node.role() == Role.BROKER) {
+      entries.put(VolumeSettings.LOCK_DIRECTORY.key(), directory.getNodeDirectory(node).toString());
+    } else {
       entries.put(
           NodeSettings.DATA_DIRECTORY.key(),
           directory.getNodeDirectory(node).resolve("data").toString());

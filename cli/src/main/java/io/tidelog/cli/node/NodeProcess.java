@@ -7,11 +7,14 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.console.LazyConsole;
+import io.tidelog.cli.http.HttpEndpoint;
 import io.tidelog.common.Node;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.object.ObjectServiceNode;
+import io.tidelog.emulator.volume.VolumeServiceNode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +47,9 @@ final class NodeProcess {
     JvmMemoryMetrics.builder().register(registry);
     JvmBufferPoolMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
+    if (role == Role.CONTROLLER) {
+      endpoint.addHandler("/", new LazyConsole(settings));
+    }
     endpoint.start(registry, node::isReady);
     LOGGER.info(
         "Started {} {}: pid={}, http.port={}",
@@ -57,8 +63,8 @@ final class NodeProcess {
 
   private Node startNode(PrometheusRegistry registry) {
     return switch (role) {
-      case BROKER, CONTROLLER, VOLUME_SERVICE ->
-          throw new ConfigurationException("This build has no " + role);
+      case BROKER, CONTROLLER -> throw new ConfigurationException("This build has no " + role);
+      case VOLUME_SERVICE -> VolumeServiceNode.start(settings, registry);
       case OBJECT_SERVICE -> ObjectServiceNode.start(settings, registry);
     };
   }

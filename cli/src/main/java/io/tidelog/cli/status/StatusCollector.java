@@ -60,7 +60,7 @@ public final class StatusCollector {
         cluster.getBootstrap(),
         cluster.getConsoleUrl(),
         nodeFutures.stream().map(CompletableFuture::join).toList(),
-        statusFuture.join().map(StatusCollector::toTotals).orElse(null),
+        statusFuture.join().map(StatusReport.Totals::of).orElse(null),
         usageFuture.join().orElse(null),
         List.copyOf(collector.warnings));
   }
@@ -94,7 +94,7 @@ public final class StatusCollector {
         bootstrap,
         null,
         nodes,
-        toTotals(status),
+        StatusReport.Totals.of(status),
         usageFuture.join().orElse(null),
         List.copyOf(collector.warnings));
   }
@@ -168,16 +168,6 @@ public final class StatusCollector {
     try (var admin = new ObjectServiceAdmin(settings)) {
       return admin.getUsage();
     }
-  }
-
-  private static StatusReport.Totals toTotals(ClusterStatus status) {
-    return new StatusReport.Totals(
-        status.clusterId(),
-        status.topicCount(),
-        status.partitionCount(),
-        status.unavailablePartitionCount(),
-        status.movingPartitionCount(),
-        status.desiredBrokerCount());
   }
 
   private <T> CompletableFuture<Optional<T>> fetchIf(boolean condition, Supplier<T> request) {

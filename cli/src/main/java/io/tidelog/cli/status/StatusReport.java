@@ -3,6 +3,7 @@ package io.tidelog.cli.status;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidelog.cli.config.Role;
 import io.tidelog.emulator.object.ObjectUsage;
+import io.tidelog.metadata.model.ClusterStatus;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,17 @@ public record StatusReport(
       int partitionCount,
       int unavailablePartitionCount,
       int movingPartitionCount,
-      int desiredBrokerCount) {}
+      int desiredBrokerCount) {
+    public static Totals of(ClusterStatus status) {
+      return new Totals(
+          status.clusterId(),
+          status.topicCount(),
+          status.partitionCount(),
+          status.unavailablePartitionCount(),
+          status.movingPartitionCount(),
+          status.desiredBrokerCount());
+    }
+  }
 
   public List<NodeStatus> listNodes(Role role) {
     return nodes.stream().filter(node -> node.role().equals(role.toString())).toList();

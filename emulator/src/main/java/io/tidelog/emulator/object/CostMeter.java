@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tidelog.cloud.object.RequestPrices;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -26,8 +27,6 @@ final class CostMeter {
   }
 
   private static final long FORMAT_VERSION = 1;
-  private static final double USD_PER_WRITE_REQUEST = 0.005 / 1000;
-  private static final double USD_PER_READ_REQUEST = 0.0004 / 1000;
   private static final double USD_PER_MIB_SECOND = 0.023 / 1024 / (30 * 24 * 3600);
 
   private final LongBuffer counters;
@@ -53,8 +52,9 @@ final class CostMeter {
 
   synchronized ObjectUsage getUsage(long objectCount, long storedBytes) {
     double costUsd =
-        (getCount(Counter.PUT_COUNT) + getCount(Counter.LIST_COUNT)) * USD_PER_WRITE_REQUEST
-            + getCount(Counter.GET_COUNT) * USD_PER_READ_REQUEST
+        (getCount(Counter.PUT_COUNT) + getCount(Counter.LIST_COUNT))
+                * RequestPrices.USD_PER_WRITE_REQUEST
+            + getCount(Counter.GET_COUNT) * RequestPrices.USD_PER_READ_REQUEST
             + getCount(Counter.STORED_MIB_SECONDS) * USD_PER_MIB_SECOND;
     return new ObjectUsage(
         getCount(Counter.PUT_COUNT),

@@ -1,0 +1,122 @@
+package io.tidelog.broker.inspection;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicView;
+import io.tidelog.rpc.RpcMethod;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.storage.api.KeyedRecord;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.Log;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+
+/**
+ * Answers the console's RPCs. The answers are for display: they do not prove ownership, so they may
+ * be stale.
+ */
+public final class BrokerInspection {
+  /** Returns the broker's own metrics in Prometheus's text format. */
+  public static final RpcMethod<Void, String> GET_METRICS =
+      new RpcMethod<>("inspection.getMetrics", Void.class, String.class);
+
+  public static final RpcMethod<Void, Offsets> GET_OFFSETS =
+      new RpcMethod<>("inspection.getOffsets", Void.class, Offsets.class);
+
+  /**
+   * The partitions that a broker owns, and the committed offsets of the groups that it coordinates,
+   * by group and partition id.
+   */
+  public record Offsets(
+      Map<Long, OffsetRange> rangeByPartitionId, Map<String, Map<Long, Long>> committedOffsets) {}
+
+  /** The offsets that consumers can read; {@code endOffset} is exclusive. */
+  public record OffsetRange(long startOffset, long endOffset) {}
+
+  private BrokerInspection() {}
+
+  public static void addHandlers(
+      RpcServer server, int brokerId, Log log, PrometheusRegistry registry) {
+    server.addHandler(
+        GET_METRICS, _ -> CompletableFuture.supplyAsync(() -> formatMetrics(registry)));
+    server.addHandler(
+        GET_OFFSETS, _ -> CompletableFuture.supplyAsync(() -> collectOffsets(brokerId, log)));
+  }
+
+  private static String formatMetrics(PrometheusRegistry registry) {
+    var output = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create()
+          .write(output, registry.scrape(name -> name.startsWith("tidelog_")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toString(StandardCharsets.UTF_8);
+  }
+
+  private static Offsets collectOffsets(int brokerId, Log log) {
+    ClusterView view = log.getView();
+    var offsets = new Offsets(new HashMap<>(), new HashMap<>());
+    for (TopicView topicView : view.topicsByNumber().values()) {
+      boolean holdsGroups = topicView.topic().name().equals(Topic.CONSUMER_OFFSETS);
+      for (Partition partition : topicView.partitions()) {
+        if (view.getLeaderId(partition) != brokerId) {
+          continue;
+        }
+        List<KeyedRecord> records;
+        // Locking per partition keeps the data path from waiting for the whole scan.
+        synchronized (log.getLock()) {
+          LeaderPartition leader = log.findPartition(partition.partitionId());
+          if (leader == null) {
+            continue;
+          }
+          offsets
+              .rangeByPartitionId()
+              .put(
+                  partition.partitionId(),
+                  new OffsetRange(leader.getLogStartOffset(), leader.getHighWatermark()));
+          records = holdsGroups ? leader.getKeyedRecords() : List.of();
+        }
+        records.forEach(record -> addCommittedOffset(record, view, offsets));
+      }
+    }
+    return offsets;
+  }
+
+  private static void addCommittedOffset(KeyedRecord record, ClusterView view, Offsets offsets) {
+    if (record.producerId() >= 0 || record.value() == null) {
+      return;
+    }
+    CoordinatorRecord decoded =
+        new GroupCoordinatorRecordSerde()
+            .deserialize(ByteBuffer.wrap(record.key()), ByteBuffer.wrap(record.value()));
+    if (decoded.key() instanceof OffsetCommitKey key
+        && decoded.value().message() instanceof OffsetCommitValue value) {
+      Topic topic = view.topicsByName().get(key.topic());
+      if (topic != null
+          && key.partition() >= 0
+          && key.partition() < topic.partitionCount()
+          && value.offset() >= 0) {
+        offsets
+            .committedOffsets()
+            .computeIfAbsent(key.group(), _ -> new HashMap<>())
+            .put(PartitionIds.of(topic.topicNumber(), key.partition()), value.offset());
+      }
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.tidelog.cli.command;
+
+import io.tidelog.cli.http.HttpSettings;
+import io.tidelog.cli.local.LocalCluster;
+import java.nio.charset.StandardCharsets;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Prints a link that signs in to a local cluster's console. */
+@Command(
+    name = "console",
+    description =
+        "Prints a link to the local cluster's console, with the operator's secret token in it.")
+public final class ConsoleCommand implements Runnable {
+  @Mixin private DirectoryOption directoryOption = new DirectoryOption();
+
+  @Override
+  public void run() {
+    LocalCluster cluster = directoryOption.openCluster();
+    System.out.println(
+        cluster.getConsoleUrl()
+            + "#token="
+            + java.net.URLEncoder.encode(
+                cluster.getClientSettings().get(HttpSettings.OPERATOR_TOKEN),
+                StandardCharsets.UTF_8));
+  }
+}

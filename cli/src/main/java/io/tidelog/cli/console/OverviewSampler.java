@@ -1,0 +1,132 @@
+package io.tidelog.cli.console;
+
+import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.cli.status.StatusCollector;
+import io.tidelog.cli.status.StatusReport;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.model.Wal;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples the brokers on request, and keeps the last five minutes. Nothing runs while no page is
+ * open.
+ */
+final class OverviewSampler {
+  /** Slightly below the page's polling interval. More pages share samples and add no load. */
+  private static final long MIN_INTERVAL_MS = 900;
+
+  /** An average over a longer interval would not describe the present. */
+  private static final long MAX_INTERVAL_MS = 10_000;
+
+  private static final long HISTORY_MS = 300_000;
+  private static final long COST_WINDOW_MS = 60_000;
+
+  record Overview(
+      long timeMs,
+      StatusReport.Totals totals,
+      List<BrokerRow> brokers,
+      List<ClusterStatus.Event> events,
+      List<TrafficSample> samples,
+      @Nullable Double costUsdPerHour) {}
+
+  record BrokerRow(
+      int id,
+      StatusReport.State state,
+      String address,
+      int partitionCount,
+      long bytesInPerSecond,
+      long bytesOutPerSecond,
+      @Nullable Double produceP99Ms,
+      @Nullable Double walUsedFraction,
+      long unuploadedBytes) {}
+
+  private final ConsoleBackend backend;
+  private final InstantSource clock;
+  private final Deque<TrafficSample> samples = new ArrayDeque<>();
+  private Map<Integer, MetricSamples> previousMetrics = Map.of();
+  private @Nullable Overview latest;
+
+  OverviewSampler(ConsoleBackend backend, InstantSource clock) {
+    this.backend = backend;
+    this.clock = clock;
+  }
+
+  synchronized Overview getOverview() {
+    if (latest != null && Math.abs(clock.millis() - latest.timeMs()) < MIN_INTERVAL_MS) {
+      return latest;
+    }
+    ClusterStatus status = backend.describeCluster();
+    long nowMs = clock.millis();
+    Map<Integer, MetricSamples> rates =
+        sampleRates(status, latest == null ? 0 : nowMs - latest.timeMs());
+    if (!rates.isEmpty()) {
+      samples.add(TrafficSample.of(nowMs, MetricSamples.sumAll(rates.values())));
+    }
+    samples.removeIf(sample -> sample.timeMs() < nowMs - HISTORY_MS || sample.timeMs() > nowMs);
+    Map<Integer, Long> walCapacities =
+        status.wals().stream()
+            .map(ClusterStatus.WalStatus::wal)
+            .filter(wal -> wal.phase() == Wal.Phase.OPEN)
+            .collect(Collectors.toMap(Wal::holderBrokerId, Wal::capacityBytes));
+    List<BrokerRow> rows =
+        status.brokers().stream()
+            .map(
+                broker ->
+                    createRow(
+                        broker,
+                        rates.get(broker.broker().brokerId()),
+                        walCapacities.get(broker.broker().brokerId())))
+            .toList();
+    var cost =
+        samples.stream()
+            .filter(sample -> sample.timeMs() >= nowMs - COST_WINDOW_MS)
+            .mapToDouble(TrafficSample::computeCostUsdPerHour)
+            .average();
+    latest =
+        new Overview(
+            nowMs,
+            StatusReport.Totals.of(status),
+            rows,
+            status.events(),
+            List.copyOf(samples),
+            cost.isPresent() ? cost.getAsDouble() : null);
+    return latest;
+  }
+
+  private Map<Integer, MetricSamples> sampleRates(ClusterStatus status, long intervalMs) {
+    Map<Integer, MetricSamples> metrics =
+        backend.fetchMetrics(status.brokers().stream().map(BrokerStatus::broker).toList());
+    Map<Integer, MetricSamples> rates = new HashMap<>();
+    metrics.forEach(
+        (brokerId, current) -> {
+          MetricSamples previous = previousMetrics.get(brokerId);
+          if (previous != null && intervalMs > 0 && intervalMs <= MAX_INTERVAL_MS) {
+            rates.put(brokerId, current.computeRates(previous, intervalMs / 1000.0));
+          }
+        });
+    previousMetrics = metrics;
+    return rates;
+  }
+
+  private static BrokerRow createRow(
+      BrokerStatus status, @Nullable MetricSamples rates, @Nullable Long walCapacityBytes) {
+    return new BrokerRow(
+        status.broker().brokerId(),
+        StatusCollector.getState(status),
+        status.broker().kafkaAddress().toString(),
+        status.partitionCount(),
+        status.bytesInPerSecond(),
+        status.bytesOutPerSecond(),
+        rates == null ? null : TrafficSample.getLatencyMs(rates, 0.99),
+        walCapacityBytes == null ? null : (double) status.walUsedBytes() / walCapacityBytes,
+        status.unuploadedBytes());
+  }
+}

@@ -1,0 +1,83 @@
+import {createElement, createSvgElement} from './dom.js';
+import {formatCount, formatDuration, formatTime} from './format.js';
+
+const MIN_WINDOW_MS = 60_000;
+/** Samples that are further apart are not joined: no page was open in between. */
+const MAX_SAMPLE_GAP_MS = 10_000;
+const AXIS_HEIGHT = 16;
+
+export const EVENT_LABELS = {MOVE: 'move', DRAIN: 'drain', TAKEOVER: 'takeover', EVACUATION: 'evacuation'};
+
+const createLabel = (x, y, anchor, text) => createSvgElement('text', {x, y, 'text-anchor': anchor}, text);
+const createRule = (x1, x2, y) => createSvgElement('line', {x1, x2, y1: y, y2: y});
+
+function roundUpScale(value) {
+  const magnitude = 10 ** Math.floor(Math.log10(value));
+  return magnitude * [1, 2, 4, 6, 8, 10].find(step => step * magnitude >= value);
+}
+
+/** Returns the scale from time to x, and the labels of its axis. */
+function createTimeAxis(firstTimeMs, nowMs, left, right, y, labelCount) {
+  const startMs = Math.min(firstTimeMs, nowMs - MIN_WINDOW_MS);
+  const toX = timeMs => left + (right - left) * (timeMs - startMs) / (nowMs - startMs);
+  const labels = Array.from({length: labelCount}, (_, index) => {
+    const timeMs = startMs + (nowMs - startMs) * index / (labelCount - 1);
+    return createLabel(toX(timeMs), y, {0: 'start', [labelCount - 1]: 'end'}[index] ?? 'middle', formatTime(timeMs));
+  });
+  return {toX, labels};
+}
+
+function splitIntoRuns(samples, field) {
+  const runs = [];
+  for (const sample of samples.filter(sample => sample[field] != null)) {
+    const run = runs.at(-1);
+    if (run && sample.timeMs - run.at(-1).timeMs <= MAX_SAMPLE_GAP_MS) run.push(sample);
+    else runs.push([sample]);
+  }
+  return runs;
+}
+
+/** Draws the latest value and the history of each series, which has a `field`, a `label` and a `color`. */
+export function drawLineChart(container, {samples, timeMs}, series, format) {
+  const [left, right, top, bottom] = [58, container.clientWidth, 8, 104];
+  const highest = Math.max(...series.flatMap(({field}) => samples.map(sample => sample[field] ?? 0)), 0);
+  const maximum = roundUpScale(highest || 1);
+  const toY = value => bottom - (bottom - top) * value / maximum;
+  const {toX, labels} = createTimeAxis(samples[0]?.timeMs ?? timeMs, timeMs, left, right, bottom + AXIS_HEIGHT - 2, 2);
+  const grid = [0, maximum / 2, maximum].flatMap(value =>
+    [createRule(left, right, toY(value)), createLabel(left - 6, toY(value) + 3, 'end', format(value))]);
+  const paths = series.flatMap(({field, color}) => splitIntoRuns(samples, field).flatMap(run => {
+    const line = `M${run.map(sample => `${toX(sample.timeMs)},${toY(sample[field])}`).join('L')}h0`;
+    return [createSvgElement('path', {class: `area ${color}`, d: `${line}V${bottom}H${toX(run[0].timeMs)}Z`}),
+      createSvgElement('path', {class: `line ${color}`, d: line})];
+  }));
+  const legend = series.map(({field, label, color}) => createElement('div', {className: color},
+    createElement('span', {}, label), createElement('strong', {}, format(samples.at(-1)?.[field]))));
+  container.replaceChildren(createElement('div', {className: 'legend'}, ...legend),
+    createSvgElement('svg', {height: bottom + AXIS_HEIGHT, 'aria-hidden': true}, ...grid, ...labels, ...paths));
+}
+
+/** Draws each ownership change as a bar from its start to its end, in the row of its type. */
+export function drawTimeline(container, {events, timeMs}) {
+  const [left, right, rowHeight, minBarWidth, labelWidth] = [74, container.clientWidth, 32, 4, 50];
+  const types = Object.keys(EVENT_LABELS);
+  const bottom = types.length * rowHeight;
+  const firstTimeMs = Math.min(...events.map(event => event.startTimeMs), timeMs);
+  const {toX, labels} = createTimeAxis(firstTimeMs, timeMs, left, right, bottom + AXIS_HEIGHT - 2, 4);
+  const rows = types.flatMap((type, index) => {
+    const y = (index + 0.5) * rowHeight;
+    const shapes = [createRule(left, right, (index + 1) * rowHeight), createLabel(0, y + 4, 'start', EVENT_LABELS[type])];
+    let occupiedX = right;
+    for (const event of events.filter(event => event.type === type).toSorted((a, b) => b.startTimeMs - a.startTimeMs)) {
+      const x = toX(event.startTimeMs);
+      const width = Math.max(minBarWidth, toX(event.startTimeMs + event.durationMs) - x);
+      const duration = formatDuration(event.durationMs);
+      shapes.push(createSvgElement('rect', {class: type, x, y: y - 8, width, height: 16, rx: 2}, createSvgElement('title', {},
+        `${formatTime(event.startTimeMs)}: ${formatCount(event.partitionCount, 'partition')} in ${duration}`)));
+      if (x + width + labelWidth < occupiedX) shapes.push(createLabel(x + width + 4, y + 4, 'start', duration));
+      occupiedX = x;
+    }
+    return shapes;
+  });
+  container.replaceChildren(createSvgElement('svg', {height: bottom + AXIS_HEIGHT, 'aria-hidden': true}, ...rows, ...labels));
+}

@@ -1,0 +1,65 @@
+import {createElement} from './dom.js';
+import {formatInteger} from './format.js';
+
+const MAX_ROW_COUNT = 250;
+
+/**
+ * A sortable table. An update replaces only the cells that changed, so that buttons keep their focus.
+ *
+ * A column has a `title`, and optionally a `field` of the items by which it sorts, a `className`, and
+ * `format(value, item)`, which returns a string or an element.
+ */
+export class Table {
+  #options;
+  #headers;
+  #body = createElement('tbody');
+  #note = createElement('p', {className: 'note'});
+  #rowsByKey = new Map();
+  #items = [];
+
+  /** `options` has `columns`, `getKey(item)`, `emptyText`, `sortField` and `descending`. */
+  constructor(container, options) {
+    this.#options = options;
+    this.#headers = options.columns.map(({title, field, className = ''}) => createElement('th', {className, scope: 'col'},
+      field ? createElement('button', {onclick: () => this.#sortBy(field)}, title) : title));
+    const head = createElement('thead', {}, createElement('tr', {}, ...this.#headers));
+    container.append(createElement('div', {className: 'scroller'}, createElement('table', {}, head, this.#body)), this.#note);
+  }
+
+  setItems(items) {
+    const {columns, getKey, sortField, descending, emptyText} = this.#options;
+    const compare = (left, right) => (left < right ? -1 : Number(left > right));
+    this.#items = items;
+    const shownItems = items
+      .toSorted((left, right) => (descending ? -1 : 1) * compare(left[sortField] ?? -1, right[sortField] ?? -1))
+      .slice(0, MAX_ROW_COUNT);
+    this.#rowsByKey = new Map(shownItems.map(item => [getKey(item), this.#updateRow(item)]));
+    const rows = [...this.#rowsByKey.values()];
+    rows.forEach((row, index) => {
+      if (this.#body.children[index] !== row) this.#body.insertBefore(row, this.#body.children[index] ?? null);
+    });
+    while (this.#body.children.length > rows.length) this.#body.lastChild.remove();
+    columns.forEach(({field}, index) => {
+      this.#headers[index].ariaSort = field === sortField ? (descending ? 'descending' : 'ascending') : null;
+    });
+    const truncationText = items.length > rows.length ? `Showing ${rows.length} of ${formatInteger(items.length)}.` : '';
+    this.#note.textContent = items.length === 0 ? emptyText : truncationText;
+  }
+
+  #sortBy(field) {
+    this.#options.descending = field !== this.#options.sortField || !this.#options.descending;
+    this.#options.sortField = field;
+    this.setItems(this.#items);
+  }
+
+  #updateRow(item) {
+    const {columns, getKey} = this.#options;
+    const row = this.#rowsByKey.get(getKey(item)) ?? createElement('tr', {}, ...columns.map(() => createElement('td')));
+    columns.forEach(({field, className = '', format = String}, index) => {
+      const cell = createElement('td', {className}, format(item[field], item));
+      if (className === 'name') cell.title = item[field];
+      if (!cell.isEqualNode(row.children[index])) row.children[index].replaceWith(cell);
+    });
+    return row;
+  }
+}

@@ -1,0 +1,114 @@
+package io.tidelog.cli.config;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cli.local.ClusterDefinition;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class SettingsOptionsTest {
+  @TempDir Path directory;
+
+  @Test
+  void flagsOverrideTheEnvironmentWhichOverridesTheFile() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("node.properties"), "node.id=1\nrpc.port=1\nhttp.port=1\n");
+    assertEquals(
+        Map.of("node.id", "1", "rpc.port", "2", "http.port", "3"),
+        loadEntries(
+            Map.of("TIDELOG_RPC_PORT", "2", "TIDELOG_HTTP_PORT", "2", "PATH", "/bin"),
+            "--config",
+            file.toString(),
+            "--set",
+            "http.port=3"));
+  }
+
+  @Test
+  void readsAFileThatWindowsSaved() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("node.properties"), "\uFEFFnode.id = 7 \r\n\r\n# comment\r\n");
+    assertEquals(
+        7,
+        new Settings(loadEntries(Map.of(), "--config", file.toString())).get(NodeSettings.NODE_ID));
+  }
+
+  @Test
+  void namesAFileThatCannotBeRead() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("node.properties"), "node.id=7", StandardCharsets.UTF_16);
+    assertRejected("node.properties as a UTF-8", Map.of(), "--config", file.toString());
+    assertRejected("missing", Map.of(), "--config", directory.resolve("missing").toString());
+    assertRejected("exceeds", Map.of(), "--config", "/dev/zero");
+  }
+
+  @Test
+  void suggestsTheKeyThatWasMisspelled() {
+    assertRejected("Did you mean wal.capacity.bytes?", Map.of(), "--set", "wal.capacty.bytes=1");
+    assertRejected("Did you mean wal.capacity.bytes?", Map.of(), "--set", "WAL_CAPACITY=1");
+    assertRejected(
+        "TIDELOG_RPC_PROT: Unknown setting rpc.prot. Did you mean rpc.port?",
+        Map.of("TIDELOG_RPC_PROT", "1"));
+    assertRejected("`tidelog settings`", Map.of(), "--set", "num.network.threads=1");
+  }
+
+  @Test
+  void ignoresAnOrchestratorsVariables() {
+    assertEquals(Map.of(), loadEntries(Map.of("TIDELOG_BROKER_SERVICE_HOST", "x")));
+  }
+
+  @Test
+  void namesAnInvalidValueAndItsRange() {
+    assertRejected(
+        "rpc.port=70000: expected an integer from 1 to 65535", Map.of(), "--set", "rpc.port=70000");
+  }
+
+  @Test
+  void refusesASecretAsAFlagWithoutPrintingIt() {
+    assertFalse(
+        assertRejected("TIDELOG_CLUSTER_SECRET", Map.of(), "--set", "cluster.secret=hunter2")
+            .contains("hunter2"));
+    assertFalse(
+        assertRejected("process list", Map.of(), "--set", "broker/cluster.secret=hunter2")
+            .contains("hunter2"));
+    assertFalse(
+        assertRejected("Did you mean cluster.secret?", Map.of(), "--set", "cluster.secrt=hunter2")
+            .contains("hunter2"));
+  }
+
+  @Test
+  void rejectsAnUnknownScope() {
+    assertRejected("unknown role 'brokers'", Map.of(), "--set", "brokers/log.level=warn");
+  }
+
+  private static Map<String, String> loadEntries(
+      Map<String, String> environment, String... arguments) {
+    return CommandLine.populateCommand(new SettingsOptions(), arguments)
+        .loadEntries(environment, ClusterDefinition::removeScope);
+  }
+
+  @CanIgnoreReturnValue
+  private static String assertRejected(
+      String expectedText, Map<String, String> environment, String... arguments) {
+    String message =
+        assertThrows(ConfigurationException.class, () -> loadEntries(environment, arguments))
+            .getMessage();
+    assertTrue(message.contains(expectedText), message);
+    return message;
+  }
+}

@@ -1,0 +1,89 @@
+package io.tidelog.cli.local;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.config.SettingsCatalog;
+import io.tidelog.common.settings.ConfigurationException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class NodeConfiguratorTest {
+  private static final ClusterDirectory DIRECTORY = new ClusterDirectory(Path.of("/cluster"));
+
+  @Test
+  void theLargestClusterUsesDistinctPortsWithinItsRange() {
+    ClusterDefinition definition = ClusterDefinition.of(9092, 1, 1, Map.of());
+    for (Role role : Role.values()) {
+      definition = definition.withNodeCount(role, PortLayout.getMaxNodeCount(role));
+    }
+    var configurator = new NodeConfigurator(DIRECTORY, definition);
+    List<Integer> ports =
+        definition.listNodes().stream()
+            .flatMap(node -> configurator.getDefaultPorts(node).values().stream())
+            .filter(port -> port != 9092)
+            .toList();
+    assertEquals(ports.size(), Set.copyOf(ports).size());
+    assertTrue(ports.stream().allMatch(port -> port > 9092 && port <= 9092 + 999), ports::toString);
+  }
+
+  @Test
+  void theNarrowestScopeApplies() {
+    var configurator =
+        new NodeConfigurator(
+            DIRECTORY,
+            ClusterDefinition.of(
+                9092,
+                13,
+                1,
+                Map.of(
+                    "log.level",
+                    "warn",
+                    "broker/log.level",
+                    "debug",
+                    "broker-1/log.level",
+                    "trace")));
+    assertEquals(
+        List.of("warn", "debug", "trace"),
+        Stream.of(
+                new NodeId(Role.CONTROLLER, 0),
+                new NodeId(Role.BROKER, 12),
+                new NodeId(Role.BROKER, 1))
+            .map(node -> configurator.getNodeEntries(node).get("log.level"))
+            .toList());
+  }
+
+  @Test
+  void everyDerivedSettingIsValid() {
+    ClusterDefinition definition =
+        ClusterDefinition.of(9092, 1, 3, AutoscaleRange.parse("1:4").toSettings());
+    var configurator = new NodeConfigurator(DIRECTORY, definition);
+    definition
+        .listNodes()
+        .forEach(
+            node ->
+                configurator
+                    .getNodeEntries(node)
+                    .forEach(
+                        (key, value) ->
+                            SettingsCatalog.validateEntry(key, value, node.toString())));
+    assertTrue(
+        configurator
+            .getNodeEntries(new NodeId(Role.CONTROLLER, 0))
+            .get("autoscale.provisioner.command")
+            .contains(",scale,"));
+  }
+
+  @Test
+  void rejectsAnInvalidAutoscaleRange() {
+    for (String text : List.of("3", "0:3", "4:3", "1:999", "a:b")) {
+      assertThrows(ConfigurationException.class, () -> AutoscaleRange.parse(text), text);
+    }
+  }
+}
