@@ -11,6 +11,7 @@ import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.ControllerSettings;
 import io.tidelog.controller.client.ControllerClientSettings;
+import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.emulator.object.ObjectServiceSettings;
 import io.tidelog.rpc.RpcSettings;
 import io.tidelog.storage.history.HistorySettings;
@@ -57,7 +58,7 @@ public final class SettingsCatalog {
                   ControllerClientSettings.class, VolumeSettings.class, ObjectStoreSettings.class)),
           new Section("Broker: topics, groups and transactions", List.of(ControlSettings.class)),
           new Section("Broker: objects", List.of(HistorySettings.class)),
-          new Section("Controller", List.of(ControllerSettings.class)),
+          new Section("Controller", List.of(ControllerSettings.class, SupervisorSettings.class)),
           new Section("Volume service", List.of(VolumeModelSettings.class)),
           new Section("Object service", List.of(ObjectServiceSettings.class)));
 
