@@ -1,0 +1,160 @@
+package io.tidelog.broker;
+
+import static io.tidelog.common.Invariants.checkState;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.discovery.ApiVersionsHandler;
+import io.tidelog.broker.discovery.MetadataHandler;
+import io.tidelog.broker.discovery.UnresponsiveBrokerDetector;
+import io.tidelog.broker.fetch.FetchService;
+import io.tidelog.broker.fetch.ListOffsetsHandler;
+import io.tidelog.broker.fetch.OffsetForLeaderEpochHandler;
+import io.tidelog.broker.network.ApiEndpoint;
+import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.network.EncodingHandler;
+import io.tidelog.broker.network.HandlerProcessor;
+import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.network.SocketServer;
+import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.broker.partition.TrafficMetrics;
+import io.tidelog.broker.produce.ProduceService;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.PartitionLoad;
+import io.tidelog.storage.api.Log;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * The broker's Kafka port. Produce and Fetch run on the event loop of their connection; every other
+ * API runs on one handler thread. Thread-safe.
+ */
+public final class KafkaListener implements AutoCloseable {
+  private static final int WORKER_COUNT = 2;
+
+  private final ExecutorService handlerThread =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("kafka-handler", true));
+  private final ExecutorService workers =
+      Executors.newFixedThreadPool(WORKER_COUNT, new DefaultThreadFactory("kafka-worker", true));
+  private final Map<ApiKeys, ApiEndpoint> endpoints = new EnumMap<>(ApiKeys.class);
+  private final Log log;
+  private final PartitionDirectory directory;
+  private final MetadataHandler metadataHandler;
+  private final SocketServer server;
+
+  /** Binds the port, and so must not run on an event loop. {@code apis} must be complete. */
+  public KafkaListener(
+      Settings settings,
+      EventLoopGroup eventLoops,
+      Log log,
+      ApiRegistry apis,
+      PrometheusRegistry metrics) {
+    this.log = log;
+    int brokerId = settings.get(NodeSettings.NODE_ID);
+    server = new SocketServer(settings, eventLoops, endpoints, metrics);
+    metadataHandler = new MetadataHandler(log::getView, apis.getTopicCreator(), handlerThread);
+    var traffic = new TrafficMetrics(log.getLock(), metrics);
+    synchronized (log.getLock()) {
+      directory =
+          new PartitionDirectory(log, brokerId, settings.get(ListenerSettings.PAUSE_MAX_MS));
+      var produceService =
+          new ProduceService(settings, directory, apis.getTransactionVerifier(), workers, traffic);
+      endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint());
+      endpoints.put(ApiKeys.FETCH, new FetchService(settings, directory, traffic).getEndpoint());
+      log.addListener(produceService);
+      log.addListener(directory);
+      log.addListener(
+          new UnresponsiveBrokerDetector(
+              brokerId,
+              log.getView(),
+              () ->
+                  server.forEachConnection(
+                      connection -> {
+                        connection.getClient().noteUnresponsiveBroker();
+                        connection.wakeUp();
+                      })));
+      log.addListener(
+          new Log.Listener() {
+            @Override
+            public void onFenced() {
+              server.forEachConnection(connection -> connection.close("this broker was fenced"));
+            }
+          });
+    }
+    addEndpoint(
+        ApiKeys.API_VERSIONS,
+        0,
+        5,
+        new ApiVersionsHandler(endpoints, apis.getFeatureLevels(), log::getView, brokerId));
+    addEndpoint(ApiKeys.METADATA, 0, 13, metadataHandler);
+    addEndpoint(
+        ApiKeys.LIST_OFFSETS,
+        1,
+        11,
+        EncodingHandler.adapt(new ListOffsetsHandler(directory, handlerThread), handlerThread));
+    addEndpoint(
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+        2,
+        4,
+        EncodingHandler.adapt(
+            new OffsetForLeaderEpochHandler(directory, handlerThread), handlerThread));
+    apis.getRegistrations()
+        .forEach(
+            (apiKey, api) ->
+                addEndpoint(
+                    apiKey,
+                    api.minVersion(),
+                    api.maxVersion(),
+                    EncodingHandler.adapt(api.handler(), handlerThread)));
+  }
+
+  /**
+   * Starts accepting connections. Call it once, when the view lists this broker.
+   *
+   * @return a future that fails with a ConfigurationException if the bootstrap port is in use
+   */
+  public CompletableFuture<Void> start() {
+    return CompletableFuture.runAsync(server::start, handlerThread);
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  /** Returns the recent traffic of the owned partitions that clients have used. */
+  public List<PartitionLoad> getPartitionLoads() {
+    synchronized (log.getLock()) {
+      return directory.getLoads();
+    }
+  }
+
+  /**
+   * Closes all connections. Must not run on an event loop, or after the event loops have stopped.
+   */
+  @Override
+  public void close() {
+    server.close();
+    handlerThread.execute(metadataHandler::close);
+    handlerThread.shutdown();
+    workers.shutdown();
+  }
+
+  private void addEndpoint(
+      ApiKeys apiKey, int minVersion, int maxVersion, EncodingHandler handler) {
+    ApiEndpoint previous =
+        endpoints.put(
+            apiKey,
+            new ApiEndpoint(
+                (short) minVersion,
+                (short) maxVersion,
+                connection -> new HandlerProcessor(connection, handler, handlerThread)));
+    checkState(previous == null, "%s has two handlers", apiKey);
+  }
+}

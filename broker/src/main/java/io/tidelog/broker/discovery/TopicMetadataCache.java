@@ -1,0 +1,142 @@
+package io.tidelog.broker.discovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.tidelog.broker.protocol.ClusterNodes;
+import io.tidelog.broker.protocol.Messages;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicView;
+import io.tidelog.metadata.model.Wal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoded topics of Metadata responses for one version. A topic is encoded again only after it
+ * or one of its leaders has changed. Holds at most two copies of a full response. Confined to the
+ * handler thread.
+ */
+@SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
+final class TopicMetadataCache {
+  private record EncodedTopic(TopicView source, byte[] bytes) {}
+
+  private final short version;
+  private final Map<Integer, EncodedTopic> topicsByNumber = new HashMap<>();
+  private ClusterView view = ClusterView.EMPTY;
+  private Map<Long, Integer> leadersByWal = Map.of();
+  private @Nullable ByteBuf allTopics;
+
+  TopicMetadataCache(short version) {
+    this.version = version;
+  }
+
+  /** Drops what {@code newView} makes obsolete. */
+  void setView(ClusterView newView) {
+    if (newView.wals() != view.wals() || newView.brokers() != view.brokers()) {
+      Map<Long, Integer> newLeaders = getLeadersByWal(newView);
+      if (!newLeaders.equals(leadersByWal)) {
+        leadersByWal = newLeaders;
+        topicsByNumber.clear();
+        releaseAllTopics();
+      }
+    }
+    if (newView.topicsByNumber() != view.topicsByNumber()) {
+      topicsByNumber
+          .entrySet()
+          .removeIf(
+              entry -> entry.getValue().source() != newView.topicsByNumber().get(entry.getKey()));
+      releaseAllTopics();
+    }
+    view = newView;
+  }
+
+  /** Returns the encoding of a topic of the current view. */
+  byte[] getTopic(int topicNumber) {
+    return topicsByNumber
+        .computeIfAbsent(
+            topicNumber, _ -> encodeTopic(requireNonNull(view.topicsByNumber().get(topicNumber))))
+        .bytes();
+  }
+
+  /** Returns every topic, in memory that concurrent responses share. The caller releases it. */
+  ByteBuf getAllTopics() {
+    if (allTopics == null) {
+      List<byte[]> topics = view.topicsByNumber().keySet().stream().map(this::getTopic).toList();
+      allTopics =
+          ByteBufAllocator.DEFAULT.directBuffer(
+              topics.stream().mapToInt(bytes -> bytes.length).sum());
+      topics.forEach(allTopics::writeBytes);
+    }
+    return allTopics.retainedDuplicate();
+  }
+
+  byte[] encodeError(@Nullable String name, Uuid topicId, Errors error) {
+    return encode(
+        new MetadataResponseTopic().setName(name).setTopicId(topicId).setErrorCode(error.code()));
+  }
+
+  void releaseAllTopics() {
+    if (allTopics != null) {
+      allTopics.release();
+      allTopics = null;
+    }
+  }
+
+  private EncodedTopic encodeTopic(TopicView source) {
+    Topic topic = source.topic();
+    var message =
+        new MetadataResponseTopic()
+            .setName(topic.name())
+            .setIsInternal(topic.isInternal())
+            .setTopicId(
+                new Uuid(
+                    topic.topicId().getMostSignificantBits(),
+                    topic.topicId().getLeastSignificantBits()));
+    for (Partition partition : source.partitions()) {
+      int leaderId = leadersByWal.getOrDefault(partition.walEpoch(), Broker.NO_BROKER);
+      List<Integer> replicas = leaderId == Broker.NO_BROKER ? List.of() : List.of(leaderId);
+      message
+          .partitions()
+          .add(
+              new MetadataResponsePartition()
+                  .setErrorCode(
+                      (replicas.isEmpty() ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
+                  .setPartitionIndex(PartitionIds.getPartitionIndex(partition.partitionId()))
+                  .setLeaderId(leaderId)
+                  .setLeaderEpoch(partition.leaderEpoch())
+                  .setReplicaNodes(replicas)
+                  .setIsrNodes(replicas));
+    }
+    return new EncodedTopic(source, encode(message));
+  }
+
+  private byte[] encode(MetadataResponseTopic message) {
+    return ByteBufUtil.getBytes(Messages.encode(message, version));
+  }
+
+  /** Returns the WALs that a listed broker can write or is handing off. */
+  private static Map<Long, Integer> getLeadersByWal(ClusterView view) {
+    Set<Integer> brokerIds =
+        ClusterNodes.listBrokers(view).stream().map(Broker::brokerId).collect(Collectors.toSet());
+    return view.wals().values().stream()
+        .filter(
+            wal ->
+                (wal.phase() == Wal.Phase.OPEN || wal.phase() == Wal.Phase.RETIRED)
+                    && brokerIds.contains(wal.holderBrokerId()))
+        .collect(Collectors.toMap(Wal::walEpoch, Wal::holderBrokerId));
+  }
+}

@@ -1,0 +1,55 @@
+package io.tidelog.broker.fetch;
+
+import io.tidelog.broker.protocol.WireReader;
+
+/** The fields of a Fetch request that precede its topics. Reused by one connection. */
+final class FetchRequest {
+  static final short MIN_VERSION = 4;
+  static final short MAX_VERSION = 18;
+  static final short FIRST_LOG_START_OFFSET_VERSION = 5;
+  static final short FIRST_SESSION_VERSION = 7;
+  static final short FIRST_LEADER_EPOCH_VERSION = 9;
+  static final short FIRST_READ_REPLICA_VERSION = 11;
+  static final short FIRST_FLEXIBLE_VERSION = 12;
+  static final short FIRST_HINT_VERSION = 16;
+
+  /** The session epoch of a full request that wants a new session. */
+  static final int INITIAL_EPOCH = 0;
+
+  /** The session epoch of a full request that wants none. */
+  static final int FINAL_EPOCH = -1;
+
+  private static final short LAST_REPLICA_ID_VERSION = 14;
+  private static final byte READ_COMMITTED = 1;
+
+  short version;
+  int correlationId;
+  int maxWaitMs;
+  int minBytes;
+  int maxBytes;
+  boolean readCommitted;
+  int sessionId;
+  int sessionEpoch;
+
+  void parse(short version, int correlationId, WireReader reader, int brokerMaxBytes) {
+    this.version = version;
+    this.correlationId = correlationId;
+    reader.skipNullableString();
+    reader.setFlexible(version >= FIRST_FLEXIBLE_VERSION);
+    reader.skipTaggedFields();
+    if (version <= LAST_REPLICA_ID_VERSION) {
+      reader.skipBytes(Integer.BYTES);
+    }
+    maxWaitMs = reader.readInt();
+    minBytes = reader.readInt();
+    maxBytes = Math.clamp(reader.readInt(), 0, brokerMaxBytes);
+    readCommitted = reader.readByte() == READ_COMMITTED;
+    sessionId = version >= FIRST_SESSION_VERSION ? reader.readInt() : 0;
+    sessionEpoch = version >= FIRST_SESSION_VERSION ? reader.readInt() : FINAL_EPOCH;
+  }
+
+  /** Returns whether the request, and so its response, lists every partition. */
+  boolean isFull() {
+    return sessionEpoch == INITIAL_EPOCH || sessionEpoch == FINAL_EPOCH;
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidelog.broker.fetch;
+
+import io.tidelog.broker.network.ApiEndpoint;
+import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.broker.partition.TrafficMetrics;
+import io.tidelog.broker.protocol.MalformedRequestException;
+import io.tidelog.common.settings.Settings;
+
+/** Fetch: the state that all connections share. Guarded by the log's lock. */
+public final class FetchService {
+  /** About 150 MB of heap. */
+  private static final int MAX_ENTRY_COUNT = 1 << 20;
+
+  final PartitionDirectory directory;
+  final TrafficMetrics metrics;
+  final int maxResponseBytes;
+  private final FetchPacer pacer;
+  private int lastSessionId;
+  private int entryCount;
+
+  public FetchService(Settings settings, PartitionDirectory directory, TrafficMetrics metrics) {
+    this.directory = directory;
+    this.metrics = metrics;
+    maxResponseBytes = settings.get(ListenerSettings.FETCH_MAX_BYTES);
+    pacer = new FetchPacer(settings.get(ListenerSettings.FETCH_PACING_MAX_MS), System.nanoTime());
+  }
+
+  public ApiEndpoint getEndpoint() {
+    return new ApiEndpoint(
+        FetchRequest.MIN_VERSION,
+        FetchRequest.MAX_VERSION,
+        connection -> new FetchProcessor(this, connection));
+  }
+
+  int allocateSessionId() {
+    lastSessionId = lastSessionId % Integer.MAX_VALUE + 1;
+    return lastSessionId;
+  }
+
+  void reserveEntry() {
+    if (entryCount == MAX_ENTRY_COUNT) {
+      throw new MalformedRequestException(
+          "The connections of this broker already fetch "
+              + MAX_ENTRY_COUNT
+              + " partitions in total");
+    }
+    entryCount++;
+  }
+
+  void releaseEntry() {
+    entryCount--;
+  }
+
+  long getReleaseTimeNs(long lastResponseNs, long nowNs) {
+    return pacer.getReleaseTimeNs(lastResponseNs, nowNs, metrics.getBatchCount());
+  }
+}

@@ -1,0 +1,207 @@
+package io.tidelog.broker.fetch;
+
+import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.partition.WireTopic;
+import io.tidelog.broker.protocol.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * The partitions that one connection fetches. The entries outlive requests even if the client uses
+ * no session, so that subscriptions and cold reads do too. A response looks only at the candidates,
+ * which are the entries that the client or the log changed. Guarded by the log's lock.
+ */
+final class FetchSession {
+  private static final int MAX_ENTRY_COUNT = 1 << 16;
+  private static final int NO_LEADER_EPOCH = -1;
+
+  /** The memory of cold reads that are running or not yet sent. */
+  long coldBytes;
+
+  private final FetchService service;
+  private final Connection connection;
+  private final Long2ObjectHashMap<FetchEntry> entries = new Long2ObjectHashMap<>();
+  private final ArrayList<FetchEntry> candidates = new ArrayList<>();
+  private final ArrayList<FetchEntry> servedCandidates = new ArrayList<>();
+  private int sessionId;
+  private int nextEpoch;
+  private int fullRequestNumber;
+  private boolean wakeUpOnChange;
+
+  FetchSession(FetchService service, Connection connection) {
+    this.service = service;
+    this.connection = connection;
+  }
+
+  /** Returns the session's id, or 0 if the client has none. */
+  int getSessionId() {
+    return sessionId;
+  }
+
+  /** Makes the client's next incremental request fail, so that it lists its partitions again. */
+  void invalidate() {
+    nextEpoch = FetchRequest.FINAL_EPOCH;
+  }
+
+  boolean isNextEpoch(int epoch) {
+    return epoch == nextEpoch;
+  }
+
+  List<FetchEntry> getCandidates() {
+    return candidates;
+  }
+
+  void addCandidate(FetchEntry entry) {
+    if (!entry.candidate) {
+      entry.candidate = true;
+      candidates.add(entry);
+    }
+  }
+
+  void setWakeUpOnChange(boolean wakeUpOnChange) {
+    this.wakeUpOnChange = wakeUpOnChange;
+  }
+
+  void signalChange() {
+    if (wakeUpOnChange) {
+      wakeUpOnChange = false;
+      connection.wakeUp();
+    }
+  }
+
+  /** Replaces the partitions with those of a full request, which become candidates in its order. */
+  void applyFullRequest(FetchRequest request, WireReader reader) {
+    candidates.forEach(entry -> entry.candidate = false);
+    candidates.clear();
+    fullRequestNumber++;
+    boolean allKnown = readPartitions(request, reader);
+    if (!allKnown || entries.size() > candidates.size()) {
+      List.copyOf(entries.values()).stream()
+          .filter(entry -> entry.fullRequestNumber != fullRequestNumber)
+          .forEach(this::removeEntry);
+    }
+    // A session cannot hold unknown partitions, and its client would not list them again.
+    sessionId =
+        request.sessionEpoch == FetchRequest.INITIAL_EPOCH && allKnown
+            ? service.allocateSessionId()
+            : 0;
+    nextEpoch = 1;
+  }
+
+  /**
+   * Returns false if the request adds an unknown partition, which only a full request can report.
+   */
+  boolean applyIncrementalRequest(FetchRequest request, WireReader reader) {
+    nextEpoch = nextEpoch == Integer.MAX_VALUE ? 1 : nextEpoch + 1;
+    if (!readPartitions(request, reader)) {
+      invalidate();
+      return false;
+    }
+    boolean anyRemoved = false;
+    for (int topicCount = reader.readCount(MAX_ENTRY_COUNT); topicCount > 0; topicCount--) {
+      WireTopic topic = service.directory.getTopics().readTopic(reader, request.version);
+      for (int partitionCount = reader.readCount(MAX_ENTRY_COUNT);
+          partitionCount > 0;
+          partitionCount--) {
+        FetchEntry entry = entries.get(topic.getPartitionId(reader.readInt()));
+        if (entry != null) {
+          removeEntry(entry);
+          anyRemoved = true;
+        }
+      }
+      reader.skipTaggedFields();
+    }
+    if (anyRemoved) {
+      candidates.removeIf(entry -> entry.removed);
+    }
+    return true;
+  }
+
+  /**
+   * Records that the evaluated candidates were sent. Those that got records move to the end, so
+   * that a size limit starves no partition.
+   */
+  void commitResponse() {
+    int keptCount = 0;
+    for (int index = 0; index < candidates.size(); index++) {
+      FetchEntry entry = candidates.get(index);
+      entry.markAsSent();
+      if (entry.recordBytes > 0) {
+        servedCandidates.add(entry);
+      } else if (entry.unsettled) {
+        candidates.set(keptCount++, entry);
+      } else {
+        entry.candidate = false;
+      }
+    }
+    for (int index = 0; index < servedCandidates.size(); index++) {
+      candidates.set(keptCount++, servedCandidates.get(index));
+    }
+    servedCandidates.clear();
+    while (candidates.size() > keptCount) {
+      candidates.removeLast();
+    }
+  }
+
+  void discardColdReads() {
+    candidates.forEach(FetchEntry::discardColdRead);
+  }
+
+  void close() {
+    List.copyOf(entries.values()).forEach(this::removeEntry);
+    candidates.clear();
+  }
+
+  /** Returns whether every partition exists. */
+  private boolean readPartitions(FetchRequest request, WireReader reader) {
+    boolean allKnown = true;
+    int remainingCount = MAX_ENTRY_COUNT;
+    for (int topicCount = reader.readCount(MAX_ENTRY_COUNT); topicCount > 0; topicCount--) {
+      WireTopic topic = service.directory.getTopics().readTopic(reader, request.version);
+      for (int partitionCount = reader.readCount(remainingCount);
+          partitionCount > 0;
+          partitionCount--) {
+        FetchEntry entry = findOrAddEntry(topic, reader.readInt());
+        readPosition(entry, request.version, reader);
+        entry.fullRequestNumber = fullRequestNumber;
+        addCandidate(entry);
+        allKnown &= entry.partitionId >= 0;
+        remainingCount--;
+      }
+      reader.skipTaggedFields();
+    }
+    return allKnown;
+  }
+
+  private static void readPosition(FetchEntry entry, short version, WireReader reader) {
+    entry.expectedLeaderEpoch =
+        version >= FetchRequest.FIRST_LEADER_EPOCH_VERSION ? reader.readInt() : NO_LEADER_EPOCH;
+    entry.setFetchOffset(reader.readLong());
+    // Only replicas set the last fetched epoch and the log start offset.
+    reader.skipBytes(
+        (reader.isFlexible() ? Integer.BYTES : 0)
+            + (version >= FetchRequest.FIRST_LOG_START_OFFSET_VERSION ? Long.BYTES : 0));
+    entry.maxBytes = Math.max(0, reader.readInt());
+    reader.skipTaggedFields();
+  }
+
+  private FetchEntry findOrAddEntry(WireTopic topic, int partitionIndex) {
+    FetchEntry entry = entries.get(topic.getPartitionId(partitionIndex));
+    if (entry == null) {
+      entry = new FetchEntry(this, topic, partitionIndex);
+      if (entry.partitionId >= 0) {
+        service.reserveEntry();
+        entries.put(entry.partitionId, entry);
+      }
+    }
+    return entry;
+  }
+
+  private void removeEntry(FetchEntry entry) {
+    entries.remove(entry.partitionId);
+    service.releaseEntry();
+    entry.setPartition(null);
+    entry.removed = true;
+  }
+}

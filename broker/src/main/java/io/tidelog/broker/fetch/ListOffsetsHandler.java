@@ -1,0 +1,123 @@
+package io.tidelog.broker.fetch;
+
+import io.tidelog.broker.network.ApiHandler;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.TimestampedOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** ListOffsets, from the confirmed records only. */
+public final class ListOffsetsHandler implements ApiHandler {
+  private static final short FIRST_LEADER_EPOCH_VERSION = 4;
+
+  /** The first version that allows each special timestamp. */
+  private static final Map<Long, Integer> FIRST_VERSIONS =
+      Map.of(
+          ListOffsetsRequest.LATEST_TIMESTAMP,
+          1,
+          ListOffsetsRequest.EARLIEST_TIMESTAMP,
+          1,
+          ListOffsetsRequest.MAX_TIMESTAMP,
+          7,
+          ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP,
+          8,
+          ListOffsetsRequest.LATEST_TIERED_TIMESTAMP,
+          9,
+          ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP,
+          11);
+
+  private final OffsetLookups lookups;
+
+  public ListOffsetsHandler(PartitionDirectory directory, Executor executor) {
+    lookups = new OffsetLookups(directory, executor);
+  }
+
+  @Override
+  public CompletableFuture<ListOffsetsResponseData> handle(KafkaRequest request) {
+    ListOffsetsRequest body = request.getBody(ListOffsetsRequest.class);
+    boolean readCommitted = body.data().isolationLevel() == IsolationLevel.READ_COMMITTED.id();
+    var response = new ListOffsetsResponseData();
+    List<OffsetLookups.Query> queries = new ArrayList<>();
+    List<ListOffsetsPartitionResponse> results = new ArrayList<>();
+    for (var topic : body.topics()) {
+      var topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
+      response.topics().add(topicResponse);
+      for (var partition : topic.partitions()) {
+        var result =
+            new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
+        topicResponse.partitions().add(result);
+        long timestamp = partition.timestamp();
+        if (body.duplicatePartitions()
+            .contains(new TopicPartition(topic.name(), partition.partitionIndex()))) {
+          result.setErrorCode(Errors.INVALID_REQUEST.code());
+        } else if (timestamp < 0
+            && request.getVersion() < FIRST_VERSIONS.getOrDefault(timestamp, Integer.MAX_VALUE)) {
+          result.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+        } else {
+          queries.add(
+              new OffsetLookups.Query(
+                  topic.name(),
+                  partition.partitionIndex(),
+                  partition.currentLeaderEpoch(),
+                  leader -> findOffset(leader, timestamp, readCommitted)));
+          results.add(result);
+        }
+      }
+    }
+    return lookups
+        .answerQueries(queries)
+        .thenApply(
+            answers -> {
+              for (int index = 0; index < answers.size(); index++) {
+                TimestampedOffset value = answers.get(index).value();
+                results
+                    .get(index)
+                    .setErrorCode(answers.get(index).error().code())
+                    .setOffset(value.offset())
+                    .setTimestamp(value.timestamp())
+                    .setLeaderEpoch(
+                        request.getVersion() >= FIRST_LEADER_EPOCH_VERSION
+                            ? value.leaderEpoch()
+                            : -1);
+              }
+              return response;
+            });
+  }
+
+  private static CompletableFuture<TimestampedOffset> findOffset(
+      LeaderPartition leader, long timestamp, boolean readCommitted) {
+    long endOffset = readCommitted ? leader.getLastStableOffset() : leader.getHighWatermark();
+    if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
+      return (timestamp >= 0 ? leader.findOffset(timestamp) : leader.findMaxTimestamp())
+          .thenApply(
+              found ->
+                  found
+                      .filter(value -> value.offset() < endOffset)
+                      .orElse(OffsetLookups.NOT_FOUND));
+    }
+    TimestampedOffset value = OffsetLookups.NOT_FOUND;
+    if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
+      value =
+          new TimestampedOffset(
+              endOffset, -1, endOffset == leader.getHighWatermark() ? leader.getLeaderEpoch() : 0);
+    } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
+        || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
+      // Clients order positions by epoch first, so the epoch must not exceed that of the next
+      // record.
+      value = new TimestampedOffset(leader.getLogStartOffset(), -1, 0);
+    }
+    return CompletableFuture.completedFuture(value);
+  }
+}

@@ -1,0 +1,71 @@
+package io.tidelog.broker.fetch;
+
+import io.tidelog.broker.network.ApiHandler;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.TimestampedOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+
+/**
+ * OffsetForLeaderEpoch. Records that a consumer has seen are never truncated, so every past epoch
+ * is answered with the current end offset, and no history of epochs is needed.
+ */
+public final class OffsetForLeaderEpochHandler implements ApiHandler {
+  private final OffsetLookups lookups;
+
+  public OffsetForLeaderEpochHandler(PartitionDirectory directory, Executor executor) {
+    lookups = new OffsetLookups(directory, executor);
+  }
+
+  @Override
+  public CompletableFuture<OffsetForLeaderEpochResponseData> handle(KafkaRequest request) {
+    var response = new OffsetForLeaderEpochResponseData();
+    List<OffsetLookups.Query> queries = new ArrayList<>();
+    List<EpochEndOffset> results = new ArrayList<>();
+    for (var topic : request.getBody(OffsetsForLeaderEpochRequest.class).data().topics()) {
+      var topicResult = new OffsetForLeaderTopicResult().setTopic(topic.topic());
+      response.topics().add(topicResult);
+      for (var partition : topic.partitions()) {
+        var result = new EpochEndOffset().setPartition(partition.partition());
+        topicResult.partitions().add(result);
+        results.add(result);
+        queries.add(
+            new OffsetLookups.Query(
+                topic.topic(),
+                partition.partition(),
+                partition.currentLeaderEpoch(),
+                leader ->
+                    CompletableFuture.completedFuture(
+                        findEpochEnd(leader, partition.leaderEpoch()))));
+      }
+    }
+    return lookups
+        .answerQueries(queries)
+        .thenApply(
+            answers -> {
+              for (int index = 0; index < answers.size(); index++) {
+                OffsetLookups.Answer answer = answers.get(index);
+                results
+                    .get(index)
+                    .setErrorCode(answer.error().code())
+                    .setLeaderEpoch(answer.value().leaderEpoch())
+                    .setEndOffset(answer.value().offset());
+              }
+              return response;
+            });
+  }
+
+  private static TimestampedOffset findEpochEnd(LeaderPartition leader, int leaderEpoch) {
+    return leaderEpoch < 0 || leaderEpoch > leader.getLeaderEpoch()
+        ? OffsetLookups.NOT_FOUND
+        : new TimestampedOffset(leader.getHighWatermark(), -1, leaderEpoch);
+  }
+}

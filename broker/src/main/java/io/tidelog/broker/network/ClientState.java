@@ -1,0 +1,64 @@
+package io.tidelog.broker.network;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.network.ClientInformation;
+
+/** What is known about the client of one connection, and what it must be told. Thread-safe. */
+public final class ClientState {
+  /** After this time the client's own request timeout has had the same effect as a notice. */
+  private static final long NOTICE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
+
+  private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
+
+  private final AtomicBoolean refreshPending = new AtomicBoolean();
+  private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
+  private volatile ClientInformation information = ClientInformation.EMPTY;
+  private volatile boolean consumer;
+  private volatile long noticeTimeNs;
+
+  public ClientInformation getInformation() {
+    return information;
+  }
+
+  public void setInformation(ClientInformation information) {
+    this.information = information;
+  }
+
+  public void markAsConsumer() {
+    consumer = true;
+  }
+
+  /**
+   * Notes that another broker stopped answering without closing its connections. A metadata refresh
+   * releases most clients from it; a Java producer keeps its requests in flight until it
+   * rebootstraps.
+   */
+  public void noteUnresponsiveBroker() {
+    noticeTimeNs = System.nanoTime();
+    rebootstrapPending.set(!consumer && information.softwareName().equals(JAVA_CLIENT_NAME));
+    refreshPending.set(true);
+  }
+
+  public boolean isRefreshPending() {
+    return refreshPending.get();
+  }
+
+  /**
+   * Returns, once per notice, that a partition must get an error that forces a metadata refresh.
+   */
+  public boolean takeRefreshNotice() {
+    return takeNotice(refreshPending);
+  }
+
+  /** Returns, once per notice, that Metadata must be answered with REBOOTSTRAP_REQUIRED. */
+  public boolean takeRebootstrapNotice() {
+    return takeNotice(rebootstrapPending);
+  }
+
+  private boolean takeNotice(AtomicBoolean pending) {
+    return pending.get()
+        && pending.getAndSet(false)
+        && System.nanoTime() - noticeTimeNs < NOTICE_LIFETIME_NS;
+  }
+}

@@ -1,0 +1,313 @@
+package io.tidelog.broker.network;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidelog.broker.protocol.MalformedRequestException;
+import io.tidelog.broker.protocol.WireReader;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection: splits its bytes into requests, starts them in order and writes the
+ * responses in order. Produce requests overlap each other; any other request runs alone. A request
+ * that cannot start stays in the input, and the socket is not read until it has started. Confined
+ * to the channel's event loop, except where a method says otherwise.
+ */
+public final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+
+  /** The API key, the version and the correlation id. */
+  private static final int MIN_REQUEST_BYTES = 8;
+
+  /** Requests other than Produce become objects that are several times larger. */
+  private static final int MAX_CONTROL_REQUEST_BYTES = 16 << 20;
+
+  private static final int MAX_PENDING_WEIGHT = 4096;
+  private static final long MEMORY_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** How long one transfer may hold memory while other connections lack it. */
+  private static final long SLOW_TRANSFER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Channel channel;
+  private final Map<ApiKeys, ApiEndpoint> endpoints;
+  private final ListenerResources resources;
+  private final RequestInput input;
+  private final ResponseOutput output;
+  private final WakeUpTimer timer;
+  private final ClientState client = new ClientState();
+  private final WireReader reader = new WireReader();
+  private final Map<ApiKeys, RequestProcessor> processors = new EnumMap<>(ApiKeys.class);
+  private final ArrayDeque<PendingResponse> pendingResponses = new ArrayDeque<>(8);
+  private final AtomicBoolean wakeUpQueued = new AtomicBoolean();
+  private final Runnable wakeUpTask = this::onWakeUp;
+  private int pendingWeight;
+  private boolean closed;
+  private boolean activeSinceCheck = true;
+  private long lastActiveNs;
+  private boolean requestStartedSinceCheck = true;
+  private long receiveStartNs;
+
+  Connection(
+      Channel channel,
+      Map<ApiKeys, ApiEndpoint> endpoints,
+      ListenerResources resources,
+      ReadBuffers readBuffers) {
+    this.channel = channel;
+    this.endpoints = endpoints;
+    this.resources = resources;
+    input = new RequestInput(readBuffers, resources.requestMemory(), channel.alloc());
+    output = new ResponseOutput(channel, resources.responseMemory(), this::wakeUp);
+    timer = new WakeUpTimer(channel.eventLoop(), this::onWakeUp);
+    channel.config().setRecvByteBufAllocator(input);
+  }
+
+  public Channel getChannel() {
+    return channel;
+  }
+
+  public ClientState getClient() {
+    return client;
+  }
+
+  public ListenerResources getResources() {
+    return resources;
+  }
+
+  /** Makes the connection resume its requests and retry its next response. Thread-safe. */
+  public void wakeUp() {
+    if (wakeUpQueued.compareAndSet(false, true)) {
+      try {
+        channel.eventLoop().execute(wakeUpTask);
+      } catch (RejectedExecutionException e) {
+        LOGGER.debug("The event loop of connection {} has stopped", channel.remoteAddress(), e);
+      }
+    }
+  }
+
+  /** Wakes the connection no later than {@code timeNs}. Each wake-up may cancel this request. */
+  public void wakeUpAt(long timeNs) {
+    timer.scheduleAt(timeNs);
+  }
+
+  /** Closes the connection once the current event has been processed. */
+  public void close(String reason) {
+    if (!closed) {
+      closed = true;
+      LOGGER.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
+      scheduleClose();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf received = (ByteBuf) message;
+    try {
+      activeSinceCheck = true;
+      if (!closed) {
+        processEvents(input.addReceived(received));
+      }
+    } finally {
+      received.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closed = true;
+    timer.cancel();
+    input.release();
+    pendingResponses.forEach(PendingResponse::cancel);
+    pendingResponses.clear();
+    processors.values().forEach(RequestProcessor::close);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    output.discard();
+    if (error instanceof IOException) {
+      // A reset by the client is routine, and is not logged.
+      closed = true;
+      scheduleClose();
+    } else if (error instanceof MalformedRequestException) {
+      close(String.valueOf(error.getMessage()));
+    } else {
+      LOGGER.error("A request from {} failed", channel.remoteAddress(), error);
+      close("internal error");
+    }
+  }
+
+  /**
+   * Closes the connection if it is idle, or holds scarce memory for a slow transfer. Called
+   * periodically.
+   */
+  void checkTimeouts(long nowNs) {
+    if (activeSinceCheck) {
+      lastActiveNs = nowNs;
+    }
+    boolean receivingLargeRequest =
+        input.getBacklog().capacity() > RequestInput.SMALL_BUFFER_BYTES
+            && channel.config().isAutoRead();
+    if (requestStartedSinceCheck || !receivingLargeRequest) {
+      receiveStartNs = nowNs;
+    }
+    activeSinceCheck = false;
+    processors.values().forEach(processor -> processor.onPeriodicCheck(nowNs));
+    requestStartedSinceCheck = false;
+    if (nowNs - lastActiveNs > resources.idleTimeoutNs()
+        && (pendingResponses.isEmpty() || output.isDraining())) {
+      close("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
+    } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS
+        && resources.requestMemory().isExhausted()) {
+      close("its request arrives slowly while request memory is exhausted");
+    } else if (output.isDraining()
+        && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS
+        && resources.responseMemory().isExhausted()) {
+      close("it reads its response slowly while response memory is exhausted");
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed close leaves nothing to do.
+  private void scheduleClose() {
+    channel.eventLoop().execute(channel::close);
+  }
+
+  private void onWakeUp() {
+    wakeUpQueued.set(false);
+    if (closed) {
+      return;
+    }
+    try {
+      PendingResponse latest = pendingResponses.peekLast();
+      if (latest != null) {
+        latest.resume();
+      }
+      processEvents(input.getBacklog());
+    } catch (RuntimeException | Error e) {
+      channel.pipeline().fireExceptionCaught(e);
+    }
+  }
+
+  private void processEvents(ByteBuf source) {
+    do {
+      startRequests(source);
+    } while (writeResponses() && source.isReadable());
+    output.flush();
+    if (closed) {
+      return;
+    }
+    int requiredBytes = getRequiredBytes(source);
+    boolean incomplete = source.readableBytes() < requiredBytes;
+    boolean readable = input.keepRemainder(source, requiredBytes);
+    if (incomplete && !readable) {
+      wakeUpAt(System.nanoTime() + MEMORY_RETRY_NS);
+    }
+    if (readable != channel.config().isAutoRead()) {
+      channel.config().setAutoRead(readable);
+    }
+  }
+
+  private void startRequests(ByteBuf source) {
+    while (!closed) {
+      int requiredBytes = getRequiredBytes(source);
+      if (source.readableBytes() < requiredBytes) {
+        return;
+      }
+      reader.wrap(source, source.readerIndex() + Integer.BYTES, requiredBytes - Integer.BYTES);
+      ApiKeys apiKey = ApiKeys.forId(reader.readShort());
+      PendingResponse latest = pendingResponses.peekLast();
+      if (latest != null
+          && !(apiKey == ApiKeys.PRODUCE
+              && latest.allowsPipelining()
+              && pendingWeight < MAX_PENDING_WEIGHT)) {
+        // A client that pipelines Fetch requests would spin if each one ended the previous wait.
+        if (apiKey != ApiKeys.FETCH) {
+          latest.expedite();
+        }
+        return;
+      }
+      PendingResponse response = startRequest(apiKey);
+      source.skipBytes(requiredBytes);
+      pendingResponses.addLast(response);
+      pendingWeight += response.getWeight();
+      requestStartedSinceCheck = true;
+    }
+  }
+
+  private PendingResponse startRequest(ApiKeys apiKey) {
+    short version = reader.readShort();
+    int correlationId = reader.readInt();
+    ApiEndpoint endpoint = requireNonNull(endpoints.get(apiKey));
+    // ApiVersions answers any version, so that a newer client can learn the supported range.
+    if ((version < endpoint.minVersion() || version > endpoint.maxVersion())
+        && apiKey != ApiKeys.API_VERSIONS) {
+      throw new MalformedRequestException(
+          "Version " + version + " of " + apiKey + " is not supported");
+    }
+    RequestProcessor processor = processors.get(apiKey);
+    if (processor == null) {
+      processor = endpoint.processorFactory().apply(this);
+      processors.put(apiKey, processor);
+    }
+    return processor.startRequest(version, correlationId, reader);
+  }
+
+  /** Returns whether any response was completed. */
+  private boolean writeResponses() {
+    boolean completed = false;
+    while (!closed && !output.isDraining() && !pendingResponses.isEmpty()) {
+      PendingResponse oldest = pendingResponses.getFirst();
+      int weight = oldest.getWeight();
+      if (!oldest.tryWrite(output)) {
+        break;
+      }
+      pendingResponses.removeFirst();
+      pendingWeight -= weight;
+      activeSinceCheck = true;
+      completed = true;
+    }
+    return completed;
+  }
+
+  /**
+   * Returns the size of the next request with its size field, and refuses it as early as possible.
+   */
+  private int getRequiredBytes(ByteBuf source) {
+    if (source.readableBytes() < Integer.BYTES) {
+      return Integer.BYTES;
+    }
+    int sizeBytes = source.getInt(source.readerIndex());
+    int maxBytes = resources.maxRequestBytes();
+    if (source.readableBytes() >= Integer.BYTES + Short.BYTES) {
+      short apiId = source.getShort(source.readerIndex() + Integer.BYTES);
+      if (apiId != ApiKeys.PRODUCE.id) {
+        if (!ApiKeys.hasId(apiId) || !endpoints.containsKey(ApiKeys.forId(apiId))) {
+          throw new MalformedRequestException("API key " + apiId + " is not supported");
+        }
+        maxBytes = Math.min(maxBytes, MAX_CONTROL_REQUEST_BYTES);
+      }
+    }
+    if (sizeBytes < MIN_REQUEST_BYTES || sizeBytes > maxBytes) {
+      throw new MalformedRequestException(
+          "Request size "
+              + sizeBytes
+              + " is outside "
+              + MIN_REQUEST_BYTES
+              + " to "
+              + maxBytes
+              + " bytes");
+    }
+    return Integer.BYTES + sizeBytes;
+  }
+}

@@ -1,0 +1,33 @@
+package io.tidelog.broker.network;
+
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.common.settings.Settings;
+import java.util.concurrent.TimeUnit;
+
+/** The limits that all connections of a listener share. */
+public record ListenerResources(
+    int maxRequestBytes,
+    long idleTimeoutNs,
+    MemoryBudget requestMemory,
+    MemoryBudget responseMemory) {
+  public static ListenerResources create(Settings settings, PrometheusRegistry metrics) {
+    var requestMemory = new MemoryBudget(settings.get(ListenerSettings.REQUEST_MEMORY_BYTES));
+    var responseMemory = new MemoryBudget(settings.get(ListenerSettings.RESPONSE_MEMORY_BYTES));
+    GaugeWithCallback.builder()
+        .name("tidelog_kafka_buffered_bytes")
+        .help("Memory held by waiting requests and unsent responses")
+        .labelNames("direction")
+        .callback(
+            callback -> {
+              callback.call((double) requestMemory.getUsedBytes(), "request");
+              callback.call((double) responseMemory.getUsedBytes(), "response");
+            })
+        .register(metrics);
+    return new ListenerResources(
+        settings.get(ListenerSettings.REQUEST_MAX_BYTES),
+        TimeUnit.MILLISECONDS.toNanos(settings.get(ListenerSettings.IDLE_TIMEOUT_MS)),
+        requestMemory,
+        responseMemory);
+  }
+}

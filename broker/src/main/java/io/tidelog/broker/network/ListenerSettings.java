@@ -1,0 +1,81 @@
+package io.tidelog.broker.network;
+
+import io.tidelog.common.settings.Setting;
+
+/** Settings of the Kafka listener. */
+public final class ListenerSettings {
+  public static final Setting<Integer> KAFKA_PORT =
+      Setting.ofInt("kafka.port", 9092, 0, 65535, "The port for Kafka clients.");
+  public static final Setting<Integer> BOOTSTRAP_PORT =
+      Setting.ofInt(
+          "kafka.bootstrap.port",
+          0,
+          0,
+          65535,
+          "A second port for Kafka clients that the brokers of one host share, so that it outlives each of them. It is never advertised; 0 disables it.");
+  public static final Setting<Integer> MAX_CONNECTIONS =
+      Setting.ofInt(
+          "kafka.max.connections",
+          10_000,
+          1,
+          1_000_000,
+          "The most client connections that a broker keeps. It closes further ones at once.");
+  public static final Setting<Long> IDLE_TIMEOUT_MS =
+      Setting.ofLong(
+          "kafka.idle.timeout.ms",
+          600_000,
+          1000,
+          Integer.MAX_VALUE,
+          "How long a client connection may transfer nothing before it is closed.");
+  public static final Setting<Integer> REQUEST_MAX_BYTES =
+      Setting.ofInt(
+          "kafka.request.max.bytes",
+          100 << 20,
+          1024,
+          200 << 20,
+          "The size of the largest request. A larger one closes its connection.");
+  public static final Setting<Long> REQUEST_MEMORY_BYTES =
+      Setting.ofLong(
+          "kafka.request.memory.bytes",
+          128L << 20,
+          1 << 20,
+          1L << 40,
+          "The memory for incomplete and waiting requests of all connections. When it is exhausted, large requests are read one at a time.");
+  public static final Setting<Long> RESPONSE_MEMORY_BYTES =
+      Setting.ofLong(
+          "kafka.response.memory.bytes",
+          256L << 20,
+          1 << 20,
+          1L << 40,
+          "The memory for unsent responses of all connections. When it is exhausted, Fetch responses become small.");
+  public static final Setting<Integer> DECOMPRESSED_MAX_BYTES =
+      Setting.ofInt(
+          "produce.decompressed.max.bytes",
+          256 << 20,
+          1 << 20,
+          Integer.MAX_VALUE,
+          "The most bytes to which the batches of one Produce request may decompress.");
+  public static final Setting<Integer> FETCH_MAX_BYTES =
+      Setting.ofInt(
+          "fetch.max.bytes",
+          8 << 20,
+          1024,
+          128 << 20,
+          "The most record bytes in one Fetch response, unless its first batch is larger.");
+  public static final Setting<Integer> FETCH_PACING_MAX_MS =
+      Setting.ofInt(
+          "fetch.pacing.max.ms",
+          12,
+          0,
+          500,
+          "The interval between a tail consumer's Fetch responses at high load. Longer saves CPU and adds latency; 0 disables pacing.");
+  public static final Setting<Integer> PAUSE_MAX_MS =
+      Setting.ofInt(
+          "partition.pause.max.ms",
+          2000,
+          0,
+          30_000,
+          "How long requests wait for a partition that is moving before they get a retriable error.");
+
+  private ListenerSettings() {}
+}

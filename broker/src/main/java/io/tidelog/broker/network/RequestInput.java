@@ -1,0 +1,124 @@
+package io.tidelog.broker.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The received bytes of one connection. Sockets are read into a buffer that the event loop shares,
+ * where complete requests are processed in place. Only what remains is copied to the connection's
+ * backlog, which grows with the bytes that arrive and not with the size that a request announces.
+ * Confined to the connection's event loop.
+ */
+@SuppressWarnings("ReferenceEquality") // Buffers are compared by identity, not by content.
+final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
+  /** A backlog up to this size needs no permission, so that small requests always proceed. */
+  static final int SMALL_BUFFER_BYTES = 16 << 10;
+
+  private static final int GROWTH_FACTOR = 4;
+  private static final int MAX_READS_PER_EVENT = 4;
+
+  private final ReadBuffers readBuffers;
+  private final MemoryBudget memory;
+  private final ByteBufAllocator allocator;
+  private @Nullable ByteBuf backlog;
+  private int accountedBytes;
+
+  RequestInput(ReadBuffers readBuffers, MemoryBudget memory, ByteBufAllocator allocator) {
+    super(MAX_READS_PER_EVENT);
+    this.readBuffers = readBuffers;
+    this.memory = memory;
+    this.allocator = allocator;
+  }
+
+  @Override
+  public ExtendedHandle newHandle() {
+    return new MaxMessageHandle() {
+      @Override
+      public ByteBuf allocate(ByteBufAllocator ignored) {
+        if (backlog != null && backlog.isWritable()) {
+          return backlog.retain();
+        }
+        return (memory.isExhausted() ? readBuffers.small() : readBuffers.large()).clear().retain();
+      }
+
+      @Override
+      public int guess() {
+        return SMALL_BUFFER_BYTES;
+      }
+    };
+  }
+
+  /**
+   * Returns the buffer that holds all unprocessed bytes, which end with those of {@code received}.
+   */
+  ByteBuf addReceived(ByteBuf received) {
+    if (backlog == null) {
+      return received;
+    }
+    if (received != backlog) {
+      backlog.writeBytes(received);
+      updateUsage();
+    }
+    return backlog;
+  }
+
+  ByteBuf getBacklog() {
+    return backlog == null ? Unpooled.EMPTY_BUFFER : backlog;
+  }
+
+  /**
+   * Keeps the unprocessed bytes of {@code source}.
+   *
+   * @param requiredBytes how many bytes the next request needs in total, as far as is known
+   * @return whether there is room to read more of an incomplete request
+   */
+  boolean keepRemainder(ByteBuf source, int requiredBytes) {
+    int remainingBytes = source.readableBytes();
+    if (remainingBytes == 0) {
+      release();
+      return true;
+    }
+    boolean incomplete = remainingBytes < requiredBytes;
+    if (source == backlog && (!incomplete || source.isWritable())) {
+      return incomplete;
+    }
+    int capacity = remainingBytes;
+    if (incomplete) {
+      int grownCapacity =
+          Math.max(
+              SMALL_BUFFER_BYTES,
+              (int) Math.min(requiredBytes, (long) remainingBytes * GROWTH_FACTOR));
+      if (grownCapacity == SMALL_BUFFER_BYTES
+          || memory.allowAllocation(this, grownCapacity - accountedBytes)) {
+        capacity = grownCapacity;
+      } else if (source == backlog) {
+        return false;
+      }
+    }
+    ByteBuf replacement = allocator.ioBuffer(capacity).writeBytes(source);
+    if (backlog != null) {
+      backlog.release();
+    }
+    backlog = replacement;
+    updateUsage();
+    return replacement.isWritable();
+  }
+
+  void release() {
+    if (backlog != null) {
+      backlog.release();
+      backlog = null;
+      updateUsage();
+      memory.endOvercommit(this);
+    }
+  }
+
+  private void updateUsage() {
+    int capacity = backlog == null ? 0 : backlog.capacity();
+    memory.addUsage(capacity - accountedBytes);
+    accountedBytes = capacity;
+  }
+}

@@ -1,0 +1,20 @@
+package io.tidelog.broker.network;
+
+import io.tidelog.broker.protocol.WireReader;
+
+/** Starts the requests of one API on one connection. Runs on that connection's event loop. */
+public interface RequestProcessor {
+  /**
+   * Starts a request.
+   *
+   * @param reader is positioned at the header's client id, and is valid only during this call
+   * @throws MalformedRequestException to close the connection
+   */
+  PendingResponse startRequest(short version, int correlationId, WireReader reader);
+
+  /** Lets the processor release what an inactive client holds. Called about once a second. */
+  default void onPeriodicCheck(long nowNs) {}
+
+  /** Releases the state of the connection, which has closed. */
+  default void close() {}
+}

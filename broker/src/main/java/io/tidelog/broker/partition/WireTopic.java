@@ -1,0 +1,83 @@
+package io.tidelog.broker.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.broker.admin.TopicConfigs;
+import io.tidelog.broker.protocol.WireWriter;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import java.nio.charset.StandardCharsets;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.jspecify.annotations.Nullable;
+
+/** A topic as Produce and Fetch name it. An unknown topic has no partitions. Immutable. */
+public final class WireTopic {
+  /** The first version of Produce and of Fetch that names topics by id. */
+  static final short FIRST_TOPIC_ID_VERSION = 13;
+
+  final byte[] utf8Name;
+  final long idHigh;
+  final long idLow;
+  final @Nullable Topic topic;
+  private final int topicNumber;
+  private final int partitionCount;
+  private final boolean internal;
+  private final @Nullable LogConfig config;
+
+  WireTopic(Topic topic) {
+    this(
+        topic.name().getBytes(StandardCharsets.UTF_8),
+        topic.topicId().getMostSignificantBits(),
+        topic.topicId().getLeastSignificantBits(),
+        topic);
+  }
+
+  WireTopic(byte[] utf8Name, long idHigh, long idLow, @Nullable Topic topic) {
+    this.utf8Name = utf8Name;
+    this.idHigh = idHigh;
+    this.idLow = idLow;
+    this.topic = topic;
+    topicNumber = topic == null ? 0 : topic.topicNumber();
+    partitionCount = topic == null ? 0 : topic.partitionCount();
+    internal = topic != null && topic.isInternal();
+    config = topic == null ? null : TopicConfigs.getEffectiveConfig(topic);
+  }
+
+  public String getName() {
+    return new String(utf8Name, StandardCharsets.UTF_8);
+  }
+
+  public boolean isInternal() {
+    return internal;
+  }
+
+  /** Returns the settings of a known topic. */
+  public LogConfig getConfig() {
+    return requireNonNull(config);
+  }
+
+  /** Returns the partition's id, or -1 if it does not exist. */
+  public long getPartitionId(int partitionIndex) {
+    return partitionIndex >= 0 && partitionIndex < partitionCount
+        ? PartitionIds.of(topicNumber, partitionIndex)
+        : -1;
+  }
+
+  /** Returns the error for a partition of this topic that {@code view} does not have. */
+  public Errors getUnknownPartitionError(ClusterView view, short version) {
+    return version >= FIRST_TOPIC_ID_VERSION && !view.topicsByNumber().containsKey(topicNumber)
+        ? Errors.UNKNOWN_TOPIC_ID
+        : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+
+  /** Writes the id or the name, whichever {@code version} of Produce or Fetch has. */
+  public void writeTo(WireWriter writer, short version) {
+    if (version >= FIRST_TOPIC_ID_VERSION) {
+      writer.getBuffer().writeLong(idHigh).writeLong(idLow);
+    } else {
+      writer.writeUtf8String(utf8Name);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidelog.broker.produce;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.broker.partition.ServedPartition;
+import io.tidelog.storage.api.AppendResult;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.RecordBatches;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Appends the validated batches of one connection. Runs on its event loop, under the log's lock.
+ */
+final class BatchAppender {
+  /** What became of an entry. */
+  enum Outcome {
+    DECIDED,
+    /** Its partition is paused, at most for another {@link #getRemainingPauseNs}. */
+    PAUSED,
+    WAL_FULL,
+    /** The transaction coordinator must be asked first. */
+    UNVERIFIED
+  }
+
+  private final PartitionDirectory directory;
+  private final RefusalHistory refusals;
+  private final AppendResult result = new AppendResult();
+  private long remainingPauseNs;
+
+  BatchAppender(PartitionDirectory directory, RefusalHistory refusals) {
+    this.directory = directory;
+    this.refusals = refusals;
+  }
+
+  long getRemainingPauseNs() {
+    return remainingPauseNs;
+  }
+
+  Outcome appendEntry(ProduceEntry entry, ByteBuf buffer, int batchIndex, int sizeBytes) {
+    ServedPartition partition = directory.findPartition(entry.partitionId);
+    if (partition == null) {
+      return refuse(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+    LeaderPartition leader = partition.getLeader();
+    if (leader.getStatus() != LeaderPartition.Status.ACTIVE) {
+      remainingPauseNs = directory.getRemainingPauseNs(partition);
+      return remainingPauseNs > 0 ? Outcome.PAUSED : refuse(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+    Errors earlierError = refusals.findEarlierError(entry);
+    // The log may accept any sequence from a producer that it does not know.
+    if (earlierError != Errors.NONE
+        && leader.getProducerEpoch(entry.producerId) != entry.producerEpoch) {
+      return refuse(entry, earlierError);
+    }
+    if (RecordBatches.isTransactional(buffer, batchIndex) && !isVerified(entry, partition)) {
+      entry.verifiedPartition = partition;
+      entry.verifiedCoordinatorEpoch = leader.getCoordinatorEpoch(entry.producerId);
+      return Outcome.UNVERIFIED;
+    }
+    leader.append(buffer, batchIndex, sizeBytes, result);
+    switch (result.getStatus()) {
+      case WAL_FULL -> {
+        return Outcome.WAL_FULL;
+      }
+      case APPENDED -> {
+        partition.recordAppend(sizeBytes);
+        accept(entry);
+      }
+      case DUPLICATE -> accept(entry);
+      case OLD_DUPLICATE -> entry.fail(Errors.DUPLICATE_SEQUENCE_NUMBER);
+      case OUT_OF_ORDER_SEQUENCE -> {
+        if (earlierError != Errors.NONE) {
+          return refuse(entry, earlierError);
+        }
+        entry.fail(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      }
+      case INVALID_PRODUCER_EPOCH -> entry.fail(Errors.INVALID_PRODUCER_EPOCH);
+      case COORDINATOR_FENCED -> entry.fail(Errors.TRANSACTION_COORDINATOR_FENCED);
+      case INVALID_TRANSACTION_STATE -> entry.fail(Errors.INVALID_TXN_STATE);
+    }
+    entry.ticket = result.getTicket();
+    entry.logStartOffset = leader.getLogStartOffset();
+    return Outcome.DECIDED;
+  }
+
+  /** A verification is void once a marker has ended the transaction, or the partition has moved. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isVerified(ProduceEntry entry, ServedPartition partition) {
+    LeaderPartition leader = partition.getLeader();
+    return leader.hasOpenTransaction(entry.producerId, entry.producerEpoch)
+        || (entry.verifiedPartition == partition
+            && entry.verifiedCoordinatorEpoch == leader.getCoordinatorEpoch(entry.producerId));
+  }
+
+  private void accept(ProduceEntry entry) {
+    entry.decided = true;
+    entry.baseOffset = result.getBaseOffset();
+    refusals.forgetPartition(entry);
+  }
+
+  private Outcome refuse(ProduceEntry entry, Errors error) {
+    refusals.refuse(entry, error);
+    return Outcome.DECIDED;
+  }
+}

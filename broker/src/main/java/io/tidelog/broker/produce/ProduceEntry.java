@@ -1,0 +1,80 @@
+package io.tidelog.broker.produce;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.partition.ServedPartition;
+import io.tidelog.broker.partition.WireTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a Produce request and its outcome. Reused with its {@link ProduceOperation}. */
+final class ProduceEntry {
+  static final long NO_TICKET = Long.MIN_VALUE;
+
+  WireTopic topic;
+  int partitionIndex;
+  long partitionId;
+
+  /** The batch's position from the start of the request. */
+  int batchPosition;
+
+  int batchSizeBytes;
+
+  /** Replaces the batch in the request. */
+  @Nullable ByteBuf recompressedBatch;
+
+  boolean validated;
+
+  /** Whether the batch has been appended or refused. */
+  boolean decided;
+
+  long producerId;
+  short producerEpoch;
+  int baseSequence;
+
+  /** The partition for which the transaction is being verified or has been. */
+  @Nullable ServedPartition verifiedPartition;
+
+  /** The producer's coordinator epoch before the verification. Every marker changes it. */
+  int verifiedCoordinatorEpoch;
+
+  Errors error = Errors.NONE;
+  @Nullable BatchRejectedException rejection;
+  long ticket;
+  long baseOffset;
+  long logAppendTimeMs;
+  long logStartOffset;
+
+  ProduceEntry(WireTopic topic) {
+    this.topic = topic;
+  }
+
+  void reset(WireTopic topic, int partitionIndex, int batchPosition, int batchSizeBytes) {
+    this.topic = topic;
+    this.partitionIndex = partitionIndex;
+    this.batchPosition = batchPosition;
+    this.batchSizeBytes = batchSizeBytes;
+    partitionId = topic.getPartitionId(partitionIndex);
+    validated = false;
+    decided = false;
+    producerId = -1;
+    verifiedPartition = null;
+    error = Errors.NONE;
+    rejection = null;
+    ticket = NO_TICKET;
+    baseOffset = -1;
+    logAppendTimeMs = -1;
+    logStartOffset = -1;
+  }
+
+  void fail(Errors error) {
+    this.error = error;
+    decided = true;
+    baseOffset = -1;
+    logAppendTimeMs = -1;
+  }
+
+  void reject(BatchRejectedException rejection) {
+    this.rejection = rejection;
+    fail(rejection.getError());
+  }
+}

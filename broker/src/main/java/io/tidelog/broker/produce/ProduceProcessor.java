@@ -1,0 +1,56 @@
+package io.tidelog.broker.produce;
+
+import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.network.PendingResponse;
+import io.tidelog.broker.network.RequestProcessor;
+import io.tidelog.broker.partition.LeaderHints;
+import io.tidelog.broker.protocol.MalformedRequestException;
+import io.tidelog.broker.protocol.WireReader;
+import java.util.ArrayDeque;
+
+/** The Produce state of one connection. Confined to its event loop. */
+final class ProduceProcessor implements RequestProcessor {
+  private static final int MAX_POOLED_OPERATIONS = 512;
+  private static final int MAX_POOLED_ENTRIES = 256;
+
+  final Connection connection;
+  final Runnable wakeUpTask;
+  final RequestValidator validator;
+  final RefusalHistory refusals = new RefusalHistory();
+  final BatchAppender appender;
+  final LeaderHints hints;
+  private final ProduceService service;
+  private final ArrayDeque<ProduceOperation> operationPool;
+
+  /** The validator and the pool are shared by the connections of the event loop. */
+  ProduceProcessor(
+      ProduceService service,
+      Connection connection,
+      RequestValidator validator,
+      ArrayDeque<ProduceOperation> operationPool) {
+    this.service = service;
+    this.connection = connection;
+    this.validator = validator;
+    this.operationPool = operationPool;
+    wakeUpTask = connection::wakeUp;
+    appender = new BatchAppender(service.directory, refusals);
+    hints = new LeaderHints(service.directory);
+  }
+
+  @Override
+  public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
+    if (refusals.isFull()) {
+      throw new MalformedRequestException("Too many partitions have refused batches");
+    }
+    ProduceOperation operation =
+        operationPool.isEmpty() ? new ProduceOperation(service, this) : operationPool.pop();
+    operation.start(this, version, correlationId, reader);
+    return operation;
+  }
+
+  void recycleOperation(ProduceOperation operation, int entryCapacity) {
+    if (entryCapacity <= MAX_POOLED_ENTRIES && operationPool.size() < MAX_POOLED_OPERATIONS) {
+      operationPool.push(operation);
+    }
+  }
+}

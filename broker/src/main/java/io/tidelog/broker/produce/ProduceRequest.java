@@ -1,0 +1,134 @@
+package io.tidelog.broker.produce;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.network.ResponseOutput;
+import io.tidelog.broker.partition.LeaderHints;
+import io.tidelog.broker.partition.TopicTable;
+import io.tidelog.broker.partition.WireTopic;
+import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.broker.protocol.WireWriter;
+import java.util.Arrays;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** A Produce request that is parsed in place, and the encoder of its response. Reusable. */
+final class ProduceRequest {
+  static final short MIN_VERSION = 3;
+  static final short MAX_VERSION = 13;
+  static final short FIRST_HINT_VERSION = 10;
+
+  private static final short FIRST_LOG_START_OFFSET_VERSION = 5;
+  private static final short FIRST_RECORD_ERROR_VERSION = 8;
+  private static final short FIRST_FLEXIBLE_VERSION = 9;
+  private static final int CURRENT_LEADER_TAG = 0;
+  private static final int MAX_ENTRY_COUNT = 1 << 16;
+  private static final int ENTRY_RESPONSE_BYTES = 64;
+
+  short version;
+  int correlationId;
+  @Nullable String transactionalId;
+  short acks;
+  int timeoutMs;
+  ProduceEntry[] entries = new ProduceEntry[8];
+  int entryCount;
+
+  void parse(short version, int correlationId, WireReader reader, TopicTable topics) {
+    this.version = version;
+    this.correlationId = correlationId;
+    entryCount = 0;
+    reader.skipNullableString();
+    reader.setFlexible(version >= FIRST_FLEXIBLE_VERSION);
+    reader.skipTaggedFields();
+    transactionalId = reader.readNullableString();
+    acks = reader.readShort();
+    timeoutMs = reader.readInt();
+    for (int topicCount = reader.readCount(MAX_ENTRY_COUNT); topicCount > 0; topicCount--) {
+      WireTopic topic = topics.readTopic(reader, version);
+      for (int partitionCount = reader.readCount(MAX_ENTRY_COUNT - entryCount);
+          partitionCount > 0;
+          partitionCount--) {
+        int partitionIndex = reader.readInt();
+        int sizeBytes = Math.max(0, reader.readLength());
+        addEntry(topic)
+            .reset(
+                topic,
+                partitionIndex,
+                reader.skipBytes(sizeBytes) - reader.getStartIndex(),
+                sizeBytes);
+        reader.skipTaggedFields();
+      }
+      reader.skipTaggedFields();
+    }
+    reader.skipTaggedFields();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The entries of one topic share its instance.
+  void writeResponse(ResponseOutput output, LeaderHints hints) {
+    WireWriter writer =
+        output.getWriter(
+            version >= FIRST_FLEXIBLE_VERSION, (entryCount + 1) * ENTRY_RESPONSE_BYTES);
+    int startIndex = writer.beginResponse(correlationId);
+    int topicCount = 0;
+    for (int index = 0; index < entryCount; index++) {
+      if (index == 0 || entries[index].topic != entries[index - 1].topic) {
+        topicCount++;
+      }
+    }
+    writer.writeLength(topicCount);
+    for (int index = 0; index < entryCount; ) {
+      WireTopic topic = entries[index].topic;
+      int endIndex = index + 1;
+      while (endIndex < entryCount && entries[endIndex].topic == topic) {
+        endIndex++;
+      }
+      topic.writeTo(writer, version);
+      writer.writeLength(endIndex - index);
+      for (; index < endIndex; index++) {
+        writeEntry(writer, entries[index], hints);
+      }
+      writer.writeTaggedFieldCount(0);
+    }
+    writer.getBuffer().writeInt(0); // throttleTimeMs
+    hints.writeResponseTags(writer);
+    writer.endResponse(startIndex);
+  }
+
+  private void writeEntry(WireWriter writer, ProduceEntry entry, LeaderHints hints) {
+    ByteBuf buffer = writer.getBuffer();
+    buffer
+        .writeInt(entry.partitionIndex)
+        .writeShort(entry.error.code())
+        .writeLong(entry.baseOffset)
+        .writeLong(entry.logAppendTimeMs);
+    if (version >= FIRST_LOG_START_OFFSET_VERSION) {
+      buffer.writeLong(entry.logStartOffset);
+    }
+    if (version >= FIRST_RECORD_ERROR_VERSION) {
+      BatchRejectedException rejection = entry.rejection;
+      if (rejection != null && rejection.getRecordIndex() >= 0) {
+        writer.writeLength(1);
+        buffer.writeInt(rejection.getRecordIndex());
+        writer.writeString(rejection.getMessage());
+        writer.writeTaggedFieldCount(0);
+      } else {
+        writer.writeLength(0);
+      }
+      writer.writeString(rejection == null ? null : rejection.getMessage());
+    }
+    hints.writePartitionTags(
+        writer,
+        CURRENT_LEADER_TAG,
+        entry.partitionId,
+        version >= FIRST_HINT_VERSION ? entry.error : Errors.NONE);
+  }
+
+  private ProduceEntry addEntry(WireTopic topic) {
+    if (entryCount == entries.length) {
+      entries = Arrays.copyOf(entries, entryCount * 2);
+    }
+    if (entries[entryCount] == null) {
+      entries[entryCount] = new ProduceEntry(topic);
+    }
+    return entries[entryCount++];
+  }
+}

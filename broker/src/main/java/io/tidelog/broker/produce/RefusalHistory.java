@@ -1,0 +1,55 @@
+package io.tidelog.broker.produce;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * The idempotent batches that one connection had refused with a retriable error. The batches that
+ * the client pipelined behind one must get the same error: accepting them could reorder the
+ * producer's records, and a sequence error makes librdkafka bump its epoch. Confined to the event
+ * loop.
+ */
+final class RefusalHistory {
+  private static final int MAX_PARTITION_COUNT = 1 << 13;
+
+  private record Refusal(long producerId, short producerEpoch, int lastSequence, Errors error) {}
+
+  private final Map<Long, Refusal> refusalsByPartition = new HashMap<>();
+
+  /** Fails {@code entry} with a retriable error, and remembers that. */
+  void refuse(ProduceEntry entry, Errors error) {
+    entry.fail(error);
+    if (entry.producerId >= 0) {
+      refusalsByPartition.put(
+          entry.partitionId,
+          new Refusal(entry.producerId, entry.producerEpoch, entry.baseSequence, error));
+    }
+  }
+
+  /**
+   * Returns the error of the refused batch that {@code entry} follows, or NONE. A sequence that is
+   * not higher than the last refused one is a retry, and clients retry from their oldest batch.
+   */
+  Errors findEarlierError(ProduceEntry entry) {
+    Refusal refusal =
+        refusalsByPartition.isEmpty() ? null : refusalsByPartition.get(entry.partitionId);
+    if (refusal == null
+        || refusal.producerId != entry.producerId
+        || refusal.producerEpoch != entry.producerEpoch) {
+      return Errors.NONE;
+    }
+    // Sequences have 31 bits and wrap; the shift makes their difference signed.
+    return (entry.baseSequence - refusal.lastSequence) << 1 > 0 ? refusal.error : Errors.NONE;
+  }
+
+  void forgetPartition(ProduceEntry entry) {
+    if (!refusalsByPartition.isEmpty()) {
+      refusalsByPartition.remove(entry.partitionId);
+    }
+  }
+
+  boolean isFull() {
+    return refusalsByPartition.size() > MAX_PARTITION_COUNT;
+  }
+}

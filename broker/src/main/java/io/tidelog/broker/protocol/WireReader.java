@@ -1,0 +1,131 @@
+package io.tidelog.broker.protocol;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads Kafka's primitive types in place from one request. Reusable and not thread-safe. A read
+ * past the request's end throws {@link MalformedRequestException}.
+ */
+public final class WireReader {
+  private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+  private int startIndex;
+  private int index;
+  private int endIndex;
+  private boolean flexible;
+
+  /** Starts at {@code startIndex}, with the encoding of non-flexible versions. */
+  public void wrap(ByteBuf buffer, int startIndex, int sizeBytes) {
+    this.buffer = buffer;
+    this.startIndex = startIndex;
+    index = startIndex;
+    endIndex = startIndex + sizeBytes;
+    flexible = false;
+  }
+
+  /** Selects compact lengths and tagged fields for the following reads. */
+  public void setFlexible(boolean flexible) {
+    this.flexible = flexible;
+  }
+
+  public boolean isFlexible() {
+    return flexible;
+  }
+
+  public ByteBuf getBuffer() {
+    return buffer;
+  }
+
+  public int getStartIndex() {
+    return startIndex;
+  }
+
+  public int getSizeBytes() {
+    return endIndex - startIndex;
+  }
+
+  /** Skips {@code length} bytes and returns the buffer index of the first one. */
+  @CanIgnoreReturnValue
+  public int skipBytes(int length) {
+    if (length < 0 || length > endIndex - index) {
+      throw new MalformedRequestException(
+          "Field length " + length + " is outside the remaining " + (endIndex - index) + " bytes");
+    }
+    index += length;
+    return index - length;
+  }
+
+  public byte readByte() {
+    return buffer.getByte(skipBytes(Byte.BYTES));
+  }
+
+  public short readShort() {
+    return buffer.getShort(skipBytes(Short.BYTES));
+  }
+
+  public int readInt() {
+    return buffer.getInt(skipBytes(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return buffer.getLong(skipBytes(Long.BYTES));
+  }
+
+  /** Returns the length of an array or of bytes, which is negative for null. */
+  public int readLength() {
+    return flexible ? readUnsignedVarint() - 1 : readInt();
+  }
+
+  /** Returns the length of a non-null array of at most {@code maxCount} elements. */
+  public int readCount(int maxCount) {
+    int count = readLength();
+    if (count < 0 || count > maxCount) {
+      throw new MalformedRequestException("Array length " + count + " is outside 0 to " + maxCount);
+    }
+    return count;
+  }
+
+  /** Returns the length of a string, which is negative for null. */
+  public int readStringLength() {
+    int length = flexible ? readUnsignedVarint() - 1 : readShort();
+    if (length > Short.MAX_VALUE) {
+      throw new MalformedRequestException(
+          "String length " + length + " exceeds " + Short.MAX_VALUE);
+    }
+    return length;
+  }
+
+  public @Nullable String readNullableString() {
+    int length = readStringLength();
+    return length < 0 ? null : buffer.toString(skipBytes(length), length, StandardCharsets.UTF_8);
+  }
+
+  public void skipNullableString() {
+    skipBytes(Math.max(0, readStringLength()));
+  }
+
+  public void skipTaggedFields() {
+    if (flexible) {
+      for (int remaining = readUnsignedVarint(); remaining > 0; remaining--) {
+        readUnsignedVarint();
+        skipBytes(readUnsignedVarint());
+      }
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private int readUnsignedVarint() {
+    int value = 0;
+    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
+      byte next = readByte();
+      value |= (next & 0x7f) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new MalformedRequestException("Varint is longer than 5 bytes");
+  }
+}
