@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-common</artifactId>
+      <artifactId>tidelog-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,8 +1,11 @@
 package io.tidelog.cli;
 
+import io.tidelog.bench.BenchException;
 import io.tidelog.bench.checker.CheckCommand;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.command.BenchCommand;
 import io.tidelog.cli.command.ConsoleCommand;
+import io.tidelog.cli.command.DemoCommand;
 import io.tidelog.cli.command.DownCommand;
 import io.tidelog.cli.command.DrainCommand;
 import io.tidelog.cli.command.FaultCommand;
@@ -43,6 +46,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       FaultTestCommand.class,
       CheckCommand.class,
       ConsoleCommand.class,
+      BenchCommand.class,
+      DemoCommand.class,
       SettingsReference.class
     },
     exitCodeListHeading = "%nExit codes:%n",
@@ -111,6 +116,7 @@ public final class TidelogCommand {
   private static int reportFailure(Exception exception, CommandLine command) throws Exception {
     if (!(exception instanceof ConfigurationException
         || exception instanceof OperationException
+        || exception instanceof BenchException
         || exception instanceof UncheckedIOException)) {
       throw exception;
     }

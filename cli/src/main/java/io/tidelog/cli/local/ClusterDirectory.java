@@ -45,7 +45,7 @@ public record ClusterDirectory(Path path) {
     return !hasCluster() || Files.exists(getStopMarker());
   }
 
-  void requireStarted() {
+  public void requireStarted() {
     if (isStopped()) {
       throw new OperationException(
           "The cluster in " + path + " is stopped. `tidelog up` starts it.");

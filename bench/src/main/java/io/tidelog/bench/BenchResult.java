@@ -1,0 +1,80 @@
+package io.tidelog.bench;
+
+import io.tidelog.bench.measure.Violations;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/**
+ * The outcome of a run, which is also its JSON form. MB and GB are decimal, and count record
+ * values. Verification covers the whole run; the other figures exclude the warm-up.
+ *
+ * @param cpu by process group; per GB and per record ingested, or delivered in a replay
+ * @param deliveredRecordCounts by consumer group
+ */
+public record BenchResult(
+    int formatVersion,
+    String shape,
+    String client,
+    int brokerCount,
+    int topicCount,
+    int partitionCount,
+    int producerCount,
+    double measuredSeconds,
+    double offeredMbPerSecond,
+    double inMbPerSecond,
+    double outMbPerSecond,
+    double recordsPerSecond,
+    Latency acknowledgementMs,
+    Latency endToEndMs,
+    Pauses longestPauseMs,
+    Map<String, CpuUsage> cpu,
+    long acknowledgedRecordCount,
+    List<Long> deliveredRecordCounts,
+    long redeliveredRecordCount,
+    boolean verified,
+    Map<Violations.Kind, Long> violationCounts,
+    List<String> violationExamples,
+    List<Sample> timeline) {
+  static final int FORMAT_VERSION = 1;
+
+  /** Percentiles from the intended send time, accurate to 1%. */
+  public record Latency(double p50, double p99, double p999, double max) {
+    static Latency of(Histogram microseconds) {
+      return new Latency(
+          microseconds.getValueAtPercentile(50) / 1e3,
+          microseconds.getValueAtPercentile(99) / 1e3,
+          microseconds.getValueAtPercentile(99.9) / 1e3,
+          microseconds.getMaxValue() / 1e3);
+    }
+  }
+
+  /**
+   * The longest times without progress: of a partition's writes, its deliveries to a group, and a
+   * group's commits.
+   */
+  public record Pauses(double write, double consume, double commit) {
+    Pauses takeMax(Pauses other) {
+      return new Pauses(
+          Math.max(write, other.write),
+          Math.max(consume, other.consume),
+          Math.max(commit, other.commit));
+    }
+  }
+
+  /** The user and system time of a group of processes. */
+  public record CpuUsage(double cores, double secondsPerGb, double microsecondsPerRecord) {}
+
+  /** The figures of the second that ended {@code second} seconds after the first send. */
+  public record Sample(
+      int second,
+      long wallTimeMs,
+      boolean warmup,
+      double inMbPerSecond,
+      double outMbPerSecond,
+      Latency acknowledgementMs,
+      Latency endToEndMs,
+      Pauses longestPauseMs,
+      Map<String, Double> cores,
+      Map<String, Long> residentBytes) {}
+}

@@ -1,0 +1,112 @@
+package io.tidelog.bench;
+
+import io.tidelog.bench.client.ClusterClient;
+import io.tidelog.bench.light.LightClientPool;
+import io.tidelog.bench.workload.TopicLayout;
+import io.tidelog.bench.workload.Workload;
+import io.tidelog.common.settings.ConfigurationException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/** Prepares the topics of a run on any Kafka cluster, runs the load, and cleans up. */
+public final class Benchmark {
+  /** Observes a run, on the thread that called {@link #run}. */
+  public interface Listener {
+    void onStep(String description);
+
+    void onSample(BenchResult.Sample sample);
+  }
+
+  private Benchmark() {}
+
+  /**
+   * Returns the result, also when verification fails.
+   *
+   * @param pidsByName the local processes whose CPU time is reported, in named groups
+   * @throws BenchException if the cluster does not let the run start or finish
+   */
+  public static BenchResult run(
+      String bootstrap,
+      BenchOptions options,
+      Map<String, Supplier<List<Long>>> pidsByName,
+      Listener listener) {
+    options.validate();
+    String runId =
+        Objects.requireNonNullElse(options.runId, UUID.randomUUID().toString().substring(0, 8));
+    try (var cluster =
+        new ClusterClient(
+            options.loadClientConfig(bootstrap), Duration.ofSeconds(options.timeoutSeconds))) {
+      int brokerCount = cluster.countBrokers();
+      var coordinator =
+          new RunCoordinator(cluster, runId, options.processIndex, options.processCount);
+      TopicLayout layout =
+          prepareTopics(
+              cluster,
+              options,
+              Objects.requireNonNullElse(options.topicPrefix, "bench-" + runId),
+              brokerCount,
+              coordinator,
+              listener);
+      Workload workload = options.createWorkload(layout, brokerCount);
+      if (options.idleProducerCount > 0) {
+        listener.onStep(
+            "Writing to every partition with " + options.idleProducerCount + " producer ids");
+        LightClientPool.writeIdleProducers(
+            cluster, workload, options.idleProducerCount, options.lightThreadCount);
+      }
+      coordinator.waitForProcesses("idle producers");
+      BenchResult result =
+          new LoadRun(cluster, options, workload, runId, coordinator, listener)
+              .measureLoad(brokerCount, pidsByName);
+      coordinator.waitForProcesses("verification");
+      // The topics of a failed run are the evidence.
+      if (options.topicPrefix == null && options.processCount == 1 && result.verified()) {
+        cluster.deleteTopics(layout.getTopicNames());
+      }
+      return result;
+    }
+  }
+
+  private static TopicLayout prepareTopics(
+      ClusterClient cluster,
+      BenchOptions options,
+      String prefix,
+      int brokerCount,
+      RunCoordinator coordinator,
+      Listener listener) {
+    List<String> names = cluster.listTopics(prefix);
+    // No process creates a topic before all have listed the existing ones.
+    coordinator.waitForProcesses("listing");
+    if (names.isEmpty()) {
+      if (options.replayStart != null) {
+        throw new ConfigurationException("No topic matches --topic-prefix " + prefix);
+      }
+      int partitionCount =
+          Objects.requireNonNullElse(
+              options.partitionCount, options.shape.getPartitionCount(brokerCount));
+      int topicCount =
+          Objects.requireNonNullElse(
+              options.topicCount, options.shape.getTopicCount(partitionCount));
+      var partitionCountByName = new TreeMap<String, Integer>();
+      for (int index = 0; index < topicCount; index++) {
+        partitionCountByName.put(
+            String.format(Locale.ROOT, "%s-%04d", prefix, index),
+            Math.max(1, (partitionCount + topicCount - 1 - index) / topicCount));
+      }
+      names = List.copyOf(partitionCountByName.keySet());
+      if (options.processIndex == 0) {
+        listener.onStep(
+            "Creating " + topicCount + " topics with " + partitionCount + " partitions");
+        cluster.createTopics(partitionCountByName, options.topicConfigs);
+      }
+    }
+    coordinator.waitForProcesses("topics");
+    return cluster.describeTopics(names);
+  }
+}

@@ -1,0 +1,260 @@
+package io.tidelog.bench;
+
+import io.tidelog.bench.client.ClientPool;
+import io.tidelog.bench.client.ClusterClient;
+import io.tidelog.bench.client.Deadline;
+import io.tidelog.bench.client.JavaClientPool;
+import io.tidelog.bench.light.LightClientPool;
+import io.tidelog.bench.measure.GroupLedger;
+import io.tidelog.bench.measure.RecordDigests;
+import io.tidelog.bench.measure.RunMetrics;
+import io.tidelog.bench.measure.Violations;
+import io.tidelog.bench.workload.TopicLayout;
+import io.tidelog.bench.workload.Workload;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** Runs the clients of one process on existing topics, and verifies what they saw. */
+final class LoadRun {
+  private static final long SECOND_NS = 1_000_000_000;
+
+  private final ClusterClient cluster;
+  private final BenchOptions options;
+  private final Workload workload;
+  private final TopicLayout layout;
+  private final RunCoordinator coordinator;
+  private final Benchmark.Listener listener;
+  private final RunMetrics metrics;
+  private final List<Integer> consumedIndexes;
+  private final List<GroupLedger> groups;
+  private final long[] initialEndOffsets;
+  private final boolean isReplay;
+  private final int warmupSeconds;
+  private volatile OptionalLong startTimeNs = OptionalLong.empty();
+
+  LoadRun(
+      ClusterClient cluster,
+      BenchOptions options,
+      Workload workload,
+      String runId,
+      RunCoordinator coordinator,
+      Benchmark.Listener listener) {
+    this.cluster = cluster;
+    this.options = options;
+    this.workload = workload;
+    this.coordinator = coordinator;
+    this.listener = listener;
+    layout = workload.layout();
+    isReplay = options.replayStart != null;
+    warmupSeconds = isReplay ? 0 : options.warmupSeconds;
+    metrics = RunMetrics.create(layout.getPartitionCount(), options.groupCount, new Violations());
+    consumedIndexes =
+        IntStream.range(0, layout.getPartitionCount())
+            .filter(index -> index % options.processCount == options.processIndex)
+            .boxed()
+            .toList();
+    initialEndOffsets = cluster.listOffsets(layout, OffsetSpec.latest());
+    long[] startOffsets = initialEndOffsets.clone();
+    if (options.replayStart != null) {
+      long[] foundOffsets =
+          cluster.listOffsets(
+              layout, OffsetSpec.forTimestamp(Math.max(0, options.replayStart.toEpochMilli())));
+      Arrays.setAll(
+          startOffsets,
+          index -> foundOffsets[index] < 0 ? initialEndOffsets[index] : foundOffsets[index]);
+    }
+    groups =
+        IntStream.range(0, options.groupCount)
+            .mapToObj(
+                index ->
+                    new GroupLedger(
+                        "bench-" + runId + "-group-" + index,
+                        index,
+                        workload,
+                        metrics,
+                        startOffsets))
+            .toList();
+  }
+
+  BenchResult measureLoad(int brokerCount, Map<String, Supplier<List<Long>>> pidsByName) {
+    var assignment =
+        new ClientPool.Assignment(
+            workload,
+            metrics,
+            groups,
+            consumedIndexes,
+            options.consumersPerGroup,
+            options.commitIntervalMs,
+            this::mayConsume);
+    Timeline timeline;
+    RecordDigests acknowledged;
+    try (ClientPool clients =
+        options.getClient() == BenchOptions.Client.LIGHT
+            ? new LightClientPool(cluster, assignment, options.lightThreadCount)
+            : new JavaClientPool(
+                cluster,
+                assignment,
+                options.manualAssignment || options.processCount > 1 || isReplay)) {
+      listener.onStep(
+          "Starting "
+              + workload.producerCount()
+              + " producers and "
+              + groups.size()
+              + " consumer groups");
+      clients.startClients();
+      coordinator.waitForProcesses("clients");
+      timeline = new Timeline(metrics, pidsByName);
+      sampleLoad(clients, timeline);
+      listener.onStep("Verifying");
+      if (!cluster.startStep("Flushing").pollUntil(clients::isLoadFinished)) {
+        metrics
+            .violations()
+            .addViolation(
+                Violations.Kind.FAILED_SEND,
+                "sends are outstanding after --timeout " + options.timeoutSeconds);
+      }
+      acknowledged = coordinator.sumDigests(metrics.acknowledged());
+      if (!isReplay) {
+        cluster.startStep("Catching up").pollUntil(() -> haveGroupsReachedEnd(acknowledged));
+      }
+      timeline.addRemainingLatencies();
+    }
+    try {
+      verifyPartitions(acknowledged);
+    } catch (BenchException e) {
+      metrics
+          .violations()
+          .addViolation(Violations.Kind.CLIENT_ERROR, String.valueOf(e.getMessage()));
+    }
+    return createResult(brokerCount, timeline);
+  }
+
+  private void sampleLoad(ClientPool clients, Timeline timeline) {
+    long startNs = System.nanoTime();
+    int totalSeconds = warmupSeconds + options.durationSeconds;
+    startTimeNs = OptionalLong.of(startNs);
+    clients.startLoad(startNs, totalSeconds * SECOND_NS);
+    boolean isReplayFinished = false;
+    for (int second = 1; second <= totalSeconds && !isReplayFinished; second++) {
+      long sampleTimeNs = startNs + second * SECOND_NS;
+      if (isReplay) {
+        isReplayFinished =
+            new Deadline("Replaying", Duration.ofNanos(sampleTimeNs - System.nanoTime()))
+                .pollUntil(() -> haveGroupsReachedEnd(metrics.acknowledged()));
+      } else {
+        Deadline.sleepUntil(sampleTimeNs);
+      }
+      listener.onSample(timeline.takeSample(second <= warmupSeconds));
+    }
+  }
+
+  private boolean mayConsume() {
+    return !isReplay
+        || (startTimeNs.isPresent()
+            && metrics.deliveries().getTotalBytes()
+                <= workload.getBytesPerSecond(0)
+                    * (System.nanoTime() - startTimeNs.getAsLong())
+                    / 1e9);
+  }
+
+  private boolean haveGroupsReachedEnd(RecordDigests acknowledged) {
+    return groups.stream()
+        .allMatch(
+            group ->
+                consumedIndexes.stream()
+                    .allMatch(
+                        index ->
+                            group.getNextOffset(index)
+                                >= initialEndOffsets[index] + acknowledged.getRecordCount(index)));
+  }
+
+  private void verifyPartitions(RecordDigests acknowledged) {
+    List<TopicPartition> partitions = consumedIndexes.stream().map(layout::getPartition).toList();
+    for (GroupLedger group : groups) {
+      Map<TopicPartition, OffsetAndMetadata> committed =
+          cluster.readCommittedOffsets(group.getGroupId(), partitions);
+      consumedIndexes.forEach(
+          index -> group.verifyCommit(index, committed.get(layout.getPartition(index))));
+    }
+    if (isReplay) {
+      return;
+    }
+    long[] endOffsets = cluster.listOffsets(layout, OffsetSpec.latest());
+    // A failed send may have been stored, and already fails the run.
+    boolean hasFailedSend =
+        metrics.violations().getCounts().containsKey(Violations.Kind.FAILED_SEND);
+    for (int index : consumedIndexes) {
+      long expectedEndOffset = initialEndOffsets[index] + acknowledged.getRecordCount(index);
+      if (endOffsets[index] < expectedEndOffset
+          || (endOffsets[index] > expectedEndOffset && !hasFailedSend)) {
+        metrics
+            .violations()
+            .addViolation(
+                endOffsets[index] < expectedEndOffset
+                    ? Violations.Kind.UNDELIVERED
+                    : Violations.Kind.DUPLICATED,
+                layout.getPartition(index)
+                    + " ends at offset "
+                    + endOffsets[index]
+                    + ", expected "
+                    + expectedEndOffset);
+      }
+      for (GroupLedger group : groups) {
+        group.verifyPosition(index, expectedEndOffset);
+        group.verifyContent(index, acknowledged);
+      }
+    }
+  }
+
+  private BenchResult createResult(int brokerCount, Timeline timeline) {
+    double seconds = timeline.getMeasuredSeconds();
+    List<Long> deliveredCounts = groups.stream().map(GroupLedger::getDeliveredCount).toList();
+    long sizeBytes = isReplay ? timeline.getMeasuredOutBytes() : timeline.getMeasuredInBytes();
+    long recordCount =
+        isReplay
+            ? deliveredCounts.stream().mapToLong(count -> count).sum()
+            : timeline.getMeasuredRecordCount();
+    double offeredBytesPerSecond =
+        isReplay
+            ? 0
+            : IntStream.range(0, options.durationSeconds)
+                .mapToDouble(
+                    second -> workload.getBytesPerSecond((warmupSeconds + second) * SECOND_NS))
+                .average()
+                .orElseThrow();
+    Map<Violations.Kind, Long> violationCounts = metrics.violations().getCounts();
+    return new BenchResult(
+        BenchResult.FORMAT_VERSION,
+        isReplay ? "replay" : options.shape.toString(),
+        options.getClient().name().toLowerCase(Locale.ROOT),
+        brokerCount,
+        layout.getTopics().size(),
+        layout.getPartitionCount(),
+        workload.producerCount(),
+        seconds,
+        offeredBytesPerSecond / 1e6,
+        timeline.getMeasuredInBytes() / 1e6 / seconds,
+        timeline.getMeasuredOutBytes() / 1e6 / seconds,
+        recordCount / seconds,
+        timeline.getAcknowledgementLatency(),
+        timeline.getEndToEndLatency(),
+        timeline.getLongestPauses(),
+        timeline.getCpuUsage(sizeBytes, recordCount),
+        metrics.acknowledged().getTotalRecordCount(),
+        deliveredCounts,
+        groups.stream().mapToLong(GroupLedger::getRedeliveredCount).sum(),
+        violationCounts.isEmpty(),
+        violationCounts,
+        metrics.violations().getExamples(),
+        timeline.getSamples());
+  }
+}

@@ -1,0 +1,119 @@
+package io.tidelog.bench.client;
+
+import io.tidelog.bench.BenchException;
+import io.tidelog.bench.measure.GroupLedger;
+import io.tidelog.bench.workload.ArrivalSchedule;
+import io.tidelog.bench.workload.TopicLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+
+/** Kafka's Java producers and consumers, each with an application thread. */
+public final class JavaClientPool implements ClientPool {
+  private final ClusterClient cluster;
+  private final Assignment assignment;
+  private final boolean manualAssignment;
+  private final List<JavaProducer> producers = new ArrayList<>();
+  private final List<JavaConsumer> consumers = new ArrayList<>();
+  private final List<Thread> producerThreads = new ArrayList<>();
+  private final ExecutorService consumerThreads =
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofPlatform().daemon().name("bench-consumer-", 0).factory());
+
+  public JavaClientPool(ClusterClient cluster, Assignment assignment, boolean manualAssignment) {
+    this.cluster = cluster;
+    this.assignment = assignment;
+    this.manualAssignment = manualAssignment;
+  }
+
+  @Override
+  public void startClients() {
+    try {
+      assignment.groups().forEach(this::startGroup);
+      for (int index = 0; index < assignment.workload().producerCount(); index++) {
+        producers.add(
+            new JavaProducer(cluster.getConfig(), assignment.workload(), assignment.metrics()));
+      }
+      try (ExecutorService loaders = Executors.newVirtualThreadPerTaskExecutor()) {
+        cluster
+            .startStep("Loading metadata")
+            .retryCall(
+                () ->
+                    CompletableFuture.allOf(
+                        producers.stream()
+                            .map(
+                                producer ->
+                                    CompletableFuture.runAsync(producer::loadMetadata, loaders))
+                            .toArray(CompletableFuture[]::new)));
+      }
+    } catch (KafkaException e) {
+      throw new BenchException(
+          "Starting the clients failed: " + e + (e.getCause() == null ? "" : ": " + e.getCause()),
+          e);
+    }
+    int expectedCount = assignment.groups().size() * assignment.consumedIndexes().size();
+    cluster
+        .startStep("Joining the consumer groups")
+        .waitUntil(
+            () ->
+                consumers.stream().allMatch(consumer -> consumer.getAssignedCount() >= 0)
+                    && consumers.stream().mapToInt(JavaConsumer::getAssignedCount).sum()
+                        == expectedCount);
+  }
+
+  private void startGroup(GroupLedger group) {
+    if (!manualAssignment) {
+      TopicLayout layout = assignment.workload().layout();
+      cluster.commitOffsets(
+          group.getGroupId(),
+          assignment.consumedIndexes().stream()
+              .collect(
+                  Collectors.toMap(
+                      layout::getPartition,
+                      index -> new OffsetAndMetadata(group.getNextOffset(index)))));
+    }
+    for (int number = 0;
+        number < Math.min(assignment.consumersPerGroup(), assignment.consumedIndexes().size());
+        number++) {
+      var consumer = new JavaConsumer(cluster.getConfig(), assignment, group);
+      if (manualAssignment) {
+        consumer.assignPartitions(assignment.getConsumerIndexes(number));
+      } else {
+        consumer.joinGroup();
+      }
+      consumers.add(consumer);
+      consumerThreads.execute(consumer);
+    }
+  }
+
+  @Override
+  public void startLoad(long startTimeNs, long durationNs) {
+    for (JavaProducer producer : producers) {
+      var schedule =
+          new ArrivalSchedule(
+              assignment.workload(), 1.0 / producers.size(), startTimeNs, durationNs);
+      producerThreads.add(
+          Thread.ofPlatform()
+              .daemon()
+              .name("bench-producer-" + producerThreads.size())
+              .start(() -> producer.sendRecords(schedule)));
+    }
+  }
+
+  @Override
+  public boolean isLoadFinished() {
+    return producerThreads.stream().noneMatch(Thread::isAlive);
+  }
+
+  @Override
+  public void close() {
+    consumers.forEach(JavaConsumer::requestStop);
+    producers.forEach(JavaProducer::close);
+    consumerThreads.close();
+  }
+}

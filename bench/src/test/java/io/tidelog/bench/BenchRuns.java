@@ -1,0 +1,28 @@
+package io.tidelog.bench;
+
+import java.util.Map;
+import picocli.CommandLine;
+
+/** Runs short benchmarks from a command line. */
+final class BenchRuns implements Benchmark.Listener {
+  private BenchRuns() {}
+
+  /** Later arguments override the defaults of a small, short run. */
+  static BenchResult runBench(String bootstrap, String arguments) {
+    var options = new BenchOptions();
+    new CommandLine(options)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOverwrittenOptionsAllowed(true)
+        .parseArgs(
+            ("--assign --warmup 0 --duration 1 --rate 1 --partitions 12 --topics 3 --producers 2 --consumers 1 --light-threads 2 --timeout 20 "
+                    + arguments)
+                .split(" ", -1));
+    return Benchmark.run(bootstrap, options, Map.of(), new BenchRuns());
+  }
+
+  @Override
+  public void onStep(String description) {}
+
+  @Override
+  public void onSample(BenchResult.Sample sample) {}
+}

@@ -1,0 +1,53 @@
+package io.tidelog.cli.command;
+
+import io.tidelog.bench.nullserver.NullServer;
+import io.tidelog.bench.nullserver.RequestStatistics;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.common.settings.ConfigurationException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs brokers that do nothing. */
+@Command(
+    name = "null-server",
+    description =
+        "Runs brokers that acknowledge at once and store nothing durably, to measure the clients' own latency and CPU.",
+    footer =
+        "%nThey have no group membership, so run `tidelog bench` with --assign or --client light.")
+final class NullServerCommand implements Runnable {
+  private static final int MAX_BROKER_COUNT = 256;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description =
+          "The first broker's port on 127.0.0.1; the others follow. Default: ${DEFAULT-VALUE}")
+  private int port = 9092;
+
+  @Option(names = "--brokers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}")
+  private int brokerCount = 3;
+
+  @Override
+  public void run() {
+    if (brokerCount < 1
+        || brokerCount > MAX_BROKER_COUNT
+        || port < 1
+        || port > 65536 - brokerCount) {
+      throw new ConfigurationException(
+          "Invalid --brokers %d or --port %d: expected 1 to %d brokers on ports 1 to 65535."
+              .formatted(brokerCount, port, MAX_BROKER_COUNT));
+    }
+    var statistics = new RequestStatistics();
+    try (var server = new NullServer(port, brokerCount, statistics)) {
+      System.out.println(
+          "Listening on "
+              + server.getBootstrap()
+              + ". Each line covers one second; Ctrl-C stops the server.");
+      while (true) {
+        Polling.sleep(Duration.ofSeconds(1));
+        statistics.takeSummary().ifPresent(System.out::println);
+      }
+    }
+  }
+}
