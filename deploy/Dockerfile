@@ -1,0 +1,13 @@
+# Build from the root of the unpacked archive: docker build -f deploy/Dockerfile -t tidelog:0.1.0 .
+FROM eclipse-temurin:25-jre
+COPY tidelog /opt/tidelog/tidelog
+COPY lib /opt/tidelog/lib
+RUN ln -s /opt/tidelog/tidelog /usr/local/bin/tidelog && install -d -o 10001 -g 10001 /var/lib/tidelog
+USER 10001:10001
+WORKDIR /var/lib/tidelog
+# By default glibc keeps up to eight arenas per core, each with its own freed memory.
+ENV MALLOC_ARENA_MAX=2
+# Kafka, RPC, HTTP, and the object service's S3 endpoint.
+EXPOSE 9092 9093 9094 9000
+ENTRYPOINT ["tidelog"]
+CMD ["help"]
