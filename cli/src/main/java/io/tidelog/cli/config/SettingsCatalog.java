@@ -1,6 +1,8 @@
 package io.tidelog.cli.config;
 
+import io.tidelog.broker.BrokerSettings;
 import io.tidelog.broker.control.ControlSettings;
+import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.http.HttpSettings;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.volume.VolumeSettings;
@@ -15,6 +17,7 @@ import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.emulator.object.ObjectServiceSettings;
 import io.tidelog.rpc.RpcSettings;
 import io.tidelog.storage.history.HistorySettings;
+import io.tidelog.storage.log.LogSettings;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -56,6 +59,8 @@ public final class SettingsCatalog {
               "Access to the controllers and the cloud",
               List.of(
                   ControllerClientSettings.class, VolumeSettings.class, ObjectStoreSettings.class)),
+          new Section("Broker: clients", List.of(BrokerSettings.class, ListenerSettings.class)),
+          new Section("Broker: WAL and hot cache", List.of(LogSettings.class)),
           new Section("Broker: topics, groups and transactions", List.of(ControlSettings.class)),
           new Section("Broker: objects", List.of(HistorySettings.class)),
           new Section("Controller", List.of(ControllerSettings.class, SupervisorSettings.class)),

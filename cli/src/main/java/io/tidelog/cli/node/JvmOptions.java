@@ -3,6 +3,8 @@ package io.tidelog.cli.node;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.storage.history.HistorySettings;
+import io.tidelog.storage.log.LogSettings;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -38,11 +40,18 @@ public final class JvmOptions {
     options.addAll(
         switch (role) {
           case BROKER ->
-              List.of("-Xmx768m", "-XX:MaxDirectMemorySize=" + (2048 * MIB + BROKER_BUFFER_BYTES));
+              List.of(
+                  "-Xmx768m",
+                  "-XX:MaxDirectMemorySize=" + (getCacheBytes(settings) + BROKER_BUFFER_BYTES));
           case CONTROLLER -> List.of("-Xmx2g");
           case VOLUME_SERVICE, OBJECT_SERVICE -> List.of("-Xmx1g", "-XX:MaxDirectMemorySize=4g");
         });
     options.addAll(settings.get(ProcessSettings.JVM_OPTIONS));
     return options;
+  }
+
+  private static long getCacheBytes(Settings settings) {
+    return settings.get(LogSettings.HOT_CACHE_BYTES)
+        + settings.get(HistorySettings.CACHE_COLD_BYTES);
   }
 }

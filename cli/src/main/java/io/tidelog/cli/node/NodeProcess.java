@@ -5,14 +5,15 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.BrokerNode;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.console.LazyConsole;
 import io.tidelog.cli.http.HttpEndpoint;
 import io.tidelog.common.Node;
-import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.ControllerNode;
 import io.tidelog.emulator.object.ObjectServiceNode;
 import io.tidelog.emulator.volume.VolumeServiceNode;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,8 @@ final class NodeProcess {
 
   private Node startNode(PrometheusRegistry registry) {
     return switch (role) {
-      case BROKER, CONTROLLER -> throw new ConfigurationException("This build has no " + role);
+      case BROKER -> BrokerNode.start(settings, registry);
+      case CONTROLLER -> ControllerNode.start(settings, registry);
       case VOLUME_SERVICE -> VolumeServiceNode.start(settings, registry);
       case OBJECT_SERVICE -> ObjectServiceNode.start(settings, registry);
     };

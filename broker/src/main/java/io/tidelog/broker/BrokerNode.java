@@ -1,0 +1,221 @@
+package io.tidelog.broker;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.inspection.BrokerInspection;
+import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.S3ObjectStore;
+import io.tidelog.cloud.volume.RemoteVolumeHost;
+import io.tidelog.common.Address;
+import io.tidelog.common.Node;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.BrokerProbes;
+import io.tidelog.controller.client.ControllerSession;
+import io.tidelog.controller.client.RpcControllerClient;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.rpc.EventLoopScheduler;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.rpc.Transport;
+import io.tidelog.storage.history.HistoryStores;
+import io.tidelog.storage.history.ObjectHistory;
+import io.tidelog.storage.log.BrokerLog;
+import io.tidelog.storage.log.LogDependencies;
+import io.tidelog.storage.log.LogStatistics;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assembles a broker. The network loops share the log's lock, and the first one also runs the log's
+ * tasks and its volume writes. RPC and cold reads have a loop each, so that decoding a large
+ * message delays no client.
+ */
+public final class BrokerNode implements Node {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BrokerNode.class);
+  private static final int WORKER_COUNT = 2;
+  private static final int UPLOAD_CONNECTION_COUNT = 16;
+  private static final int READ_CONNECTION_COUNT = 96;
+  private static final int MAINTENANCE_CONNECTION_COUNT = 16;
+
+  private final Object lock = new Object();
+  private final CompletableFuture<Void> retirement = new CompletableFuture<>();
+  private final EventLoopGroup rpcLoop = Transport.createGroup("rpc", 1);
+  private final EventLoopGroup historyLoop = Transport.createGroup("history", 1);
+  private final ExecutorService logWorker = createWorkers("log-worker");
+  private final ExecutorService historyWorker = createWorkers("history-worker");
+  private final int brokerId;
+  private final EventLoopGroup networkLoops;
+  private final Scheduler scheduler;
+  private final RpcControllerClient controller;
+  private final RpcServer rpcServer;
+  private final RemoteVolumeHost volumeHost;
+  private final HistoryStores stores;
+  private final ObjectHistory history;
+  private final BrokerLog log;
+  private final ControlPlane controlPlane;
+  private final KafkaListener listener;
+  private final ControllerSession session;
+  private volatile long brokerEpoch = ControllerSession.NO_EPOCH;
+  private volatile boolean listening;
+  private boolean listenerStarted;
+
+  private BrokerNode(Settings settings, PrometheusRegistry metrics) {
+    brokerId = settings.get(NodeSettings.NODE_ID);
+    networkLoops = Transport.createGroup("network", settings.get(BrokerSettings.NETWORK_THREADS));
+    EventLoop logLoop = networkLoops.next();
+    scheduler = new EventLoopScheduler(logLoop, lock);
+    controller = new RpcControllerClient(settings, rpcLoop.next());
+    rpcServer = new RpcServer(rpcLoop, settings);
+    var rpcClient = new RpcClient(rpcLoop.next(), settings);
+    volumeHost = new RemoteVolumeHost(settings, logLoop);
+    stores =
+        new HistoryStores(
+            new S3ObjectStore(settings, "upload", UPLOAD_CONNECTION_COUNT),
+            new S3ObjectStore(settings, "cold-read", READ_CONNECTION_COUNT),
+            new S3ObjectStore(settings, "maintenance", MAINTENANCE_CONNECTION_COUNT));
+    history =
+        ObjectHistory.start(
+            settings,
+            new EventLoopScheduler(historyLoop.next(), new Object()),
+            historyWorker,
+            stores,
+            controller,
+            this::getView,
+            () -> brokerEpoch,
+            metrics);
+    var peers = new RpcPeerClient(settings, rpcLoop.next());
+    log =
+        new BrokerLog(
+            new LogDependencies(
+                brokerId,
+                settings,
+                lock,
+                scheduler,
+                logWorker,
+                volumeHost,
+                controller,
+                peers,
+                history));
+    RpcPeerClient.serveRequests(rpcServer, scheduler, log);
+    var apis = new ApiRegistry();
+    controlPlane =
+        new ControlPlane(settings, scheduler, log, controller, rpcServer, rpcClient, apis);
+    listener = new KafkaListener(settings, networkLoops, log, apis, metrics);
+    String host = settings.get(NodeSettings.ADVERTISED_HOST);
+    session =
+        new ControllerSession(
+            new ControllerSession.Identity(
+                brokerId,
+                volumeHost.getHostId(),
+                new Address(host, listener.getPort()),
+                new Address(host, settings.get(NodeSettings.RPC_PORT))),
+            scheduler,
+            new SecureRandom(),
+            controller,
+            this::measureLoad,
+            this::applyUpdate);
+    BrokerProbes.addHandlers(rpcServer, rpcClient, scheduler, session);
+    BrokerInspection.addHandlers(rpcServer, brokerId, log, metrics);
+    LogMetrics.register(log, metrics);
+  }
+
+  /** Binds the ports and registers with the controllers. Throws ConfigurationException. */
+  public static BrokerNode start(Settings settings, PrometheusRegistry metrics) {
+    var node = new BrokerNode(settings, metrics);
+    node.rpcServer.start();
+    node.scheduler.execute(node.log::start);
+    node.session.start();
+    return node;
+  }
+
+  @Override
+  public boolean isReady() {
+    synchronized (lock) {
+      return listening && log.hasOpenWal();
+    }
+  }
+
+  /** Drains this broker. Completes at once if no other broker can take its partitions. */
+  @Override
+  public CompletableFuture<Void> prepareShutdown() {
+    if (brokerEpoch == ControllerSession.NO_EPOCH) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return controller
+        .submit(new OperatorCommand.DrainBrokers(List.of(brokerId)))
+        .thenCompose(
+            result -> {
+              if (result.status() == CommandResult.Status.OK) {
+                return retirement;
+              }
+              LOGGER.info("Stopping without a drain: {}", result.message());
+              return CompletableFuture.completedFuture(null);
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> getRetirement() {
+    return retirement;
+  }
+
+  @Override
+  public void close() {
+    session.close();
+    listener.close();
+    controlPlane.close();
+    history.close();
+    CompletableFuture.runAsync(log::close, scheduler).join();
+    rpcServer.close();
+    controller.close();
+    volumeHost.close();
+    List.of(stores.upload(), stores.read(), stores.maintenance()).forEach(ObjectStore::close);
+    List.of(logWorker, historyWorker).forEach(ExecutorService::shutdownNow);
+    List.of(networkLoops, rpcLoop, historyLoop).forEach(Transport::closeGroup);
+  }
+
+  private ClusterView getView() {
+    return log.getView();
+  }
+
+  private BrokerLoad measureLoad() {
+    LogStatistics statistics = log.getStatistics();
+    return new BrokerLoad(
+        listener.getPartitionLoads(), statistics.unuploadedBytes(), statistics.walUsedBytes());
+  }
+
+  private void applyUpdate(long epoch, ClusterUpdate update) {
+    log.applyUpdate(epoch, update);
+    Broker broker = log.getView().brokers().get(brokerId);
+    if (broker == null || broker.brokerEpoch() != epoch || broker.phase() == Broker.Phase.FENCED) {
+      brokerEpoch = ControllerSession.NO_EPOCH;
+      return;
+    }
+    brokerEpoch = epoch;
+    if (broker.phase() == Broker.Phase.DRAINED) {
+      retirement.complete(null);
+    } else if (!listenerStarted) {
+      listenerStarted = true;
+      scheduler.onCompletion(
+          listener.start(), _ -> listening = true, retirement::completeExceptionally);
+    }
+  }
+
+  private static ExecutorService createWorkers(String name) {
+    return Executors.newFixedThreadPool(WORKER_COUNT, new DefaultThreadFactory(name, true));
+  }
+}

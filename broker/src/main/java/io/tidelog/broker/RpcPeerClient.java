@@ -1,0 +1,52 @@
+package io.tidelog.broker;
+
+import io.netty.channel.EventLoop;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcMethod;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.storage.log.BrokerLog;
+import io.tidelog.storage.log.PeerClient;
+import io.tidelog.storage.log.PeerRequest;
+import io.tidelog.storage.log.PeerResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Carries requests between logs. Handoffs and tail reads use separate connections. */
+final class RpcPeerClient implements PeerClient {
+  private static final RpcMethod<PeerRequest, PeerResponse> METHOD =
+      new RpcMethod<>("log.peerRequest", PeerRequest.class, PeerResponse.class);
+
+  private final EventLoop eventLoop;
+  private final RpcClient handoffClient;
+  private final RpcClient readClient;
+
+  RpcPeerClient(Settings settings, EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+    handoffClient = new RpcClient(eventLoop, settings);
+    readClient = new RpcClient(eventLoop, settings);
+  }
+
+  /** Passes the requests that {@code server} receives to {@code log}, on its scheduler. */
+  static void serveRequests(RpcServer server, Scheduler scheduler, BrokerLog log) {
+    server.addHandler(
+        METHOD,
+        request -> {
+          // An exception in supplyAsync would fail the call instead of halting the process.
+          var response = new CompletableFuture<CompletableFuture<PeerResponse>>();
+          scheduler.execute(() -> response.complete(log.handlePeerRequest(request)));
+          return response.thenCompose(Function.identity());
+        });
+  }
+
+  /** Encodes the request on the event loop, because the caller holds the log's lock. */
+  @Override
+  public CompletableFuture<PeerResponse> call(Broker broker, PeerRequest request, long timeoutMs) {
+    RpcClient client = request instanceof PeerRequest.TransferStates ? handoffClient : readClient;
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(
+            _ -> client.call(broker.rpcAddress(), METHOD, request, timeoutMs), eventLoop);
+  }
+}
