@@ -3,6 +3,7 @@ package io.tidelog.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.partition.ServedPartition;
+import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.partition.WireTopic;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
@@ -101,12 +102,15 @@ final class FetchEntry implements ServedPartition.Subscriber {
         || logStartOffset != sentLogStartOffset;
   }
 
-  void markAsSent() {
+  void markAsSent(TrafficMetrics metrics) {
     sentHighWatermark = highWatermark;
     sentLastStableOffset = lastStableOffset;
     sentLogStartOffset = logStartOffset;
     if (recordBytes > 0) {
       requireNonNull(partition).recordFetch(recordBytes);
+      if (coldRead != null) {
+        metrics.recordColdBytes(recordBytes);
+      }
       discardColdRead();
     }
   }

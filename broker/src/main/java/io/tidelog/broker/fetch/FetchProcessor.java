@@ -170,7 +170,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
             .filter(error -> error != Errors.NONE)
             .forEach(service.metrics::recordError);
       }
-      session.commitResponse();
+      session.commitResponse(service.metrics);
       service.metrics.recordFetch(recordBytes);
       lastResponseNs = nowNs;
       lastResponseTruncated = responseWriter.isTruncated();

@@ -1,6 +1,7 @@
 package io.tidelog.broker.fetch;
 
 import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireReader;
 import java.util.ArrayList;
@@ -122,11 +123,11 @@ final class FetchSession {
    * Records that the evaluated candidates were sent. Those that got records move to the end, so
    * that a size limit starves no partition.
    */
-  void commitResponse() {
+  void commitResponse(TrafficMetrics metrics) {
     int keptCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
       FetchEntry entry = candidates.get(index);
-      entry.markAsSent();
+      entry.markAsSent(metrics);
       if (entry.recordBytes > 0) {
         servedCandidates.add(entry);
       } else if (entry.unsettled) {

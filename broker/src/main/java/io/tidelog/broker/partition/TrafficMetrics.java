@@ -11,11 +11,13 @@ public final class TrafficMetrics {
   private final Object lock;
   private final PrometheusRegistry registry;
   private final Counter errors;
+  private final LatencyHistogram produceLatency;
   private long produceRequestCount;
   private long batchCount;
   private long bytesIn;
   private long fetchResponseCount;
   private long bytesOut;
+  private long coldBytesOut;
 
   public TrafficMetrics(Object lock, PrometheusRegistry registry) {
     this.lock = lock;
@@ -40,6 +42,16 @@ public final class TrafficMetrics {
     registerCounter("tidelog_fetch_responses_total", "Fetch responses", () -> fetchResponseCount);
     registerCounter(
         "tidelog_fetch_bytes_total", "Bytes of the batches sent to consumers", () -> bytesOut);
+    registerCounter(
+        "tidelog_fetch_cold_bytes_total",
+        "The part of the bytes sent to consumers that missed the hot cache",
+        () -> coldBytesOut);
+    produceLatency =
+        new LatencyHistogram(
+            lock,
+            "tidelog_produce_latency_seconds",
+            "Time from parsing a Produce request to the outcome of its WAL write");
+    registry.register(produceLatency);
   }
 
   public void recordAppends(int appendedBatchCount, int sizeBytes) {
@@ -51,6 +63,14 @@ public final class TrafficMetrics {
   public void recordFetch(int sizeBytes) {
     fetchResponseCount++;
     bytesOut += sizeBytes;
+  }
+
+  public void recordColdBytes(int sizeBytes) {
+    coldBytesOut += sizeBytes;
+  }
+
+  public void recordProduceLatency(long latencyNs) {
+    produceLatency.recordLatency(latencyNs);
   }
 
   /** Needs no lock. */

@@ -49,6 +49,7 @@ final class ProduceOperation implements PendingResponse {
 
   private @Nullable CompletableFuture<Void> validation;
   private @Nullable CompletableFuture<Map<TopicPartition, Errors>> verification;
+  private long startNs;
   private long deadlineNs;
   private long lastTicket;
   private boolean ticketFailed;
@@ -60,6 +61,7 @@ final class ProduceOperation implements PendingResponse {
 
   void start(ProduceProcessor processor, short version, int correlationId, WireReader reader) {
     this.processor = processor;
+    startNs = System.nanoTime();
     lastTicket = ProduceEntry.NO_TICKET;
     ticketFailed = false;
     request.parse(version, correlationId, reader, service.directory.getTopics());
@@ -174,6 +176,7 @@ final class ProduceOperation implements PendingResponse {
         ticketFailed = true;
       }
     }
+    service.metrics.recordProduceLatency(System.nanoTime() - startNs);
     // The event loop may reuse this operation as soon as the phase changes.
     Connection connection = processor.connection;
     phase = Phase.RESOLVED;

@@ -3,8 +3,7 @@ package io.tidelog.cli.config;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidelog.cli.ProductClasses;
 import io.tidelog.common.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,17 +15,14 @@ class SettingsCatalogTest {
   @Test
   void hasEverySettingThatAModuleDefines() {
     List<String> missingSettings =
-        new ClassFileImporter()
-                .withImportOption(new ImportOption.DoNotIncludeTests())
-                .importPackages("io.tidelog")
-                .stream()
-                .flatMap(
-                    type ->
-                        new SettingsCatalog.Section("", List.of(type.reflect()))
-                            .listSettings().stream())
-                .map(Setting::key)
-                .filter(key -> SettingsCatalog.findSetting(key) == null)
-                .toList();
+        ProductClasses.ALL.stream()
+            .flatMap(
+                type ->
+                    new SettingsCatalog.Section("", List.of(type.reflect()))
+                        .listSettings().stream())
+            .map(Setting::key)
+            .filter(key -> SettingsCatalog.findSetting(key) == null)
+            .toList();
     assertEquals(
         List.of(),
         missingSettings,
