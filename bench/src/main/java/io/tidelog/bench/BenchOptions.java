@@ -13,11 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class BenchOptions {
   /** The implementation of the producers and consumers. */
   public enum Client {
     JAVA,
+    LIBRDKAFKA,
     LIGHT
   }
 
@@ -77,7 +80,7 @@ public final class BenchOptions {
       names = "--client",
       paramLabel = "CLIENT",
       description =
-          "java (Kafka's own clients) or light (protocol-level, plaintext only). Default: light for gateway, else java")
+          "java (Kafka's own clients), librdkafka or light (protocol-level, plaintext only). Default: light for gateway, else java")
   @Nullable Client client;
 
   @Option(
@@ -155,7 +158,7 @@ public final class BenchOptions {
   @Option(
       names = "--assign",
       description =
-          "Java consumers take fixed partitions instead of joining their group, as light consumers do.")
+          "Stock consumers take fixed partitions instead of joining their group, as light consumers do.")
   boolean manualAssignment;
 
   @Option(
@@ -172,6 +175,25 @@ public final class BenchOptions {
   @Nullable Path clientConfigFile;
 
   @Option(
+      names = "--librdkafka",
+      paramLabel = "FILE",
+      description = "The shared library. Default: ${DEFAULT-VALUE}")
+  String librdkafkaFile = "librdkafka.so.1";
+
+  @Option(
+      names = "--librdkafka-config",
+      paramLabel = "KEY=VALUE",
+      description = "A setting of the librdkafka clients. May be repeated.")
+  Map<String, String> librdkafkaConfigs = new TreeMap<>();
+
+  @Option(
+      names = "--light-fetch-interval-ms",
+      paramLabel = "MS",
+      description =
+          "The shortest time between a light consumer's Fetch requests to one broker. Default: ${DEFAULT-VALUE}")
+  int lightFetchIntervalMs;
+
+  @Option(
       names = "--light-threads",
       paramLabel = "N",
       description = "Event loops of the light clients. Default: half the cores, at most 8")
@@ -183,6 +205,13 @@ public final class BenchOptions {
       description =
           "Produces nothing, and reads the topics of --topic-prefix from an instant such as 2030-01-31T12:00:00Z to their end, or until --duration.")
   @Nullable Instant replayStart;
+
+  @Option(
+      names = "--start-time",
+      paramLabel = "TIME",
+      description =
+          "Starts the load at this instant, and fails if the clients are not ready by then. Default: once they are ready")
+  @Nullable Instant startTime;
 
   @Option(
       names = "--run-id",
@@ -232,6 +261,7 @@ public final class BenchOptions {
     checkRange("--consumers", consumersPerGroup, 1, 1000);
     checkRange("--commit-interval-ms", commitIntervalMs, 1, 1e7);
     checkRange("--light-threads", lightThreadCount, 1, 256);
+    checkRange("--light-fetch-interval-ms", lightFetchIntervalMs, 0, 10_000);
     checkRange("--processes", processCount, 1, 1000);
     checkRange("--process-index", processIndex, 0, processCount - 1);
     checkRange("--timeout", timeoutSeconds, 1, 1e6);
@@ -246,6 +276,14 @@ public final class BenchOptions {
         Stream.of(runId, topicPrefix)
             .allMatch(name -> name == null || name.matches("[\\w.-]{1,100}")),
         "--run-id and --topic-prefix take 1 to 100 letters, digits, dots, underscores or hyphens");
+  }
+
+  /** Returns the indexes of the partitions that this process consumes and verifies. */
+  List<Integer> listConsumedIndexes(TopicLayout layout) {
+    return IntStream.range(0, layout.getPartitionCount())
+        .filter(index -> index % processCount == processIndex)
+        .boxed()
+        .toList();
   }
 
   Client getClient() {
@@ -294,7 +332,7 @@ public final class BenchOptions {
       }
     }
     checkOption(
-        (getClient() == Client.JAVA && idleProducerCount == 0)
+        (getClient() != Client.LIGHT && idleProducerCount == 0)
             || properties.getProperty("security.protocol", "PLAINTEXT").equals("PLAINTEXT"),
         "--client light and --idle-producers need security.protocol=PLAINTEXT");
     var config =

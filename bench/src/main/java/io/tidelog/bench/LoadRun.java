@@ -3,7 +3,9 @@ package io.tidelog.bench;
 import io.tidelog.bench.client.ClientPool;
 import io.tidelog.bench.client.ClusterClient;
 import io.tidelog.bench.client.Deadline;
-import io.tidelog.bench.client.JavaClientPool;
+import io.tidelog.bench.client.Librdkafka;
+import io.tidelog.bench.client.StockClientFactory;
+import io.tidelog.bench.client.StockClientPool;
 import io.tidelog.bench.light.LightClientPool;
 import io.tidelog.bench.measure.GroupLedger;
 import io.tidelog.bench.measure.RecordDigests;
@@ -12,7 +14,9 @@ import io.tidelog.bench.measure.Violations;
 import io.tidelog.bench.workload.TopicLayout;
 import io.tidelog.bench.workload.Workload;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -57,17 +61,15 @@ final class LoadRun {
     isReplay = options.replayStart != null;
     warmupSeconds = isReplay ? 0 : options.warmupSeconds;
     metrics = RunMetrics.create(layout.getPartitionCount(), options.groupCount, new Violations());
-    consumedIndexes =
-        IntStream.range(0, layout.getPartitionCount())
-            .filter(index -> index % options.processCount == options.processIndex)
-            .boxed()
-            .toList();
-    initialEndOffsets = cluster.listOffsets(layout, OffsetSpec.latest());
+    consumedIndexes = options.listConsumedIndexes(layout);
+    initialEndOffsets = cluster.listOffsets(layout, consumedIndexes, OffsetSpec.latest());
     long[] startOffsets = initialEndOffsets.clone();
     if (options.replayStart != null) {
       long[] foundOffsets =
           cluster.listOffsets(
-              layout, OffsetSpec.forTimestamp(Math.max(0, options.replayStart.toEpochMilli())));
+              layout,
+              consumedIndexes,
+              OffsetSpec.forTimestamp(Math.max(0, options.replayStart.toEpochMilli())));
       Arrays.setAll(
           startOffsets,
           index -> foundOffsets[index] < 0 ? initialEndOffsets[index] : foundOffsets[index]);
@@ -77,7 +79,11 @@ final class LoadRun {
             .mapToObj(
                 index ->
                     new GroupLedger(
-                        "bench-" + runId + "-group-" + index,
+                        "bench-"
+                            + runId
+                            + "-group-"
+                            + index
+                            + (options.processCount > 1 ? "-" + options.processIndex : ""),
                         index,
                         workload,
                         metrics,
@@ -97,13 +103,7 @@ final class LoadRun {
             this::mayConsume);
     Timeline timeline;
     RecordDigests acknowledged;
-    try (ClientPool clients =
-        options.getClient() == BenchOptions.Client.LIGHT
-            ? new LightClientPool(cluster, assignment, options.lightThreadCount)
-            : new JavaClientPool(
-                cluster,
-                assignment,
-                options.manualAssignment || options.processCount > 1 || isReplay)) {
+    try (ClientPool clients = createClients(assignment)) {
       listener.onStep(
           "Starting "
               + workload.producerCount()
@@ -112,6 +112,7 @@ final class LoadRun {
               + " consumer groups");
       clients.startClients();
       coordinator.waitForProcesses("clients");
+      waitForStartTime();
       timeline = new Timeline(metrics, pidsByName);
       sampleLoad(clients, timeline);
       listener.onStep("Verifying");
@@ -136,6 +137,51 @@ final class LoadRun {
           .addViolation(Violations.Kind.CLIENT_ERROR, String.valueOf(e.getMessage()));
     }
     return createResult(brokerCount, timeline);
+  }
+
+  private ClientPool createClients(ClientPool.Assignment assignment) {
+    boolean manualAssignment = options.manualAssignment || options.processCount > 1 || isReplay;
+    return switch (options.getClient()) {
+      case LIGHT ->
+          new LightClientPool(
+              cluster,
+              assignment,
+              options.lightThreadCount,
+              Duration.ofMillis(options.lightFetchIntervalMs));
+      case JAVA ->
+          new StockClientPool(
+              cluster,
+              assignment,
+              new StockClientFactory.JavaClients(cluster.getConfig()),
+              manualAssignment);
+      case LIBRDKAFKA -> {
+        var config =
+            new HashMap<String, Object>(Map.of("bootstrap.servers", cluster.getBootstrap()));
+        config.putAll(options.librdkafkaConfigs);
+        yield new StockClientPool(
+            cluster,
+            assignment,
+            new StockClientFactory.LibrdkafkaClients(
+                new Librdkafka(options.librdkafkaFile), config),
+            manualAssignment);
+      }
+    };
+  }
+
+  private void waitForStartTime() {
+    if (options.startTime != null) {
+      Duration delay = Duration.between(Instant.now(), options.startTime);
+      if (delay.isNegative()) {
+        throw new BenchException(
+            "The clients were ready "
+                + delay.negated().toMillis()
+                + " ms after --start-time "
+                + options.startTime,
+            null);
+      }
+      listener.onStep("Waiting " + delay.toSeconds() + " s for --start-time");
+      Deadline.sleepUntil(System.nanoTime() + delay.toNanos());
+    }
   }
 
   private void sampleLoad(ClientPool clients, Timeline timeline) {
@@ -188,7 +234,7 @@ final class LoadRun {
     if (isReplay) {
       return;
     }
-    long[] endOffsets = cluster.listOffsets(layout, OffsetSpec.latest());
+    long[] endOffsets = cluster.listOffsets(layout, consumedIndexes, OffsetSpec.latest());
     // A failed send may have been stored, and already fails the run.
     boolean hasFailedSend =
         metrics.violations().getCounts().containsKey(Violations.Kind.FAILED_SEND);

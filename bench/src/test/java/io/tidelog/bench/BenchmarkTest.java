@@ -55,7 +55,7 @@ final class BenchmarkTest {
       strings = {
         "--client java --codec lz4",
         "--client light --shape bulk --codec zstd --idle-producers 5",
-        "--shape gateway --producers 50",
+        "--shape gateway --producers 50 --light-fetch-interval-ms 20",
         "--client light --record-size 1000000 --rate 30"
       })
   void deliversEveryRecordToEveryGroup(String arguments) {

@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -54,12 +53,16 @@ public final class ClusterClient implements AutoCloseable {
     return config;
   }
 
+  public String getBootstrap() {
+    return String.valueOf(config.get("bootstrap.servers"));
+  }
+
   public Deadline startStep(String step) {
     return new Deadline(step, stepTimeout);
   }
 
   public int countBrokers() {
-    return new Deadline("Connecting to " + config.get("bootstrap.servers"), CONNECT_TIMEOUT)
+    return new Deadline("Connecting to " + getBootstrap(), CONNECT_TIMEOUT)
         .retryCall(() -> admin.describeCluster().nodes())
         .size();
   }
@@ -122,12 +125,13 @@ public final class ClusterClient implements AutoCloseable {
     startStep("Deleting topics").retryCall(() -> admin.deleteTopics(names).all());
   }
 
-  /** Returns an offset for each partition index, which is -1 if no record matches {@code spec}. */
-  public long[] listOffsets(TopicLayout layout, OffsetSpec spec) {
+  /**
+   * Returns an array in which each of {@code partitionIndexes} has its offset, or -1 if no record
+   * matches {@code spec}.
+   */
+  public long[] listOffsets(TopicLayout layout, List<Integer> partitionIndexes, OffsetSpec spec) {
     Map<TopicPartition, OffsetSpec> request =
-        IntStream.range(0, layout.getPartitionCount())
-            .boxed()
-            .collect(Collectors.toMap(layout::getPartition, _ -> spec));
+        partitionIndexes.stream().collect(Collectors.toMap(layout::getPartition, _ -> spec));
     long[] offsets = new long[layout.getPartitionCount()];
     startStep("Listing offsets")
         .retryCall(() -> admin.listOffsets(request).all())

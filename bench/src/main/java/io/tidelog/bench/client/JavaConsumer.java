@@ -26,7 +26,7 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
  * One of Kafka's Java consumers, on its own thread. It commits asynchronously, and before a
  * rebalance.
  */
-final class JavaConsumer implements Runnable, ConsumerRebalanceListener {
+final class JavaConsumer implements StockConsumer, ConsumerRebalanceListener {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
   private static final long RETRY_BACKOFF_NS = 100_000_000;
@@ -60,23 +60,26 @@ final class JavaConsumer implements Runnable, ConsumerRebalanceListener {
         new KafkaConsumer<>(config, new ByteBufferDeserializer(), new ByteBufferDeserializer());
   }
 
-  void joinGroup() {
+  @Override
+  public void joinGroup() {
     consumer.subscribe(layout.getTopicNames(), this);
   }
 
-  void assignPartitions(List<Integer> partitionIndexes) {
+  @Override
+  public void assignPartitions(List<Integer> partitionIndexes) {
     consumer.assign(partitionIndexes.stream().map(layout::getPartition).toList());
     partitionIndexes.forEach(
         index -> consumer.seek(layout.getPartition(index), ledger.getNextOffset(index)));
     assignedCount = partitionIndexes.size();
   }
 
-  /** Returns -1 until the consumer has joined its group. */
-  int getAssignedCount() {
+  @Override
+  public int getAssignedCount() {
     return assignedCount;
   }
 
-  void requestStop() {
+  @Override
+  public void requestStop() {
     stopped = true;
   }
 

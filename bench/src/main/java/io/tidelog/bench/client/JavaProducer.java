@@ -16,7 +16,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** One of Kafka's Java producers, and the loop that feeds it. */
-final class JavaProducer implements AutoCloseable {
+final class JavaProducer implements StockProducer {
   /** Each open batch reserves {@code batch.size}, which exhausts the default of 32 MiB. */
   private static final long BUFFER_BYTES = 128 << 20;
 
@@ -46,13 +46,13 @@ final class JavaProducer implements AutoCloseable {
     producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
-  /** Loads the metadata of every topic, for which a send would otherwise block. */
-  void loadMetadata() {
+  @Override
+  public void loadMetadata() {
     workload.layout().getTopicNames().forEach(producer::partitionsFor);
   }
 
-  /** Sends on schedule, then waits for the outstanding records. */
-  void sendRecords(ArrivalSchedule schedule) {
+  @Override
+  public void sendRecords(ArrivalSchedule schedule) {
     var generator = new RecordGenerator(workload);
     for (long sendNumber = 0;
         schedule.hasNext(System.nanoTime());

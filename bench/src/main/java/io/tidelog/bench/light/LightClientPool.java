@@ -11,6 +11,7 @@ import io.tidelog.bench.measure.Violations;
 import io.tidelog.bench.workload.Workload;
 import io.tidelog.common.Address;
 import io.tidelog.rpc.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class LightClientPool implements ClientPool {
 
   private final ClusterClient cluster;
   private final Assignment assignment;
+  private final Duration fetchInterval;
   private final EventLoopGroup eventLoops;
   private final List<EventLoop> loops;
   private final LeaderDirectory directory;
@@ -42,16 +44,16 @@ public final class LightClientPool implements ClientPool {
   private final ScheduledExecutorService committers;
   private CompletableFuture<Void> load = CompletableFuture.completedFuture(null);
 
-  public LightClientPool(ClusterClient cluster, Assignment assignment, int threadCount) {
+  public LightClientPool(
+      ClusterClient cluster, Assignment assignment, int threadCount, Duration fetchInterval) {
+    this.fetchInterval = fetchInterval;
     this.cluster = cluster;
     this.assignment = assignment;
     // The last loop decodes metadata, which would delay the clients of any other.
     eventLoops = Transport.createGroup("bench-light", threadCount + 1);
     loops = Stream.generate(eventLoops::next).limit(threadCount).toList();
     List<Address> bootstrap =
-        Arrays.stream(String.valueOf(cluster.getConfig().get("bootstrap.servers")).split(",", -1))
-            .map(Address::parse)
-            .toList();
+        Arrays.stream(cluster.getBootstrap().split(",", -1)).map(Address::parse).toList();
     directory = new LeaderDirectory(eventLoops.next(), bootstrap, assignment.workload().layout());
     committers =
         Executors.newScheduledThreadPool(
@@ -84,7 +86,7 @@ public final class LightClientPool implements ClientPool {
             1,
             1,
             () -> true);
-    try (var pool = new LightClientPool(cluster, assignment, threadCount)) {
+    try (var pool = new LightClientPool(cluster, assignment, threadCount, Duration.ZERO)) {
       pool.startClients();
       for (int remainingCount = producerIdCount;
           remainingCount > 0;
@@ -122,7 +124,7 @@ public final class LightClientPool implements ClientPool {
         List<Integer> partitionIndexes = assignment.getConsumerIndexes(number);
         loop.execute(
             () ->
-                new LightConsumer(loop, directory, assignment, group)
+                new LightConsumer(loop, directory, assignment, group, fetchInterval)
                     .assignPartitions(partitionIndexes));
       }
       var _ =

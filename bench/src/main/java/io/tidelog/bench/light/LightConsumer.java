@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import io.tidelog.bench.client.ClientPool;
 import io.tidelog.bench.measure.GroupLedger;
 import io.tidelog.bench.workload.TopicLayout;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,7 @@ final class LightConsumer {
     final TreeSet<Integer> forgottenIndexes = new TreeSet<>();
     FetchMetadata metadata = FetchMetadata.INITIAL;
     boolean running;
+    long nextFetchTimeNs = System.nanoTime();
 
     Session(int brokerId) {
       link = new BrokerLink(loop, directory, brokerId);
@@ -62,9 +64,13 @@ final class LightConsumer {
     }
 
     void sendFetch() {
+      long nowNs = System.nanoTime();
       if (leaderEpochByPartition.isEmpty()) {
         running = false;
+      } else if (nextFetchTimeNs - nowNs > 0) {
+        var _ = loop.schedule(this::sendFetch, nextFetchTimeNs - nowNs, TimeUnit.NANOSECONDS);
       } else if (assignment.mayConsume().getAsBoolean()) {
+        nextFetchTimeNs = nowNs + fetchIntervalNs;
         link.sendRequest(buildRequest(), FetchResponseData.class, this::handleResponse);
       } else {
         var _ = loop.schedule(this::sendFetch, 1, TimeUnit.MILLISECONDS);
@@ -185,6 +191,7 @@ final class LightConsumer {
   private final ClientPool.Assignment assignment;
   private final TopicLayout layout;
   private final GroupLedger ledger;
+  private final long fetchIntervalNs;
   private final BufferSupplier buffers = BufferSupplier.create();
   private final Int2ObjectHashMap<Session> sessionByBroker = new Int2ObjectHashMap<>();
 
@@ -192,7 +199,9 @@ final class LightConsumer {
       EventLoop loop,
       LeaderDirectory directory,
       ClientPool.Assignment assignment,
-      GroupLedger ledger) {
+      GroupLedger ledger,
+      Duration fetchInterval) {
+    fetchIntervalNs = fetchInterval.toNanos();
     this.loop = loop;
     this.directory = directory;
     this.assignment = assignment;

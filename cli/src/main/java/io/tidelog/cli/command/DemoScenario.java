@@ -109,10 +109,11 @@ final class DemoScenario implements Benchmark.Listener {
    */
   private Map<TopicPartition, OffsetAndMetadata> commitIdlePositions() {
     TopicLayout layout = client.describeTopics(client.listTopics(TOPIC_PREFIX));
-    long[] endOffsets = client.listOffsets(layout, OffsetSpec.latest());
+    List<Integer> partitionIndexes =
+        IntStream.range(0, layout.getPartitionCount()).boxed().toList();
+    long[] endOffsets = client.listOffsets(layout, partitionIndexes, OffsetSpec.latest());
     Map<TopicPartition, OffsetAndMetadata> positions =
-        IntStream.range(0, endOffsets.length)
-            .boxed()
+        partitionIndexes.stream()
             .collect(
                 Collectors.toMap(
                     layout::getPartition, index -> new OffsetAndMetadata(endOffsets[index])));

@@ -2,6 +2,7 @@ package io.tidelog.bench.checker.workload;
 
 import io.tidelog.bench.checker.Anomaly;
 import io.tidelog.bench.checker.Event.Entry;
+import io.tidelog.bench.client.Librdkafka;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,12 +17,6 @@ import org.slf4j.LoggerFactory;
 /** A librdkafka group member, which reads committed records. Confined to one thread. */
 final class LibrdkafkaConsumer implements ConsumerClient {
   private static final Logger LOG = LoggerFactory.getLogger(LibrdkafkaConsumer.class);
-  private static final int ASSIGN_PARTITIONS = -175;
-
-  /**
-   * BAD_MSG, BAD_COMPRESSION, FATAL, AUTO_OFFSET_RESET and LOG_TRUNCATION; others are transient.
-   */
-  private static final Set<Integer> PERMANENT_ERROR_CODES = Set.of(-199, -198, -150, -140, -139);
 
   private static final int POLL_TIMEOUT_MS = 100;
   private static final int MAX_EVENTS_PER_POLL = 5000;
@@ -70,7 +65,7 @@ final class LibrdkafkaConsumer implements ConsumerClient {
   public void subscribe(Set<String> topics, Runnable rebalanceListener) {
     this.rebalanceListener = rebalanceListener;
     MemorySegment list =
-        createPartitionList(
+        library.createPartitionList(
             topics.stream()
                 .collect(Collectors.toMap(topic -> new TopicPartition(topic, -1), _ -> 0L)));
     library.callChecked("subscribe", client, list);
@@ -102,11 +97,11 @@ final class LibrdkafkaConsumer implements ConsumerClient {
       library.callChecked(
           "assign",
           client,
-          errorCode == ASSIGN_PARTITIONS
+          errorCode == Librdkafka.ASSIGN_PARTITIONS
               ? library.callPointer("event_topic_partition_list", event)
               : MemorySegment.NULL);
       rebalanced = true;
-    } else if (PERMANENT_ERROR_CODES.contains(errorCode)) {
+    } else if (Librdkafka.PERMANENT_ERROR_CODES.contains(errorCode)) {
       context
           .getHistory()
           .addFailure(
@@ -133,28 +128,11 @@ final class LibrdkafkaConsumer implements ConsumerClient {
     return offsets.entrySet().stream()
         .allMatch(
             entry -> {
-              MemorySegment list = createPartitionList(Map.ofEntries(entry));
+              MemorySegment list = library.createPartitionList(Map.ofEntries(entry));
               int errorCode = library.callInt("commit", client, list, /* async */ 0);
               library.callVoid("topic_partition_list_destroy", list);
               return errorCode == 0;
             });
-  }
-
-  private MemorySegment createPartitionList(Map<TopicPartition, Long> offsets) {
-    MemorySegment list = library.callPointer("topic_partition_list_new", offsets.size());
-    offsets.forEach(
-        (partition, offset) -> {
-          var _ =
-              library.callPointer(
-                  "topic_partition_list_add", list, partition.topic(), partition.partition());
-          library.callChecked(
-              "topic_partition_list_set_offset",
-              list,
-              partition.topic(),
-              partition.partition(),
-              offset);
-        });
-    return list;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tidelog.bench.checker.workload;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.bench.checker.Event.Outcome;
+import io.tidelog.bench.client.Librdkafka;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -13,7 +14,6 @@ import org.apache.kafka.common.TopicPartition;
 
 /** An idempotent librdkafka producer. Confined to one thread. */
 final class LibrdkafkaProducer implements ProducerClient {
-  private static final int COPY_PAYLOAD = 0x2;
   private static final long CLOSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
 
   private final Librdkafka library;
@@ -61,7 +61,7 @@ final class LibrdkafkaProducer implements ProducerClient {
               "produce",
               topic,
               partition.partition(),
-              COPY_PAYLOAD,
+              Librdkafka.COPY_PAYLOAD,
               value,
               value.byteSize(),
               MemorySegment.NULL,

@@ -7,6 +7,7 @@ import io.tidelog.bench.checker.Event.Entry;
 import io.tidelog.bench.checker.Event.FinalRead;
 import io.tidelog.bench.checker.Event.OffsetQuery;
 import io.tidelog.bench.checker.Event.Subscription;
+import io.tidelog.bench.client.Librdkafka;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

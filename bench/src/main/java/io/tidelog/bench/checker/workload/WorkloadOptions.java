@@ -1,5 +1,6 @@
 package io.tidelog.bench.checker.workload;
 
+import io.tidelog.bench.client.Librdkafka;
 import io.tidelog.common.settings.ConfigurationException;
 import picocli.CommandLine.Option;
 

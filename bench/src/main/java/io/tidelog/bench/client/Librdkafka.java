@@ -1,4 +1,4 @@
-package io.tidelog.bench.checker.workload;
+package io.tidelog.bench.client;
 
 import static io.tidelog.common.Invariants.checkState;
 import static java.lang.foreign.ValueLayout.ADDRESS;
@@ -16,34 +16,64 @@ import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Calls librdkafka's C API on a 64-bit platform. Thread-safe. An argument's C type follows from its
  * Java type: Integer is int, Long is int64_t or size_t, and String or MemorySegment is a pointer.
  */
-final class Librdkafka {
+public final class Librdkafka {
   /** The fields of an {@code rd_kafka_message_t}. */
-  record Message(
-      int errorCode, String topic, int partitionIndex, byte[] value, long offset, long opaque) {}
+  public record Message(
+      int errorCode,
+      String topic,
+      int partitionIndex,
+      byte[] key,
+      byte[] value,
+      long offset,
+      long opaque) {}
 
-  static final int EVENT_DELIVERY_REPORT = 0x1;
-  static final int EVENT_FETCH = 0x2;
-  static final int EVENT_ERROR = 0x8;
-  static final int EVENT_REBALANCE = 0x10;
+  public static final int EVENT_DELIVERY_REPORT = 0x1;
+  public static final int EVENT_FETCH = 0x2;
+  public static final int EVENT_ERROR = 0x8;
+  public static final int EVENT_REBALANCE = 0x10;
+  public static final int EVENT_OFFSET_COMMIT = 0x20;
+
+  /** The flag of {@code rd_kafka_produce} that copies the value. */
+  public static final int COPY_PAYLOAD = 0x2;
+
+  /** The error code of a rebalance event that assigns partitions. */
+  public static final int ASSIGN_PARTITIONS = -175;
+
+  /**
+   * BAD_MSG, BAD_COMPRESSION, FATAL, AUTO_OFFSET_RESET and LOG_TRUNCATION; others are transient.
+   */
+  public static final Set<Integer> PERMANENT_ERROR_CODES = Set.of(-199, -198, -150, -140, -139);
+
+  /**
+   * Nagle's algorithm, which old versions leave on, holds a request until the previous one's TCP
+   * ACK.
+   */
+  static final Map<String, Object> LOAD_DEFAULTS =
+      Map.of("socket.nagle.disable", true, "log_level", 2);
 
   private static final int ERROR_TEXT_SIZE_BYTES = 512;
   private static final int MESSAGE_SIZE_BYTES = 72;
+  private static final int LIST_SIZE_BYTES = 16;
+  private static final int LIST_ELEMENT_SIZE_BYTES = 64;
   private static final int DESTROY_WITHOUT_CONSUMER_CLOSE = 0x8;
 
   private final SymbolLookup symbols;
   private final Map<String, MethodHandle> handlesByName = new ConcurrentHashMap<>();
 
-  Librdkafka(String library) {
+  public Librdkafka(String library) {
     try {
       symbols = SymbolLookup.libraryLookup(library, Arena.global());
     } catch (IllegalArgumentException e) {
@@ -55,24 +85,25 @@ final class Librdkafka {
   }
 
   /** Returns an {@code rd_kafka_t} that reports the events in {@code eventMask} on its queues. */
-  MemorySegment createClient(boolean consumer, int eventMask, Map<String, Object> config) {
+  public MemorySegment createClient(boolean consumer, int eventMask, Map<String, Object> config) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment errorText = arena.allocate(ERROR_TEXT_SIZE_BYTES);
       MemorySegment configuration = callPointer("conf_new");
       callVoid("conf_set_events", configuration, eventMask);
       config.forEach(
-          (key, value) ->
-              checkState(
-                  callInt(
-                          "conf_set",
-                          configuration,
-                          key,
-                          value.toString(),
-                          errorText,
-                          errorText.byteSize())
-                      == 0,
-                  "%s",
-                  errorText.getString(0)));
+          (key, value) -> {
+            if (callInt(
+                    "conf_set",
+                    configuration,
+                    key,
+                    value.toString(),
+                    errorText,
+                    errorText.byteSize())
+                != 0) {
+              throw new ConfigurationException(
+                  "Invalid librdkafka setting: " + errorText.getString(0));
+            }
+          });
       MemorySegment client =
           callPointer("new", consumer ? 1 : 0, configuration, errorText, errorText.byteSize());
       checkState(client.address() != 0, "%s", errorText.getString(0));
@@ -80,13 +111,13 @@ final class Librdkafka {
     }
   }
 
-  void destroyClient(MemorySegment client, MemorySegment queue) {
+  public void destroyClient(MemorySegment client, MemorySegment queue) {
     callVoid("queue_destroy", queue);
     callVoid("destroy_flags", client, DESTROY_WITHOUT_CONSUMER_CLOSE);
   }
 
   /** Passes the next event and its type to {@code handler}, and returns whether there was one. */
-  boolean pollEvent(
+  public boolean pollEvent(
       MemorySegment queue, int timeoutMs, BiConsumer<Integer, MemorySegment> handler) {
     MemorySegment event = callPointer("queue_poll", queue, timeoutMs);
     if (event.address() == 0) {
@@ -100,7 +131,7 @@ final class Librdkafka {
     }
   }
 
-  List<Message> readMessages(MemorySegment event) {
+  public List<Message> readMessages(MemorySegment event) {
     var messages = new ArrayList<Message>();
     for (MemorySegment pointer = callPointer("event_message_next", event);
         pointer.address() != 0;
@@ -111,6 +142,10 @@ final class Librdkafka {
               /* errorCode= */ message.get(JAVA_INT, 0),
               /* topic= */ callString("topic_name", message.get(ADDRESS, 8)),
               /* partitionIndex= */ message.get(JAVA_INT, 16),
+              /* key= */ message
+                  .get(ADDRESS, 40)
+                  .reinterpret(message.get(JAVA_LONG, 48))
+                  .toArray(JAVA_BYTE),
               /* value= */ message
                   .get(ADDRESS, 24)
                   .reinterpret(message.get(JAVA_LONG, 32))
@@ -121,24 +156,62 @@ final class Librdkafka {
     return messages;
   }
 
-  void callVoid(String name, Object... arguments) {
+  /** Returns an {@code rd_kafka_topic_partition_list_t}, which the caller destroys. */
+  public MemorySegment createPartitionList(Map<TopicPartition, Long> offsets) {
+    MemorySegment list = callPointer("topic_partition_list_new", offsets.size());
+    offsets.forEach(
+        (partition, offset) -> {
+          var _ =
+              callPointer(
+                  "topic_partition_list_add", list, partition.topic(), partition.partition());
+          callChecked(
+              "topic_partition_list_set_offset",
+              list,
+              partition.topic(),
+              partition.partition(),
+              offset);
+        });
+    return list;
+  }
+
+  /** Returns the offsets of those elements of a partition list that have no error. */
+  public Map<TopicPartition, Long> readPartitionList(MemorySegment pointer) {
+    MemorySegment list = pointer.reinterpret(LIST_SIZE_BYTES);
+    var offsets = new HashMap<TopicPartition, Long>();
+    for (int index = 0; index < list.get(JAVA_INT, 0); index++) {
+      MemorySegment element =
+          list.get(ADDRESS, 8)
+              .reinterpret(Integer.MAX_VALUE)
+              .asSlice((long) index * LIST_ELEMENT_SIZE_BYTES);
+      if (element.get(JAVA_INT, 48) == 0) {
+        offsets.put(
+            new TopicPartition(
+                element.get(ADDRESS, 0).reinterpret(Integer.MAX_VALUE).getString(0),
+                element.get(JAVA_INT, 8)),
+            element.get(JAVA_LONG, 16));
+      }
+    }
+    return offsets;
+  }
+
+  public void callVoid(String name, Object... arguments) {
     var _ = callFunction(name, null, arguments);
   }
 
-  int callInt(String name, Object... arguments) {
+  public int callInt(String name, Object... arguments) {
     return (int) callFunction(name, JAVA_INT, arguments);
   }
 
-  MemorySegment callPointer(String name, Object... arguments) {
+  public MemorySegment callPointer(String name, Object... arguments) {
     return (MemorySegment) callFunction(name, ADDRESS, arguments);
   }
 
-  String callString(String name, Object... arguments) {
+  public String callString(String name, Object... arguments) {
     return callPointer(name, arguments).reinterpret(Integer.MAX_VALUE).getString(0);
   }
 
   /** Calls a function that returns an error code, which must be 0. */
-  void callChecked(String name, Object... arguments) {
+  public void callChecked(String name, Object... arguments) {
     int errorCode = callInt(name, arguments);
     checkState(errorCode == 0, "rd_kafka_%s returned errorCode=%d", name, errorCode);
   }

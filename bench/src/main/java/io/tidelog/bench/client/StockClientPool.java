@@ -13,19 +13,25 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 
-/** Kafka's Java producers and consumers, each with an application thread. */
-public final class JavaClientPool implements ClientPool {
+/** A client library's producers and consumers, each with an application thread. */
+public final class StockClientPool implements ClientPool {
   private final ClusterClient cluster;
   private final Assignment assignment;
+  private final StockClientFactory factory;
   private final boolean manualAssignment;
-  private final List<JavaProducer> producers = new ArrayList<>();
-  private final List<JavaConsumer> consumers = new ArrayList<>();
+  private final List<StockProducer> producers = new ArrayList<>();
+  private final List<StockConsumer> consumers = new ArrayList<>();
   private final List<Thread> producerThreads = new ArrayList<>();
   private final ExecutorService consumerThreads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().daemon().name("bench-consumer-", 0).factory());
 
-  public JavaClientPool(ClusterClient cluster, Assignment assignment, boolean manualAssignment) {
+  public StockClientPool(
+      ClusterClient cluster,
+      Assignment assignment,
+      StockClientFactory factory,
+      boolean manualAssignment) {
+    this.factory = factory;
     this.cluster = cluster;
     this.assignment = assignment;
     this.manualAssignment = manualAssignment;
@@ -36,8 +42,7 @@ public final class JavaClientPool implements ClientPool {
     try {
       assignment.groups().forEach(this::startGroup);
       for (int index = 0; index < assignment.workload().producerCount(); index++) {
-        producers.add(
-            new JavaProducer(cluster.getConfig(), assignment.workload(), assignment.metrics()));
+        producers.add(factory.createProducer(assignment));
       }
       try (ExecutorService loaders = Executors.newVirtualThreadPerTaskExecutor()) {
         cluster
@@ -62,7 +67,7 @@ public final class JavaClientPool implements ClientPool {
         .waitUntil(
             () ->
                 consumers.stream().allMatch(consumer -> consumer.getAssignedCount() >= 0)
-                    && consumers.stream().mapToInt(JavaConsumer::getAssignedCount).sum()
+                    && consumers.stream().mapToInt(StockConsumer::getAssignedCount).sum()
                         == expectedCount);
   }
 
@@ -80,7 +85,7 @@ public final class JavaClientPool implements ClientPool {
     for (int number = 0;
         number < Math.min(assignment.consumersPerGroup(), assignment.consumedIndexes().size());
         number++) {
-      var consumer = new JavaConsumer(cluster.getConfig(), assignment, group);
+      var consumer = factory.createConsumer(assignment, group);
       if (manualAssignment) {
         consumer.assignPartitions(assignment.getConsumerIndexes(number));
       } else {
@@ -93,7 +98,7 @@ public final class JavaClientPool implements ClientPool {
 
   @Override
   public void startLoad(long startTimeNs, long durationNs) {
-    for (JavaProducer producer : producers) {
+    for (StockProducer producer : producers) {
       var schedule =
           new ArrivalSchedule(
               assignment.workload(), 1.0 / producers.size(), startTimeNs, durationNs);
@@ -112,8 +117,8 @@ public final class JavaClientPool implements ClientPool {
 
   @Override
   public void close() {
-    consumers.forEach(JavaConsumer::requestStop);
-    producers.forEach(JavaProducer::close);
+    consumers.forEach(StockConsumer::requestStop);
+    producers.forEach(StockProducer::close);
     consumerThreads.close();
   }
 }

@@ -1,0 +1,184 @@
+package io.tidelog.bench.client;
+
+import io.tidelog.bench.measure.GroupLedger;
+import io.tidelog.bench.workload.TopicLayout;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** A librdkafka consumer, on its own thread. It commits asynchronously, and before a rebalance. */
+final class LibrdkafkaLoadConsumer implements StockConsumer {
+  private static final int POLL_TIMEOUT_MS = 50;
+  private static final long RETRY_BACKOFF_MS = 100;
+
+  private final Librdkafka library;
+  private final ClientPool.Assignment assignment;
+  private final TopicLayout layout;
+  private final GroupLedger ledger;
+  private final MemorySegment client;
+  private final MemorySegment queue;
+  private List<Integer> assignedIndexes = List.of();
+  private volatile int assignedCount = -1;
+  private volatile boolean stopped;
+  private boolean commitInFlight;
+  private long commitDueNs = System.nanoTime();
+  private OptionalLong firstCommitAttemptNs = OptionalLong.empty();
+
+  LibrdkafkaLoadConsumer(
+      Librdkafka library,
+      Map<String, Object> commonConfig,
+      ClientPool.Assignment assignment,
+      GroupLedger ledger) {
+    this.library = library;
+    this.assignment = assignment;
+    this.layout = assignment.workload().layout();
+    this.ledger = ledger;
+    var config = new HashMap<String, Object>(Librdkafka.LOAD_DEFAULTS);
+    config.putAll(commonConfig);
+    // A reset would hide a lost commit or a truncated log.
+    config.putAll(
+        Map.of(
+            "group.id",
+            ledger.getGroupId(),
+            "enable.auto.commit",
+            false,
+            "auto.offset.reset",
+            "error"));
+    client =
+        library.createClient(
+            true,
+            Librdkafka.EVENT_REBALANCE | Librdkafka.EVENT_OFFSET_COMMIT | Librdkafka.EVENT_ERROR,
+            config);
+    library.callChecked("poll_set_consumer", client);
+    queue = library.callPointer("queue_get_consumer", client);
+  }
+
+  @Override
+  public void joinGroup() {
+    MemorySegment list =
+        library.createPartitionList(
+            layout.getTopicNames().stream()
+                .collect(Collectors.toMap(name -> new TopicPartition(name, -1), _ -> 0L)));
+    library.callChecked("subscribe", client, list);
+    library.callVoid("topic_partition_list_destroy", list);
+  }
+
+  @Override
+  public void assignPartitions(List<Integer> partitionIndexes) {
+    setAssignedIndexes(partitionIndexes);
+    MemorySegment list = createPositionList();
+    library.callChecked("assign", client, list);
+    library.callVoid("topic_partition_list_destroy", list);
+  }
+
+  @Override
+  public int getAssignedCount() {
+    return assignedCount;
+  }
+
+  @Override
+  public void requestStop() {
+    stopped = true;
+  }
+
+  @Override
+  public void run() {
+    try {
+      while (!stopped) {
+        if (assignment.mayConsume().getAsBoolean()) {
+          var _ = library.pollEvent(queue, POLL_TIMEOUT_MS, this::handleEvent);
+        } else {
+          Deadline.sleepUntil(System.nanoTime() + 1_000_000);
+        }
+        if (!commitInFlight && System.nanoTime() - commitDueNs >= 0 && assignedCount > 0) {
+          firstCommitAttemptNs = OptionalLong.of(firstCommitAttemptNs.orElse(System.nanoTime()));
+          commitInFlight = true;
+          commitPositions(queue);
+        }
+      }
+    } catch (RuntimeException e) {
+      ledger.recordError(e);
+    } finally {
+      library.destroyClient(client, queue);
+    }
+  }
+
+  /** The result is an event on {@code resultQueue}; if that is NULL, the call blocks instead. */
+  private void commitPositions(MemorySegment resultQueue) {
+    MemorySegment list = createPositionList();
+    var _ =
+        library.callInt(
+            "commit_queue", client, list, resultQueue, MemorySegment.NULL, MemorySegment.NULL);
+    library.callVoid("topic_partition_list_destroy", list);
+  }
+
+  private void handleEvent(int type, MemorySegment event) {
+    int errorCode = library.callInt("event_error", event);
+    if (type == Librdkafka.EVENT_REBALANCE) {
+      handleRebalance(
+          errorCode == Librdkafka.ASSIGN_PARTITIONS,
+          library.callPointer("event_topic_partition_list", event));
+    } else if (type == Librdkafka.EVENT_OFFSET_COMMIT) {
+      handleCommitResult(errorCode, library.callPointer("event_topic_partition_list", event));
+    } else if (Librdkafka.PERMANENT_ERROR_CODES.contains(errorCode)) {
+      ledger.recordError(library.callString("event_error_string", event));
+    } else if (type == Librdkafka.EVENT_FETCH && errorCode == 0) {
+      for (Librdkafka.Message message : library.readMessages(event)) {
+        ledger.recordDelivery(
+            layout.getIndex(new TopicPartition(message.topic(), message.partitionIndex())),
+            message.offset(),
+            ByteBuffer.wrap(message.key()),
+            ByteBuffer.wrap(message.value()),
+            System.nanoTime());
+      }
+    }
+  }
+
+  private void handleRebalance(boolean isAssignment, MemorySegment list) {
+    if (isAssignment) {
+      library.callChecked("assign", client, list);
+      setAssignedIndexes(
+          library.readPartitionList(list).keySet().stream().map(layout::getIndex).toList());
+    } else {
+      // If the commit fails, the next owner of the partitions receives some records again.
+      commitPositions(MemorySegment.NULL);
+      library.callChecked("assign", client, MemorySegment.NULL);
+      setAssignedIndexes(List.of());
+    }
+  }
+
+  private void handleCommitResult(int errorCode, MemorySegment list) {
+    commitInFlight = false;
+    commitDueNs =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(
+                errorCode == 0 ? assignment.commitIntervalMs() : RETRY_BACKOFF_MS);
+    if (errorCode == 0 && firstCommitAttemptNs.isPresent()) {
+      ledger.recordCommit(
+          library.readPartitionList(list).entrySet().stream()
+              .collect(
+                  Collectors.toMap(
+                      Map.Entry::getKey, entry -> new OffsetAndMetadata(entry.getValue()))),
+          firstCommitAttemptNs.getAsLong());
+      firstCommitAttemptNs = OptionalLong.empty();
+    }
+  }
+
+  private void setAssignedIndexes(List<Integer> partitionIndexes) {
+    assignedIndexes = partitionIndexes;
+    assignedCount = partitionIndexes.size();
+  }
+
+  private MemorySegment createPositionList() {
+    return library.createPartitionList(
+        assignedIndexes.stream()
+            .collect(Collectors.toMap(layout::getPartition, ledger::getNextOffset)));
+  }
+}
