@@ -17,6 +17,7 @@ import io.tidelog.cli.command.UpCommand;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsReference;
 import io.tidelog.cli.faults.FaultTestCommand;
+import io.tidelog.cli.history.HistoryCommands;
 import io.tidelog.cli.node.NodeCommand;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.UncheckedIOException;
@@ -42,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DrainCommand.class,
       MoveCommand.class,
       RestartCommand.class,
+      HistoryCommands.class,
       FaultCommand.class,
       FaultTestCommand.class,
       CheckCommand.class,

@@ -22,4 +22,11 @@ public record PageReference(
         entries.stream().mapToLong(IndexEntry::dataSizeBytes).sum(),
         entries.stream().mapToLong(IndexEntry::abortedStartOffset).min().orElseThrow());
   }
+
+  /** Throws {@link CorruptDataException} unless this is the summary of {@code entries}. */
+  public void validateEntries(List<? extends IndexEntry> entries) {
+    if (entries.isEmpty() || !equals(summarize(location, entries))) {
+      throw new CorruptDataException("The entries of the page do not match " + this);
+    }
+  }
 }

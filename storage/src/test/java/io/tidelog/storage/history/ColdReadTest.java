@@ -88,7 +88,8 @@ class ColdReadTest {
         CompletionException.class,
         () -> fixture.scheduler.await(fixture.startRead(reader, model, 0, 1000)));
     assertEquals(1, HistoryFixture.getCounter(reader, "corrupt_blocks"));
-    assertTrue(fixture.runVerifier().problems().getLast().startsWith("Missing object"));
+    assertTrue(
+        fixture.runVerifier().problems().getLast().startsWith("Missing or truncated object"));
   }
 
   @Test

@@ -12,7 +12,6 @@ import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
@@ -22,11 +21,10 @@ import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.storage.api.ReadResult;
 import io.tidelog.storage.api.TailSlice;
-import io.tidelog.storage.history.format.Blocks;
 import io.tidelog.storage.history.format.ObjectFooter;
 import io.tidelog.storage.history.format.ObjectKeys;
 import io.tidelog.storage.history.inspect.BucketVerifier;
-import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.inspect.ObjectInspection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -214,14 +212,9 @@ final class HistoryFixture {
   }
 
   ObjectFooter readFooter(String key) {
-    ByteBuf content = Unpooled.wrappedBuffer(store.getContent(key));
-    BlockLocation location =
-        ObjectFooter.locateFooter(
-            ObjectKeys.parseKey(key),
-            content.capacity(),
-            content.getLong(content.capacity() - ObjectFooter.SUFFIX_SIZE_BYTES));
-    return ObjectFooter.decode(
-        BlockReader.consumeBytes(Blocks.verifyBlock(content, location.position(), location)));
+    return ObjectInspection.inspectObject(
+            ObjectKeys.parseKey(key), Unpooled.wrappedBuffer(store.getContent(key)))
+        .footer();
   }
 
   /** Runs the verifier on a copy of the bucket and of the controller's state at this instant. */

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,19 @@ public final class BlockReader {
   /** Returns whether a failure is caused by the object, rather than by the request. */
   public static boolean isMissingOrCorrupt(Throwable failure) {
     return isMissing(failure) || AsyncLoops.unwrapFailure(failure) instanceof CorruptDataException;
+  }
+
+  /** Passes a missing or corrupt block to {@code onDamage}. Any other failure fails the result. */
+  public static CompletableFuture<Void> handleDamage(
+      CompletableFuture<Void> operation, Consumer<Throwable> onDamage) {
+    return operation.exceptionallyCompose(
+        failure -> {
+          if (!isMissingOrCorrupt(failure)) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          onDamage.accept(AsyncLoops.unwrapFailure(failure));
+          return CompletableFuture.completedFuture(null);
+        });
   }
 
   /** Copies a payload to the heap and releases it. */

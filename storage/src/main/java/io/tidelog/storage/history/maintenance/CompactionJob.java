@@ -116,26 +116,21 @@ final class CompactionJob {
 
   /** Leaves the parts where they are if one is unreadable, so that it does not block compaction. */
   private CompletableFuture<Void> writeOutput(List<Merge> merges, ObjectFooter.Kind kind) {
-    return context
-        .extentLoader()
-        .readExtents(merges.stream().flatMap(merge -> merge.parts().stream()).toList())
-        .thenCompose(
-            payloads ->
-                CompletableFuture.supplyAsync(
-                        () -> buildOutput(merges, payloads, kind), context.getExecutor())
-                    .thenCompose(context.writer()::writeObject)
-                    .whenComplete((_, _) -> payloads.forEach(ByteBuf::release)))
-        .exceptionallyCompose(
-            failure -> {
-              if (!BlockReader.isMissingOrCorrupt(failure)) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              LOG.warn(
-                  "Compaction leaves extentCount={} unmerged: {}",
-                  merges.size(),
-                  AsyncLoops.unwrapFailure(failure).getMessage());
-              return CompletableFuture.completedFuture(null);
-            });
+    return BlockReader.handleDamage(
+        context
+            .extentLoader()
+            .readExtents(merges.stream().flatMap(merge -> merge.parts().stream()).toList())
+            .thenCompose(
+                payloads ->
+                    CompletableFuture.supplyAsync(
+                            () -> buildOutput(merges, payloads, kind), context.getExecutor())
+                        .thenCompose(context.writer()::writeObject)
+                        .whenComplete((_, _) -> payloads.forEach(ByteBuf::release))),
+        failure ->
+            LOG.warn(
+                "Compaction leaves extentCount={} unmerged: {}",
+                merges.size(),
+                failure.getMessage()));
   }
 
   private ObjectContent buildOutput(

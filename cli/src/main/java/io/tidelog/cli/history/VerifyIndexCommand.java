@@ -1,0 +1,83 @@
+package io.tidelog.cli.history;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.command.TargetOptions;
+import io.tidelog.cloud.object.S3ObjectStore;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.rpc.EventLoopScheduler;
+import io.tidelog.rpc.Transport;
+import io.tidelog.storage.history.HistoryContext;
+import io.tidelog.storage.history.HistoryMetrics;
+import io.tidelog.storage.history.inspect.BucketVerifier;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Verifies the index against the bucket. */
+@Command(
+    name = "verify",
+    description =
+        "Checks every index page, and that each object exists with the recorded size and reference count. The cluster may be under load.")
+final class VerifyIndexCommand implements Runnable {
+  @Option(
+      names = "--read-data",
+      description = "Also reads every extent, and checks its checksum and its batches.")
+  private boolean readsData;
+
+  @Mixin private TargetOptions target = new TargetOptions();
+
+  @Override
+  public void run() {
+    Settings settings = target.loadSettings();
+    EventLoopGroup group = Transport.createGroup("verify", 1);
+    try (var admin = new ClusterAdmin(settings);
+        var store = new S3ObjectStore(settings, "verify", HistoryCommands.REQUEST_CONCURRENCY)) {
+      ClusterView view = admin.fetchView();
+      var context =
+          new HistoryContext(
+              settings,
+              new EventLoopScheduler(group.next(), new Object()),
+              ForkJoinPool.commonPool(),
+              admin.getClient(),
+              () -> view,
+              HistoryMetrics.register(new PrometheusRegistry()),
+              new AtomicLong());
+      printReport(
+          HistoryCommands.awaitResult(new BucketVerifier(context, store, readsData).verify()));
+    } finally {
+      Transport.closeGroup(group);
+    }
+  }
+
+  private static void printReport(BucketVerifier.Report report) {
+    System.out.print(
+        TextFormats.formatTable(
+            List.of(
+                List.of("Partitions:", String.valueOf(report.partitionCount())),
+                List.of(
+                    "Extents:",
+                    report.extentCount()
+                        + " ("
+                        + TextFormats.formatBytes(report.dataBytes())
+                        + ")"),
+                List.of(
+                    "Objects:",
+                    report.objectCount()
+                        + " ("
+                        + TextFormats.formatBytes(report.storedBytes())
+                        + ")"),
+                List.of(
+                    "Awaiting commit or deletion:",
+                    String.valueOf(report.unreferencedObjectCount())),
+                List.of(
+                    "Deleted during the check:", String.valueOf(report.replacedObjectCount())))));
+    HistoryCommands.reportProblems(report.problems(), report.problemCount());
+  }
+}

@@ -1,0 +1,54 @@
+package io.tidelog.storage.history.inspect;
+
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.Shards;
+import io.tidelog.storage.history.AsyncLoops;
+import io.tidelog.storage.history.format.ObjectKeys;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the objects of one cluster's log. */
+public final class BucketListing {
+  private BucketListing() {}
+
+  /** Returns the size of each object, in id order. It lists the shards in parallel. */
+  public static CompletableFuture<Map<ObjectId, Long>> listObjectSizes(
+      ObjectStore store, String clusterId, Executor executor) {
+    Map<ObjectId, Long> sizes = new ConcurrentSkipListMap<>();
+    return AsyncLoops.awaitAll(
+            IntStream.range(0, Shards.COUNT)
+                .mapToObj(
+                    shard ->
+                        listPrefix(
+                            store, ObjectKeys.formatPrefix(clusterId, shard), executor, sizes))
+                .toList())
+        .thenApply(_ -> sizes);
+  }
+
+  private static CompletableFuture<Void> listPrefix(
+      ObjectStore store, String prefix, Executor executor, Map<ObjectId, Long> sizes) {
+    var continuationToken = new AtomicReference<@Nullable String>();
+    return AsyncLoops.repeatWhile(
+        executor,
+        () ->
+            store
+                .listObjects(prefix, continuationToken.get())
+                .thenApply(
+                    page -> {
+                      for (ObjectStore.ObjectSummary object : page.objects()) {
+                        ObjectId objectId = ObjectKeys.parseKey(object.key());
+                        if (objectId != null) {
+                          sizes.put(objectId, object.sizeBytes());
+                        }
+                      }
+                      continuationToken.set(page.continuationToken());
+                      return page.continuationToken() != null;
+                    }));
+  }
+}
