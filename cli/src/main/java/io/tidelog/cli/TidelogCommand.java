@@ -3,6 +3,7 @@ package io.tidelog.cli;
 import io.tidelog.bench.BenchException;
 import io.tidelog.bench.checker.CheckCommand;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.command.AbandonWalCommand;
 import io.tidelog.cli.command.BenchCommand;
 import io.tidelog.cli.command.ConsoleCommand;
 import io.tidelog.cli.command.DemoCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ScaleCommand.class,
       DrainCommand.class,
       MoveCommand.class,
+      AbandonWalCommand.class,
       RestartCommand.class,
       HistoryCommands.class,
       FaultCommand.class,

@@ -73,8 +73,11 @@ final class AttemptMonitor {
     return batch == null ? 0 : batch.attempts.size();
   }
 
+  /** Ignores a WAL that is not recovered yet: if its volume is lost, it never will be. */
   boolean isIdle() {
-    return batchesBySourceWalEpoch.isEmpty();
+    return batchesBySourceWalEpoch.keySet().stream()
+        .map(context.getFleet()::findWal)
+        .allMatch(source -> source == null || source.awaitsRecovery());
   }
 
   boolean isTargetBackedOff(long walEpoch) {
@@ -148,7 +151,7 @@ final class AttemptMonitor {
             source.holderBrokerId(),
             batch.committedCount);
       }
-    } else if (source.phase() == Wal.Phase.REVOKED && source.endPosition() == Wal.UNKNOWN_END) {
+    } else if (source.awaitsRecovery()) {
       batch.progressTimeMs = nowMs; // RecoveryManager times this phase.
     } else if (nowMs - batch.progressTimeMs > TIMEOUT_MS) {
       context.submitCommand(

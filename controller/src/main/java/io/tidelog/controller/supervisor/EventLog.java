@@ -3,6 +3,7 @@ package io.tidelog.controller.supervisor;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus.Event;
 import io.tidelog.metadata.model.ClusterStatus.EventType;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayDeque;
@@ -53,6 +54,20 @@ final class EventLog {
     events.addFirst(event);
     if (events.size() > MAX_EVENT_COUNT) {
       events.removeLast();
+    }
+  }
+
+  /** Logs the discarded offsets, of which no other record remains once the WAL is removed. */
+  void logAbandonment(long walEpoch) {
+    for (long partitionId : context.getPartitions().getTailIds(walEpoch)) {
+      LOG.warn(
+          "An operator abandoned walEpoch={}: topicNumber={}, partitionIndex={} loses {}",
+          walEpoch,
+          PartitionIds.getTopicNumber(partitionId),
+          PartitionIds.getPartitionIndex(partitionId),
+          context.getPartitions().getPartition(partitionId).tails().stream()
+              .filter(tail -> tail.walEpoch() == walEpoch)
+              .toList());
     }
   }
 

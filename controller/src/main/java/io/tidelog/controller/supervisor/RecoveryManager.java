@@ -82,15 +82,17 @@ final class RecoveryManager {
   private void assignRecoverer(Wal wal, Recovery recovery) {
     FleetTable fleet = context.getFleet();
     Broker recoverer =
-        fleet.getStandbys(wal).stream()
-            .filter(detector::isResponsive)
-            .min(
-                Comparator.<Broker>comparingInt(
-                        broker ->
-                            recovery.assignmentCountByBrokerId.getOrDefault(broker.brokerId(), 0))
-                    .thenComparing(Broker::phase)
-                    .thenComparingInt(this::countRecoveries))
-            .orElse(null);
+        (wal.isLost() ? fleet.getBrokers() : fleet.getStandbys(wal))
+            .stream()
+                .filter(detector::isResponsive)
+                .min(
+                    Comparator.<Broker>comparingInt(
+                            broker ->
+                                recovery.assignmentCountByBrokerId.getOrDefault(
+                                    broker.brokerId(), 0))
+                        .thenComparing(Broker::phase)
+                        .thenComparingInt(this::countRecoveries))
+                .orElse(null);
     if (recoverer == null) {
       return;
     }

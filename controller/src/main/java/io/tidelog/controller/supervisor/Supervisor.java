@@ -11,6 +11,7 @@ import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -113,6 +114,10 @@ public final class Supervisor implements AutoCloseable {
         fleetChanged = true;
       }
       case SupervisorCommand.BeginHandoffs begin -> attempts.trackMoves(begin.moves());
+      case OperatorCommand.AbandonWal(long walEpoch) -> {
+        events.logAbandonment(walEpoch);
+        fleetChanged = true;
+      }
       case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
       case BrokerCommand.CommitHandoffs _, BrokerCommand.AbortHandoffs _, TopicCommand _ -> {}
       default -> fleetChanged = true;

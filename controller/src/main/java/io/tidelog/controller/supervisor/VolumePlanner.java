@@ -85,9 +85,11 @@ final class VolumePlanner {
     Set<String> activeHostIds =
         fleet.getActiveBrokers().stream().map(Broker::hostId).collect(Collectors.toSet());
     for (Wal wal : fleet.getWals()) {
-      Broker holder = fleet.findBroker(wal.holderBrokerId());
-      reconcileAttachments(
-          fleet.getVolume(wal), holder == null ? null : holder.hostId(), activeHostIds);
+      if (!wal.isLost()) {
+        Broker holder = fleet.findBroker(wal.holderBrokerId());
+        reconcileAttachments(
+            fleet.getVolume(wal), holder == null ? null : holder.hostId(), activeHostIds);
+      }
     }
     for (Volume volume : fleet.getVolumes()) {
       if (volume.phase() == Volume.Phase.SPARE) {

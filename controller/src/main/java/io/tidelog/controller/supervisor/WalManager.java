@@ -78,9 +78,7 @@ final class WalManager {
     FleetTable fleet = context.getFleet();
     return fleet.getActiveBrokers().stream()
             .noneMatch(other -> other.hostId().equals(broker.hostId()))
-        && fleet.getVolumes().stream()
-            .anyMatch(
-                volume ->
-                    volume.phase() == Volume.Phase.IN_USE && volume.isAttached(broker.hostId()));
+        && fleet.getWals().stream()
+            .anyMatch(wal -> !wal.isLost() && fleet.getVolume(wal).isAttached(broker.hostId()));
   }
 }

@@ -1,12 +1,13 @@
 package io.tidelog.metadata.model;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The ownership of a partition. Every broker gets current values of {@code leaderEpoch} and {@code
  * walEpoch}. The other components are current only on a broker that holds the owning WAL, the
- * attempt's target WAL or the WAL of a tail, and in the update that ends that role.
+ * attempt's target WAL or the WAL of a tail. Any other broker sees no attempt and no tails.
  *
  * @param leaderEpoch 0 at creation, when the partition starts empty in its WAL without a handoff
  * @param walEpoch the WAL that owns the partition
@@ -20,6 +21,23 @@ public record Partition(
     @Nullable Attempt attempt,
     long logStartOffset,
     List<Tail> tails) {
+  /**
+   * Returns whether the owner, the attempt's target or the WAL of a tail is in {@code walEpochs}.
+   */
+  public boolean involvesAny(Set<Long> walEpochs) {
+    for (Tail tail : tails) {
+      if (walEpochs.contains(tail.walEpoch())) {
+        return true;
+      }
+    }
+    return attempt != null && walEpochs.contains(attempt.targetWalEpoch());
+  }
+
+  /** Returns what a broker without a role in this partition receives. */
+  public Partition toRoute() {
+    return new Partition(partitionId, leaderEpoch, walEpoch, null, logStartOffset, List.of());
+  }
+
   /** Returns the tail of {@code tailLeaderEpoch}, or null if there is none. */
   public @Nullable Tail findTail(int tailLeaderEpoch) {
     for (Tail tail : tails) {

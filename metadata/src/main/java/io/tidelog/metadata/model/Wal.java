@@ -35,6 +35,16 @@ public record Wal(
     REVOKED
   }
 
+  /** Returns whether the WAL is REVOKED and no recoverer has committed its end. */
+  public boolean awaitsRecovery() {
+    return phase == Phase.REVOKED && endPosition == UNKNOWN_END;
+  }
+
+  /** Returns whether an operator has declared the volume lost. */
+  public boolean isLost() {
+    return endPosition == LOST_END;
+  }
+
   /** Returns whether the phase is ASSIGNED or OPEN. */
   public boolean isWritable() {
     return phase == Phase.ASSIGNED || phase == Phase.OPEN;

@@ -2,6 +2,8 @@ package io.tidelog.metadata.protocol;
 
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.Partition;
+import java.util.List;
 import java.util.Map;
 
 /** Queries about ownership and the fleet. */
@@ -15,6 +17,16 @@ public sealed interface ClusterQuery<R> extends Query<R> {
   }
 
   record Reassignments(Map<Long, Integer> brokerIdByPartitionId) {}
+
+  /** Lists the partitions that have a tail in a WAL, with all their components current. */
+  record ListWalPartitions(long walEpoch) implements ClusterQuery<Partitions> {
+    @Override
+    public Class<Partitions> getResultType() {
+      return Partitions.class;
+    }
+  }
+
+  record Partitions(List<Partition> partitions) {}
 
   /** Returns the changes after {@code knownVersion} that every broker receives; all state for 0. */
   record GetUpdate(long knownVersion) implements ClusterQuery<ClusterUpdate> {

@@ -6,4 +6,10 @@ import java.util.List;
 public sealed interface OperatorCommand extends Command {
   /** Moves each ACTIVE broker to DRAINING. Refused if no ACTIVE broker would remain. */
   record DrainBrokers(List<Integer> brokerIds) implements OperatorCommand {}
+
+  /**
+   * Declares the volume of a RETIRED or REVOKED WAL lost, which discards its tails. Any broker then
+   * hands off its partitions. The controller never submits this by itself.
+   */
+  record AbandonWal(long walEpoch) implements OperatorCommand {}
 }

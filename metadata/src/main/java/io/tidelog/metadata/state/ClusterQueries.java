@@ -25,6 +25,11 @@ final class ClusterQueries {
     return switch (query) {
       case ClusterQuery.ListReassignments _ -> listReassignments();
       case ClusterQuery.DescribeCluster _ -> describeCluster();
+      case ClusterQuery.ListWalPartitions(long walEpoch) ->
+          new ClusterQuery.Partitions(
+              tables.partitions.getTailIds(walEpoch).stream()
+                  .map(tables.partitions::getPartition)
+                  .toList());
       case ClusterQuery.GetUpdate(long knownVersion) -> getUpdate.apply(knownVersion);
     };
   }

@@ -6,6 +6,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
@@ -23,7 +24,9 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The controller's replicated state machine. Deterministic, without I/O or a clock, and not
@@ -116,6 +119,15 @@ public final class ClusterState {
           .filter(Objects::nonNull)
           .forEach(partitions::add);
     }
+    Set<Long> heldWalEpochs =
+        brokerId == Broker.NO_BROKER
+            ? Set.of()
+            : tables.fleet.getHeldWals(brokerId).stream()
+                .map(Wal::walEpoch)
+                .collect(Collectors.toSet());
+    // Tails that are not kept current would mislead a broker that later recovers their WAL.
+    partitions.replaceAll(
+        partition -> partition.involvesAny(heldWalEpochs) ? partition : partition.toRoute());
     Predicate<Section> isIncluded =
         section -> full || changes.hasSectionChangeAfter(section, knownVersion);
     return new ClusterUpdate(
@@ -192,6 +204,8 @@ public final class ClusterState {
     switch (command) {
       case OperatorCommand.DrainBrokers(List<Integer> brokerIds) ->
           new BrokerTransitions(tables).drainBrokers(brokerIds);
+      case OperatorCommand.AbandonWal(long walEpoch) ->
+          new WalTransitions(tables).abandonWal(walEpoch);
     }
     return tables.createResult(0);
   }

@@ -57,7 +57,7 @@ final class HandoffTransitions {
   int commitHandoffs(CommitHandoffs command) {
     Wal source = fleet.requireHeldWal(command.sourceWalEpoch(), command.holderEpoch());
     require(
-        source.phase() != Wal.Phase.REVOKED || source.endPosition() != Wal.UNKNOWN_END,
+        !source.awaitsRecovery(),
         Status.INVALID,
         "walEpoch=%d is revoked and has no committed end",
         source.walEpoch());

@@ -92,7 +92,7 @@ final class WalTransitions {
         wal.holderEpoch(),
         command.holderEpoch());
     require(
-        broker.isRunning() && fleet.getVolume(wal).isAttached(broker.hostId()),
+        broker.isRunning() && (wal.isLost() || fleet.getVolume(wal).isAttached(broker.hostId())),
         Status.INVALID,
         "brokerId=%d is not running or not attached to volumeId=%s",
         broker.brokerId(),
@@ -122,6 +122,20 @@ final class WalTransitions {
             wal.holderEpoch(),
             command.endPosition()));
     return command.endPosition();
+  }
+
+  void abandonWal(long walEpoch) {
+    Wal wal = requireFound(fleet.findWal(walEpoch), "walEpoch", walEpoch);
+    require(
+        !wal.isWritable(),
+        Status.INVALID,
+        "walEpoch=%d is %s, and brokerId=%d still writes it",
+        walEpoch,
+        wal.phase(),
+        wal.holderBrokerId());
+    if (!wal.isLost()) {
+      replaceHolder(wal, Broker.NO_BROKER, Wal.LOST_END);
+    }
   }
 
   void removeWal(long walEpoch) {
@@ -159,6 +173,7 @@ final class WalTransitions {
             brokerId,
             fleet.allocateEpoch(),
             endPosition));
+    partitions.resendPartitions(wal.walEpoch(), wal.holderBrokerId());
     partitions.resendPartitions(wal.walEpoch(), brokerId);
   }
 

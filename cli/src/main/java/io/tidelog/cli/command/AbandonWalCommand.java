@@ -1,0 +1,165 @@
+package io.tidelog.cli.command;
+
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cloud.volume.RemoteVolumeManager;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterStatus.WalStatus;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.Transport;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Reopens the partitions of a WAL whose broker and volume are both gone. */
+@Command(
+    name = "abandon-wal",
+    description = {
+      "Discards the data of a WAL whose volume is lost, and reopens its partitions.",
+      "Without --confirm it only lists the offsets that would be lost."
+    })
+public final class AbandonWalCommand implements Runnable {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "WAL_EPOCH",
+      description = "The WAL. Without it, the WALs that no broker writes are listed.")
+  private @Nullable Long walEpoch;
+
+  @Option(names = "--confirm", description = "Discards the listed offsets. This cannot be undone.")
+  private boolean confirmed;
+
+  @Option(
+      names = "--force",
+      description =
+          "Abandons the WAL although its volume still exists, such as a corrupt one. The volume is deleted.")
+  private boolean forced;
+
+  @Mixin private TargetOptions target = new TargetOptions();
+  @Mixin private TimeoutOption timeoutOption = new TimeoutOption();
+
+  @Override
+  public void run() {
+    Settings settings = target.loadSettings();
+    try (var admin = new ClusterAdmin(settings)) {
+      List<WalStatus> candidates =
+          admin.describeCluster().wals().stream()
+              .filter(status -> !status.wal().isWritable())
+              .toList();
+      if (walEpoch == null) {
+        printCandidates(candidates);
+        return;
+      }
+      Wal wal = selectWal(candidates, walEpoch);
+      printLostOffsets(admin, wal.walEpoch());
+      if (!confirmed) {
+        System.out.println("Nothing was changed. Add --confirm to discard these offsets.");
+        return;
+      }
+      if (!forced) {
+        requireMissingVolume(settings, wal);
+      }
+      admin.submit(new OperatorCommand.AbandonWal(wal.walEpoch()));
+      Polling.waitUntil(
+          "every partition of WAL " + wal.walEpoch() + " has a new owner",
+          timeoutOption.getTimeout(),
+          () ->
+              listPartitions(admin, wal.walEpoch()).stream()
+                  .noneMatch(partition -> partition.walEpoch() == wal.walEpoch()));
+      System.out.println("Abandoned WAL " + wal.walEpoch() + ". Its partitions are writable.");
+    }
+  }
+
+  private static void printCandidates(List<WalStatus> candidates) {
+    if (candidates.isEmpty()) {
+      System.out.println("Every WAL has a writer.");
+    }
+    for (WalStatus status : candidates) {
+      System.out.printf(
+          "WAL %d on volume %s is %s: %d partitions are offline, and %d more have data in it.%n",
+          status.wal().walEpoch(),
+          status.wal().volumeId(),
+          status.wal().phase(),
+          status.partitionCount(),
+          status.sealedPartitionCount());
+    }
+  }
+
+  private static Wal selectWal(List<WalStatus> candidates, long walEpoch) {
+    return candidates.stream()
+        .map(WalStatus::wal)
+        .filter(wal -> wal.walEpoch() == walEpoch)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new OperationException(
+                    "WAL %d does not exist, or a broker still writes it. The WALs without a writer are %s."
+                        .formatted(
+                            walEpoch,
+                            candidates.stream().map(status -> status.wal().walEpoch()).toList())));
+  }
+
+  private static List<Partition> listPartitions(ClusterAdmin admin, long walEpoch) {
+    return admin.query(new ClusterQuery.ListWalPartitions(walEpoch)).partitions();
+  }
+
+  private static void printLostOffsets(ClusterAdmin admin, long walEpoch) {
+    List<Partition> partitions = listPartitions(admin, walEpoch);
+    ClusterView view = admin.fetchView();
+    for (Partition partition : partitions) {
+      Topic topic = view.findTopic(partition.partitionId());
+      for (Tail tail : partition.tails()) {
+        if (topic != null && tail.walEpoch() == walEpoch) {
+          System.out.printf(
+              "%s-%d loses %s.%n",
+              topic.name(),
+              PartitionIds.getPartitionIndex(partition.partitionId()),
+              describeLoss(topic, tail));
+        }
+      }
+    }
+  }
+
+  private static String describeLoss(Topic topic, Tail tail) {
+    if (tail.endOffset() != Tail.OPEN_END) {
+      return "offsets %d to %d".formatted(tail.startOffset(), tail.endOffset() - 1);
+    }
+    return "every record from offset %d and its %s; it continues at offset %d"
+        .formatted(
+            tail.startOffset(),
+            topic.isInternal() ? "groups' offsets or its transactions" : "producer state",
+            tail.startOffset() + Wal.LOST_OFFSET_COUNT);
+  }
+
+  private static void requireMissingVolume(Settings settings, Wal wal) {
+    EventLoopGroup group = Transport.createGroup("volumes", 1);
+    try {
+      if (new RemoteVolumeManager(settings, new RpcClient(group.next(), settings))
+          .listVolumes().join().stream()
+              .anyMatch(volume -> volume.volumeId().equals(wal.volumeId()))) {
+        throw new OperationException(
+            "Volume %s still exists, so WAL %d may be recovered. Add --force to delete both."
+                .formatted(wal.volumeId(), wal.walEpoch()));
+      }
+    } catch (CompletionException e) {
+      throw new OperationException(
+          "Cannot verify that volume %s is lost (%s). Add --force to skip this check."
+              .formatted(wal.volumeId(), e.getMessage()));
+    } finally {
+      Transport.closeGroup(group);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.tidelog.controller.supervisor;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Planned moves. Each reported rate has 30% of noise, and durations are simulated time. */
+class BalancerTest {
+  @Test
+  void evensOutSkewedLoadAndThenMakesNoMove() {
+    var fleet = new SimulatedFleet(1, 6, Map.of());
+    IntStream.range(0, 60).forEach(index -> fleet.createTopic(4, index / 10));
+    fleet.bytesPerSecondByPartitionId = id -> 2e6 / PartitionIds.getTopicNumber(id);
+
+    fleet.runUntil(() -> fleet.computeImbalance() < 0.1);
+    fleet.scheduler.runFor(30_000);
+    long moveCount = fleet.committedMoveCount;
+    fleet.scheduler.runFor(600_000);
+    assertEquals(moveCount, fleet.committedMoveCount);
+    assertTrue(fleet.computeImbalance() < 0.1);
+  }
+
+  @Test
+  void movesTrafficAwayFromHotPartition() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    long hotId = fleet.createTopic(1).getFirst();
+    List<Long> warmIds = fleet.createTopic(40);
+    fleet.createTopic(200);
+    fleet.bytesPerSecondByPartitionId = id -> id == hotId ? 30e6 : warmIds.contains(id) ? 1e6 : 0;
+
+    fleet.scheduler.runFor(60_000);
+    assertEquals(
+        List.of(),
+        warmIds.stream().filter(id -> fleet.getOwnerId(id) == fleet.getOwnerId(hotId)).toList());
+    long moveCount = fleet.committedMoveCount;
+    fleet.scheduler.runFor(600_000);
+    assertEquals(moveCount, fleet.committedMoveCount);
+  }
+
+  @Test
+  void keepsReassignedPartitionsAndBalancesTheOthers() {
+    var fleet = new SimulatedFleet(1, 3, Map.of());
+    List<Long> pinnedIds = fleet.createTopic(30);
+    fleet.createTopic(30);
+    fleet.submitCommand(
+        new TopicCommand.ReassignPartitions(
+            pinnedIds.stream().collect(Collectors.toMap(id -> id, _ -> 2))));
+
+    fleet.scheduler.runFor(60_000);
+    assertTrue(pinnedIds.stream().allMatch(id -> fleet.getOwnerId(id) == 2));
+    assertEquals(
+        List.of(15, 15, 30), IntStream.range(0, 3).mapToObj(fleet::getPartitionCount).toList());
+  }
+
+  @Test
+  void onlyDrainsIfDisabled() {
+    var fleet = new SimulatedFleet(1, 3, Map.of("balancer.enabled", "false"));
+    fleet.createTopic(60, 0, 0, 0, 0, 0, 2);
+
+    fleet.scheduler.runFor(60_000);
+    assertEquals(0, fleet.committedMoveCount);
+    fleet.drainBrokers(List.of(2));
+    fleet.runUntil(() -> fleet.getRunningBrokers().size() == 2);
+    assertEquals(List.of(50, 10), List.of(fleet.getPartitionCount(0), fleet.getPartitionCount(1)));
+  }
+
+  @Test
+  void keepsDrainingBrokerUntilItsTailsAreUploaded() {
+    var fleet = new SimulatedFleet(1, 3, Map.of());
+    fleet.createTopic(60);
+    fleet.objectStoreAvailable = false;
+    fleet.drainBrokers(List.of(2));
+
+    assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(2) == 0) <= 300);
+    fleet.scheduler.runFor(60_000);
+    assertTrue(fleet.getBroker(2).isRunning());
+    fleet.objectStoreAvailable = true;
+    fleet.runUntil(() -> !fleet.getBroker(2).isRunning());
+    assertEquals(0, fleet.fencedCount);
+  }
+
+  @Test
+  void growsFrom30To120BrokersAndShrinksBackWithinOneMinuteEach() {
+    var fleet = new SimulatedFleet(1, 30, Map.of());
+    IntStream.range(0, 1500).forEach(index -> fleet.createTopic(index < 1000 ? 27 : 26));
+    fleet.bytesPerSecondByPartitionId = id -> 4.7e6 / PartitionIds.getTopicNumber(id);
+    fleet.runUntil(() -> fleet.computeImbalance() < 0.1);
+
+    IntStream.range(30, 120).forEach(fleet::startBroker);
+    long growthMs = fleet.runUntil(() -> isBalanced(fleet, 120));
+    assertTrue(growthMs <= 60_000, () -> "growthMs=" + growthMs);
+    fleet.runUntil(fleet::isSettled);
+    fleet.drainBrokers(IntStream.range(30, 120).boxed().toList());
+    long shrinkMs = fleet.runUntil(() -> isBalanced(fleet, 30));
+    assertTrue(shrinkMs <= 60_000, () -> "shrinkMs=" + shrinkMs);
+  }
+
+  private static boolean isBalanced(SimulatedFleet fleet, int brokerCount) {
+    return fleet.getRunningBrokers().size() == brokerCount
+        && fleet.state.getFleet().getTargetWals().size() == brokerCount
+        && fleet.computeImbalance() < 0.1;
+  }
+}

@@ -1,0 +1,166 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.common.Address;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionLoad;
+import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.metadata.state.PartitionTable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** The controller's view of a broker process: it answers the state with commands, without data. */
+final class SimulatedBroker {
+  /** The time that a broker takes for each step of the protocol. */
+  static final long STEP_MS = 20;
+
+  private static final int STEPS_PER_HEARTBEAT = 10;
+  private static final int STEPS_PER_SECOND = 50;
+
+  final int brokerId;
+  boolean paused;
+  boolean cutOffFromController;
+
+  /** Whether it never completes a recovery or a handoff, although it sends heartbeats. */
+  boolean stuck;
+
+  private final SimulatedFleet fleet;
+  private long brokerEpoch;
+  private boolean registering;
+  private boolean running = true;
+  private long stepCount;
+
+  SimulatedBroker(SimulatedFleet fleet, int brokerId) {
+    this.fleet = fleet;
+    this.brokerId = brokerId;
+    fleet.scheduler.execute(this::runStep);
+  }
+
+  boolean isRunning() {
+    return running;
+  }
+
+  boolean isReachable() {
+    return running && !paused;
+  }
+
+  void killProcess() {
+    running = false;
+    fleet.getSupervisor().onConnectionClosed(brokerId, brokerEpoch);
+  }
+
+  private void runStep() {
+    if (!running) {
+      return;
+    }
+    fleet.scheduler.scheduleMs(STEP_MS, this::runStep);
+    if (paused || cutOffFromController || registering) {
+      return;
+    }
+    Broker broker = fleet.state.getFleet().findBroker(brokerId);
+    if (broker == null
+        || broker.brokerEpoch() != brokerEpoch
+        || broker.phase() == Broker.Phase.FENCED) {
+      registerBroker();
+    } else if (broker.phase() == Broker.Phase.DRAINED) {
+      killProcess();
+    } else {
+      List<Wal> wals = fleet.state.getFleet().getHeldWals(brokerId);
+      boolean newSecond = stepCount % STEPS_PER_SECOND == 0;
+      if (stepCount++ % STEPS_PER_HEARTBEAT == 0) {
+        fleet.getSupervisor().onHeartbeat(brokerId, brokerEpoch, newSecond ? getLoad(wals) : null);
+      }
+      if (!stuck) {
+        wals.forEach(wal -> advanceWal(wal, newSecond));
+      }
+    }
+  }
+
+  private void registerBroker() {
+    registering = true;
+    var address = new Address("127.0.0.1", 1000 + brokerId);
+    fleet.scheduler.onCompletion(
+        fleet.submitAsync(
+            new BrokerCommand.RegisterBroker(
+                brokerId,
+                new UUID(0, fleet.random.nextLong()),
+                "host-" + brokerId,
+                address,
+                address)),
+        result -> {
+          brokerEpoch = result.value();
+          registering = false;
+        },
+        error -> {
+          throw new AssertionError(error);
+        });
+  }
+
+  private BrokerLoad getLoad(List<Wal> wals) {
+    List<PartitionLoad> loads = new ArrayList<>();
+    for (Wal wal : wals) {
+      for (long partitionId : fleet.state.getPartitions().getOwnedIds(wal.walEpoch())) {
+        double rate = fleet.getBytesPerSecond(partitionId) * fleet.random.nextDouble(0.7, 1.3);
+        loads.add(
+            new PartitionLoad(partitionId, (long) rate, (long) (3 * rate), (long) rate / 1000));
+      }
+    }
+    return new BrokerLoad(loads, 0, 0);
+  }
+
+  private void advanceWal(Wal wal, boolean newSecond) {
+    if (wal.phase() == Wal.Phase.ASSIGNED) {
+      fleet.submitCommand(new BrokerCommand.OpenWal(wal.walEpoch()));
+    } else if (!wal.awaitsRecovery()) {
+      commitHandoffs(wal);
+      if (newSecond && fleet.objectStoreAvailable) {
+        uploadSealedTails(wal);
+      }
+    } else if (fleet.hasVolume(wal.volumeId())) {
+      fleet.submitCommand(new BrokerCommand.CommitWalEnd(wal.walEpoch(), wal.holderEpoch(), 4096));
+    }
+  }
+
+  private void commitHandoffs(Wal wal) {
+    List<BrokerCommand.Handoff> handoffs = new ArrayList<>();
+    for (Partition partition : fleet.getAttemptedPartitions(wal.walEpoch())) {
+      Wal target = fleet.state.getFleet().findWal(partition.attempt().targetWalEpoch());
+      if (fleet.getBroker(target.holderBrokerId()).isReachable()) {
+        handoffs.add(
+            new BrokerCommand.Handoff(
+                partition.partitionId(),
+                partition.attempt().leaderEpoch(),
+                partition.tails().getLast().startOffset() + 1));
+      }
+    }
+    if (!handoffs.isEmpty()) {
+      fleet.submitCommand(
+          new BrokerCommand.CommitHandoffs(wal.walEpoch(), wal.holderEpoch(), handoffs));
+    }
+  }
+
+  /** Deletes the tails' offsets, which releases them as an upload does. */
+  private void uploadSealedTails(Wal wal) {
+    PartitionTable partitions = fleet.state.getPartitions();
+    if (partitions.getTailIds(wal.walEpoch()).size()
+        == partitions.getOwnedIds(wal.walEpoch()).size()) {
+      return;
+    }
+    Map<Long, Long> offsets = new HashMap<>();
+    for (long partitionId : partitions.getTailIds(wal.walEpoch())) {
+      for (Tail tail : partitions.getPartition(partitionId).tails()) {
+        if (tail.walEpoch() == wal.walEpoch() && tail.endOffset() != Tail.OPEN_END) {
+          offsets.put(partitionId, tail.endOffset());
+        }
+      }
+    }
+    fleet.submitCommand(new TopicCommand.AdvanceLogStartOffsets(offsets));
+  }
+}
