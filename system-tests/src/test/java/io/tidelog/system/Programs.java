@@ -1,0 +1,34 @@
+package io.tidelog.system;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** Finds the optional programs that some tests need. */
+public final class Programs {
+  private Programs() {}
+
+  /** Returns the program's path on PATH. See {@link #requirePrecondition} for a missing one. */
+  public static Path requireProgram(String name) {
+    Optional<Path> program =
+        Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
+            .map(directory -> Path.of(directory, name))
+            .filter(Files::isExecutable)
+            .findFirst();
+    requirePrecondition(program.isPresent(), name + " is not on PATH; .ci/run installs it");
+    return program.orElseThrow();
+  }
+
+  /** Unless {@code condition} holds, skips the test, or fails it if the variable CI is set. */
+  public static void requirePrecondition(boolean condition, String message) {
+    if (System.getenv("CI") != null) {
+      assertTrue(condition, message);
+    }
+    assumeTrue(condition, message);
+  }
+}

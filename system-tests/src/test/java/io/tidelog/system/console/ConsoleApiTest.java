@@ -1,0 +1,90 @@
+package io.tidelog.system.console;
+
+import static io.tidelog.system.console.ConsoleServer.OPERATOR_TOKEN;
+import static io.tidelog.system.console.ConsoleServer.READ_TOKEN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ConsoleApiTest {
+  private static final String DRAIN_BODY = "{\"brokerId\":1}";
+
+  @Test
+  void actionsNeedTheOperatorToken() throws IOException {
+    try (var server = new ConsoleServer(Map.of())) {
+      for (String token : List.of("", READ_TOKEN, OPERATOR_TOKEN + "x")) {
+        assertStatus(401, sendRequest(server, "POST /api/drain", "localhost", token, DRAIN_BODY));
+      }
+      assertStatus(404, sendRequest(server, "GET /api/drain", "localhost", "", DRAIN_BODY));
+      assertEquals(List.of(), server.fleet.actions);
+      assertStatus(
+          200, sendRequest(server, "POST /api/drain", "localhost", OPERATOR_TOKEN, DRAIN_BODY));
+      assertEquals(List.of("drain 1"), server.fleet.actions);
+    }
+  }
+
+  @Test
+  void isReadOnlyWithoutAnOperatorToken() throws IOException {
+    try (var server = new ConsoleServer(Map.of("http.operator.token", ""))) {
+      assertStatus(401, sendRequest(server, "POST /api/drain", "localhost", "", DRAIN_BODY));
+      assertStatus(200, sendRequest(server, "GET /api/overview", "localhost", "", ""));
+    }
+  }
+
+  @Test
+  void readsUnderAnotherHostNameNeedAToken() throws IOException {
+    try (var server = new ConsoleServer(Map.of())) {
+      for (String route : List.of("GET /api/overview", "GET /api/offsets", "GET /metrics")) {
+        assertStatus(401, sendRequest(server, route, "console.test", "", ""));
+        assertStatus(200, sendRequest(server, route, "console.test", READ_TOKEN, ""));
+      }
+      assertStatus(200, sendRequest(server, "GET /health", "console.test", "", ""));
+    }
+  }
+
+  @Test
+  void rejectsInvalidRequestsWithoutEffect() throws IOException {
+    try (var server = new ConsoleServer(Map.of())) {
+      for (String body :
+          List.of(
+              "", "null", "{}", "{\"brokerId\":1.5}", "{\"brokerId\":null}", "{\"broker", "[1]")) {
+        assertStatus(
+            400, sendRequest(server, "POST /api/drain", "localhost", OPERATOR_TOKEN, body));
+      }
+      assertStatus(
+          413,
+          sendRequest(server, "POST /api/drain", "localhost", OPERATOR_TOKEN, " ".repeat(5000)));
+      assertStatus(
+          400, sendRequest(server, "GET /api/partitions?topic=a&start=-1", "localhost", "", ""));
+      for (String path :
+          List.of("/ConsoleHandler.class", "/../faults/fault-test.properties", "/missing.js")) {
+        assertStatus(404, sendRequest(server, "GET " + path, "localhost", "", ""));
+      }
+      assertEquals(List.of(), server.fleet.actions);
+    }
+  }
+
+  private static void assertStatus(int expectedStatus, String response) {
+    assertTrue(response.startsWith("HTTP/1.1 " + expectedStatus), response);
+  }
+
+  /** Uses a socket, because the JDK's client does not let a caller set the Host header. */
+  private static String sendRequest(
+      ConsoleServer server, String route, String hostHeader, String token, String body)
+      throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      String request =
+          "%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+              .formatted(route, hostHeader, token, body.length(), body);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidelog.system.console;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cli.console.ConsoleHandler;
+import io.tidelog.cli.http.HttpEndpoint;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.system.PortRange;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A controller's HTTP endpoint in front of a {@link FakeFleet}. */
+final class ConsoleServer implements AutoCloseable {
+  static final String OPERATOR_TOKEN = "operator-token";
+  static final String READ_TOKEN = "read-token";
+
+  final FakeFleet fleet = new FakeFleet();
+  private final PortRange ports = PortRange.acquire();
+  private final HttpEndpoint endpoint;
+
+  ConsoleServer(Map<String, String> overrides) {
+    Map<String, String> entries = new HashMap<>(overrides);
+    entries.put("http.port", String.valueOf(getPort()));
+    entries.putIfAbsent("http.operator.token", OPERATOR_TOKEN);
+    entries.putIfAbsent("http.read.token", READ_TOKEN);
+    var settings = new Settings(entries);
+    endpoint = new HttpEndpoint(settings);
+    endpoint.addHandler("/", new ConsoleHandler(settings, fleet));
+    endpoint.start(new PrometheusRegistry(), () -> true);
+  }
+
+  int getPort() {
+    return ports.getBasePort();
+  }
+
+  String getUrl() {
+    return "http://127.0.0.1:" + getPort() + "/";
+  }
+
+  @Override
+  public void close() {
+    endpoint.close();
+    ports.close();
+  }
+}

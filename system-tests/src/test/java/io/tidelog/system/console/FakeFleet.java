@@ -1,0 +1,200 @@
+package io.tidelog.system.console;
+
+import io.tidelog.broker.inspection.BrokerInspection.OffsetRange;
+import io.tidelog.broker.inspection.BrokerInspection.Offsets;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.console.ConsoleBackend;
+import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.common.Address;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.model.ClusterStatus.Event;
+import io.tidelog.metadata.model.ClusterStatus.EventType;
+import io.tidelog.metadata.model.ClusterStatus.WalStatus;
+import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The target fleet as the console sees it. Partition i of each topic is in the WAL of broker
+ * (topicNumber + i) mod 120, and group g lags by g records on each partition of one topic.
+ */
+final class FakeFleet implements ConsoleBackend {
+  static final int BROKER_COUNT = 120;
+  static final int TOPIC_COUNT = 1600;
+  static final int PARTITIONS_PER_TOPIC = 25;
+  static final int GROUP_COUNT = 500;
+
+  /** The name of the group with the most lag. Kafka allows any text as a group id. */
+  static final String MARKUP_GROUP = "<b id=\"markup\">fleet</b> &amp; <img src=\"icon.svg\"> 車両";
+
+  private static final long END_OFFSET = 1_000_000;
+  private static final long WAL_CAPACITY_BYTES = 4L << 30;
+
+  /** The accepted actions. */
+  final List<String> actions = new CopyOnWriteArrayList<>();
+
+  volatile boolean hasLeader = true;
+
+  private final long startTimeMs = System.currentTimeMillis();
+  private final ClusterView view = createView();
+
+  @Override
+  public ClusterStatus describeCluster() {
+    requireLeader();
+    return new ClusterStatus(
+        view.clusterId(),
+        view.version(),
+        TOPIC_COUNT,
+        TOPIC_COUNT * PARTITIONS_PER_TOPIC,
+        0,
+        0,
+        BROKER_COUNT,
+        view.brokers().values().stream()
+            .map(
+                broker ->
+                    new BrokerStatus(
+                        broker,
+                        true,
+                        333,
+                        1L << 28,
+                        WAL_CAPACITY_BYTES / 4,
+                        25_000_000,
+                        75_000_000,
+                        25_000))
+            .toList(),
+        view.wals().values().stream().map(wal -> new WalStatus(wal, 333, 0, List.of())).toList(),
+        List.of(),
+        IntStream.range(0, 200)
+            .mapToObj(
+                index ->
+                    new Event(
+                        EventType.values()[index % 4],
+                        startTimeMs - 10_000 * (index + 1L),
+                        100 + index * 7L,
+                        index % BROKER_COUNT,
+                        333))
+            .toList());
+  }
+
+  @Override
+  public ClusterView fetchView() {
+    requireLeader();
+    return view;
+  }
+
+  /** Half of the requests take 0 to 2 ms and half 2 to 4 ms. A quarter of the bytes out is cold. */
+  @Override
+  public Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers) {
+    long elapsedMs = System.currentTimeMillis() - startTimeMs;
+    MetricSamples samples =
+        MetricSamples.parse(
+            """
+            tidelog_produce_bytes_total %d
+            tidelog_fetch_bytes_total %d
+            tidelog_fetch_cold_bytes_total %d
+            tidelog_produce_latency_seconds_bucket{le="0.002"} %d
+            tidelog_produce_latency_seconds_bucket{le="0.004"} %5$d
+            tidelog_produce_latency_seconds_bucket{le="+Inf"} %5$d
+            """
+                .formatted(
+                    25_000 * elapsedMs,
+                    100_000 * elapsedMs,
+                    25_000 * elapsedMs,
+                    elapsedMs,
+                    2 * elapsedMs));
+    return brokers.stream().collect(Collectors.toMap(Broker::brokerId, _ -> samples));
+  }
+
+  @Override
+  public Collection<Offsets> fetchOffsets(Collection<Broker> brokers) {
+    var offsets = new Offsets(new HashMap<>(), new HashMap<>());
+    view.topicsByNumber()
+        .forEach(
+            (topicNumber, topic) -> {
+              Map<Long, Long> committedOffsets = new HashMap<>();
+              for (Partition partition : topic.partitions()) {
+                offsets
+                    .rangeByPartitionId()
+                    .put(partition.partitionId(), new OffsetRange(0, END_OFFSET));
+                committedOffsets.put(partition.partitionId(), END_OFFSET - topicNumber);
+              }
+              if (topicNumber <= GROUP_COUNT) {
+                offsets
+                    .committedOffsets()
+                    .put(
+                        topicNumber == GROUP_COUNT ? MARKUP_GROUP : "group-" + topicNumber,
+                        committedOffsets);
+              }
+            });
+    return List.of(offsets);
+  }
+
+  @Override
+  public void requestDrain(int brokerId) {
+    requireLeader();
+    actions.add("drain " + brokerId);
+  }
+
+  @Override
+  public void requestMove(String topicName, int partitionIndex, int brokerId) {
+    requireLeader();
+    actions.add("move " + topicName + " " + partitionIndex + " " + brokerId);
+  }
+
+  private void requireLeader() {
+    if (!hasLeader) {
+      throw new OperationException("No controller leader answered.");
+    }
+  }
+
+  private static ClusterView createView() {
+    List<Broker> brokers = new ArrayList<>();
+    List<Wal> wals = new ArrayList<>();
+    for (int id = 0; id < BROKER_COUNT; id++) {
+      String host = "broker-" + id;
+      brokers.add(
+          new Broker(
+              id, 1, host, new Address(host, 9092), new Address(host, 9093), Broker.Phase.ACTIVE));
+      wals.add(
+          new Wal(id, "volume-" + id, WAL_CAPACITY_BYTES, Wal.Phase.OPEN, id, id, Wal.UNKNOWN_END));
+    }
+    List<Topic> topics = new ArrayList<>();
+    List<Partition> partitions = new ArrayList<>();
+    for (int number = 1; number <= TOPIC_COUNT; number++) {
+      topics.add(
+          new Topic(
+              number,
+              new UUID(1, number),
+              "telemetry-%04d".formatted(number),
+              PARTITIONS_PER_TOPIC,
+              Map.of()));
+      for (int index = 0; index < PARTITIONS_PER_TOPIC; index++) {
+        partitions.add(
+            new Partition(
+                PartitionIds.of(number, index),
+                0,
+                (number + index) % BROKER_COUNT,
+                null,
+                0,
+                List.of()));
+      }
+    }
+    return ClusterView.EMPTY.applyUpdate(
+        new ClusterUpdate(
+            1, true, "fleet", brokers, wals, topics, List.of(), partitions, Map.of()));
+  }
+}
