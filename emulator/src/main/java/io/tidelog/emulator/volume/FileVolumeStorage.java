@@ -23,20 +23,23 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each volume as a state file and a sparse data file. Data moves with O_DIRECT and O_DSYNC,
- * so a write is one system call and nothing enters the page cache. Reads and writes have separate
- * threads. A volume exists exactly while its state file does.
+ * so a write is one system call and nothing enters the page cache. A small write blocks its
+ * connection's loop while the disk is fast. Other writes, and reads, have separate thread pools. A
+ * volume exists exactly while its state file does.
  */
 final class FileVolumeStorage implements VolumeStorage, AutoCloseable {
   private interface Transfer<T extends @Nullable Object> {
@@ -49,6 +52,11 @@ final class FileVolumeStorage implements VolumeStorage, AutoCloseable {
   private static final int WRITE_THREAD_COUNT = 32;
   private static final int READ_THREAD_COUNT = 8;
   private static final int CHUNK_SIZE_BYTES = 1 << 20;
+  private static final int MAX_INLINE_WRITE_SIZE_BYTES = 256 << 10;
+
+  /** Below the interval between a WAL's writes, so that writing them one by one builds no queue. */
+  private static final long MAX_INLINE_WRITE_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER =
       ThreadLocal.withInitial(
           () ->
@@ -61,8 +69,11 @@ final class FileVolumeStorage implements VolumeStorage, AutoCloseable {
   private final ExecutorService writeThreads =
       createThreadPool("volume-write-", WRITE_THREAD_COUNT);
   private final ExecutorService readThreads = createThreadPool("volume-read-", READ_THREAD_COUNT);
+  private final ConnectionLoops loops;
+  private volatile long lastWriteDurationNs;
 
-  FileVolumeStorage(Path dataDirectory) throws IOException {
+  FileVolumeStorage(Path dataDirectory, ConnectionLoops loops) throws IOException {
+    this.loops = loops;
     directory = Files.createDirectories(dataDirectory.resolve("volumes"));
     lockFile = Directories.lockDirectory(dataDirectory);
   }
@@ -119,17 +130,26 @@ final class FileVolumeStorage implements VolumeStorage, AutoCloseable {
   @SuppressWarnings("NullAway") // The result is a Void.
   public CompletableFuture<Void> write(String volumeId, long position, ByteBuf data) {
     return submitTransfer(
-        writeThreads,
+        selectWriteExecutor(data.readableBytes()),
         volumeId,
         (channel, buffer) -> {
+          long startNs = System.nanoTime();
           for (int offset = 0; offset < data.readableBytes(); ) {
             data.getBytes(
                 data.readerIndex() + offset,
                 buffer.clear().limit(Math.min(CHUNK_SIZE_BYTES, data.readableBytes() - offset)));
             offset += channel.write(buffer.flip(), position + offset);
           }
+          lastWriteDurationNs = System.nanoTime() - startNs;
           return null;
         });
+  }
+
+  private Executor selectWriteExecutor(int sizeBytes) {
+    boolean fast =
+        sizeBytes <= MAX_INLINE_WRITE_SIZE_BYTES
+            && lastWriteDurationNs <= MAX_INLINE_WRITE_DURATION_NS;
+    return Objects.requireNonNullElse(fast ? loops.findCurrentLoop() : null, writeThreads);
   }
 
   @Override

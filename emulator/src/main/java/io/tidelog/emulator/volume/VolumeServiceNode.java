@@ -2,7 +2,6 @@ package io.tidelog.emulator.volume;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -13,9 +12,7 @@ import io.tidelog.common.Node;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcServer;
-import io.tidelog.rpc.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -26,19 +23,24 @@ import java.util.function.Supplier;
 
 /** A stand-in for multi-attach cloud disks: a {@link VolumeService} on files, behind RPC. */
 public final class VolumeServiceNode implements Node {
-  private final FileVolumeStorage storage;
-  private final EventLoopGroup group = Transport.createGroup("volume-service", 1);
   private final Object lock = new Object();
+  private final ConnectionLoops loops = new ConnectionLoops(lock);
+  private final FileVolumeStorage storage;
 
-  private VolumeServiceNode(FileVolumeStorage storage) {
-    this.storage = storage;
+  private VolumeServiceNode(Path directory) throws IOException {
+    try {
+      storage = new FileVolumeStorage(directory, loops);
+    } catch (IOException | ConfigurationException e) {
+      loops.close();
+      throw e;
+    }
   }
 
   public static VolumeServiceNode start(Settings settings, PrometheusRegistry registry) {
     Path directory = Path.of(settings.get(NodeSettings.DATA_DIRECTORY));
     VolumeServiceNode node = null;
     try {
-      node = new VolumeServiceNode(new FileVolumeStorage(directory));
+      node = new VolumeServiceNode(directory);
       node.startServing(settings, registry);
       return node;
     } catch (IOException | ConfigurationException e) {
@@ -52,13 +54,7 @@ public final class VolumeServiceNode implements Node {
   }
 
   private void startServing(Settings settings, PrometheusRegistry registry) throws IOException {
-    var service =
-        new VolumeService(
-            settings,
-            new EventLoopScheduler(group.next(), lock),
-            new Random(),
-            storage,
-            storage.loadVolumes());
+    var service = new VolumeService(settings, loops, new Random(), storage, storage.loadVolumes());
     Counter operations =
         Counter.builder()
             .name("tidelog_volume_service_operations_total")
@@ -82,7 +78,7 @@ public final class VolumeServiceNode implements Node {
         .callback(callback -> callback.call(callLocked(service::listVolumes).size()))
         .register(registry);
 
-    var server = new RpcServer(group, settings);
+    var server = new RpcServer(loops.getGroup(), settings);
     server.addHandler(
         VolumeRequest.METHOD,
         request -> {
@@ -126,12 +122,12 @@ public final class VolumeServiceNode implements Node {
 
   @Override
   public boolean isReady() {
-    return !group.isShuttingDown();
+    return !loops.getGroup().isShuttingDown();
   }
 
   @Override
   public void close() {
-    Transport.closeGroup(group);
+    loops.close();
     try {
       storage.close();
     } catch (IOException e) {
