@@ -32,3 +32,28 @@ back-to-back loop above. The likely cause is that each write wakes a sleeping th
 
 **What failed.** The write pool hands work to its 32 threads in turn, so each starts with a cold cache. A pool that
 prefers the most recently used thread changed nothing (263 against 273 µs per overwrite, one run each), and was dropped.
+
+## CPU time per write
+
+**Problem.** At 1,500 writes per second the service used 0.46 cores, or 6 CPU seconds per GB at 75 MB/s. A profile put
+79% in the kernel, mostly in context switches and in notifying the virtual disk. A C loop showed that the cost follows
+the number of times that a thread sleeps, not the bytes: about 30 µs for a bare sleep, 110 to 150 µs for a sleep and a
+synchronous overwrite (3.3 switches), 130 to 210 µs for a first write (4 switches, since the inode is written too).
+
+Three volumes, 500 writes of 52 KiB per second each, a quiet 32-core VM, three alternating runs, µs of service CPU:
+
+| Variant | Overwrite | First write | p99 latency of a first write |
+|---|---|---|---|
+| One event loop and a write pool | 256, 270, 271 | 306, 315, 309 | 1.4 to 2.1 ms |
+| The same at half the rate with 100 KiB writes | | 316, 315, 359 | 1.8 to 3.6 ms |
+| A loop per connection, which writes by itself (chosen) | 166, 210, 194 | 241, 264, 265 | 1.2 to 1.3 ms |
+| That, and zeroing each MiB before its first write | | 206, 221, 215 | 1.6 to 1.7 ms |
+
+A loop that blocks would serialize a WAL's writes on a slow disk, so writes return to the pool while the last one took
+over 1 ms, and for sizes above 256 KiB. Zeroing ahead saves 45 µs but doubles the disk traffic of a ring's first pass
+and adds latency that a cloud disk does not have, so it was dropped. Kernel AIO was not built: it would move the two
+disk wake-ups to kernel threads, where they cost the same but no longer appear in the process's CPU time.
+
+Four wake-ups remain: the socket, the data write, the cache flush and the 0.5 ms delay. The client's 85 to 110 µs are
+its timer, one send and one receive, and did not change. Doubling the size of a write adds about 3%, so the remaining
+lever is `wal.commit.interval.us`: 5 CPU seconds per GB at 2 ms, and half of that at 4 ms.
