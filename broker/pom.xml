@@ -45,6 +45,18 @@
       <artifactId>kafka-storage</artifactId>
       <version>${kafka.version}</version>
     </dependency>
+    <!-- For the quota managers and the ACL helpers, which need none of its own dependencies. -->
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-server</artifactId>
+      <version>${kafka.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <!-- Both are runtime dependencies of Kafka's group coordinator, at these versions. -->
     <dependency>
       <groupId>com.google.re2j</groupId>

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.S3ObjectStore;
 import io.tidelog.cloud.volume.RemoteVolumeHost;
@@ -67,6 +68,7 @@ public final class BrokerNode implements Node {
   private final HistoryStores stores;
   private final ObjectHistory history;
   private final BrokerLog log;
+  private final BrokerSecurity security;
   private final ControlPlane controlPlane;
   private final KafkaListener listener;
   private final ControllerSession session;
@@ -76,6 +78,7 @@ public final class BrokerNode implements Node {
 
   private BrokerNode(Settings settings, PrometheusRegistry metrics) {
     brokerId = settings.get(NodeSettings.NODE_ID);
+    security = new BrokerSecurity(settings, this::getView, metrics);
     networkLoops = Transport.createGroup("network", settings.get(BrokerSettings.NETWORK_THREADS));
     EventLoop logLoop = networkLoops.next();
     scheduler = new EventLoopScheduler(logLoop, lock);
@@ -114,8 +117,9 @@ public final class BrokerNode implements Node {
     RpcPeerClient.serveRequests(rpcServer, scheduler, log);
     var apis = new ApiRegistry();
     controlPlane =
-        new ControlPlane(settings, scheduler, log, controller, rpcServer, rpcClient, apis);
-    listener = new KafkaListener(settings, networkLoops, log, apis, metrics);
+        new ControlPlane(
+            settings, scheduler, log, controller, rpcServer, rpcClient, security, apis);
+    listener = new KafkaListener(settings, networkLoops, log, apis, security, metrics);
     String host = settings.get(NodeSettings.ADVERTISED_HOST);
     session =
         new ControllerSession(
@@ -178,6 +182,7 @@ public final class BrokerNode implements Node {
     session.close();
     listener.close();
     controlPlane.close();
+    security.close();
     history.close();
     CompletableFuture.runAsync(log::close, scheduler).join();
     rpcServer.close();

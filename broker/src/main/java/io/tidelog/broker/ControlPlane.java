@@ -9,6 +9,7 @@ import io.tidelog.broker.group.GroupApis;
 import io.tidelog.broker.group.GroupService;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.transaction.TransactionApis;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
@@ -42,6 +43,7 @@ public final class ControlPlane implements AutoCloseable {
       ControllerClient controllerClient,
       RpcServer rpcServer,
       RpcClient rpcClient,
+      BrokerSecurity security,
       ApiRegistry registry) {
     var groupSettings = new GroupSettings(settings);
     var logAccess = new LogAccess(log, scheduler);
@@ -61,13 +63,15 @@ public final class ControlPlane implements AutoCloseable {
             settings.get(NodeSettings.NODE_ID),
             groupSettings,
             logAccess,
-            transactions.getOffsetCommitVerifier());
+            transactions.getOffsetCommitVerifier(),
+            security.getAccessControl().getPlugin());
     synchronized (log.getLock()) {
       log.addListener(logAccess);
       log.addListener(groups);
     }
     AdminApis.registerHandlers(
         registry, settings, groupSettings, logAccess, controller, topicCreator, executor);
+    security.registerHandlers(registry, log::getView, controller);
     GroupApis.registerHandlers(registry, groups, logAccess);
     transactions.registerHandlers(registry, topicCreator, executor);
   }

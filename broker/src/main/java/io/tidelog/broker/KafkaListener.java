@@ -12,6 +12,7 @@ import io.tidelog.broker.fetch.FetchService;
 import io.tidelog.broker.fetch.ListOffsetsHandler;
 import io.tidelog.broker.fetch.OffsetForLeaderEpochHandler;
 import io.tidelog.broker.network.ApiEndpoint;
+import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.HandlerProcessor;
@@ -20,6 +21,8 @@ import io.tidelog.broker.network.SocketServer;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.produce.ProduceService;
+import io.tidelog.broker.security.BrokerSecurity;
+import io.tidelog.broker.security.authorization.ApiAuthorizer;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.PartitionLoad;
@@ -47,6 +50,7 @@ public final class KafkaListener implements AutoCloseable {
   private final Log log;
   private final PartitionDirectory directory;
   private final MetadataHandler metadataHandler;
+  private final ApiAuthorizer authorizer;
   private final SocketServer server;
 
   /** Binds the port, and so must not run on an event loop. {@code apis} must be complete. */
@@ -55,19 +59,28 @@ public final class KafkaListener implements AutoCloseable {
       EventLoopGroup eventLoops,
       Log log,
       ApiRegistry apis,
+      BrokerSecurity security,
       PrometheusRegistry metrics) {
     this.log = log;
     int brokerId = settings.get(NodeSettings.NODE_ID);
-    server = new SocketServer(settings, eventLoops, endpoints, metrics);
-    metadataHandler = new MetadataHandler(log::getView, apis.getTopicCreator(), handlerThread);
+    var apiVersions =
+        new ApiVersionsHandler(endpoints, apis.getFeatureLevels(), log::getView, brokerId);
+    authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
+    server =
+        new SocketServer(
+            settings, eventLoops, endpoints, security.createGate(apiVersions), metrics);
+    metadataHandler =
+        new MetadataHandler(
+            log::getView, security.getAccessControl(), apis.getTopicCreator(), handlerThread);
     var traffic = new TrafficMetrics(log.getLock(), metrics);
     synchronized (log.getLock()) {
       directory =
           new PartitionDirectory(log, brokerId, settings.get(ListenerSettings.PAUSE_MAX_MS));
       var produceService =
           new ProduceService(settings, directory, apis.getTransactionVerifier(), workers, traffic);
-      endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint());
-      endpoints.put(ApiKeys.FETCH, new FetchService(settings, directory, traffic).getEndpoint());
+      endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
+      endpoints.put(
+          ApiKeys.FETCH, new FetchService(settings, directory, traffic).getEndpoint(security));
       log.addListener(produceService);
       log.addListener(directory);
       log.addListener(
@@ -88,31 +101,19 @@ public final class KafkaListener implements AutoCloseable {
             }
           });
     }
-    addEndpoint(
-        ApiKeys.API_VERSIONS,
-        0,
-        5,
-        new ApiVersionsHandler(endpoints, apis.getFeatureLevels(), log::getView, brokerId));
+    addEndpoint(ApiKeys.API_VERSIONS, 0, 5, apiVersions);
     addEndpoint(ApiKeys.METADATA, 0, 13, metadataHandler);
-    addEndpoint(
-        ApiKeys.LIST_OFFSETS,
-        1,
-        11,
-        EncodingHandler.adapt(new ListOffsetsHandler(directory, handlerThread), handlerThread));
-    addEndpoint(
+    addGuardedEndpoint(
+        ApiKeys.LIST_OFFSETS, 1, 11, new ListOffsetsHandler(directory, handlerThread));
+    addGuardedEndpoint(
         ApiKeys.OFFSET_FOR_LEADER_EPOCH,
         2,
         4,
-        EncodingHandler.adapt(
-            new OffsetForLeaderEpochHandler(directory, handlerThread), handlerThread));
+        new OffsetForLeaderEpochHandler(directory, handlerThread));
     apis.getRegistrations()
         .forEach(
             (apiKey, api) ->
-                addEndpoint(
-                    apiKey,
-                    api.minVersion(),
-                    api.maxVersion(),
-                    EncodingHandler.adapt(api.handler(), handlerThread)));
+                addGuardedEndpoint(apiKey, api.minVersion(), api.maxVersion(), api.handler()));
   }
 
   /**
@@ -144,6 +145,15 @@ public final class KafkaListener implements AutoCloseable {
     handlerThread.execute(metadataHandler::close);
     handlerThread.shutdown();
     workers.shutdown();
+  }
+
+  private void addGuardedEndpoint(
+      ApiKeys apiKey, int minVersion, int maxVersion, ApiHandler handler) {
+    addEndpoint(
+        apiKey,
+        minVersion,
+        maxVersion,
+        EncodingHandler.adapt(authorizer.guardHandler(apiKey, handler), handlerThread));
   }
 
   private void addEndpoint(

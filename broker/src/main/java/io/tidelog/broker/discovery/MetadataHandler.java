@@ -9,9 +9,11 @@ import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireWriter;
+import io.tidelog.broker.security.AccessControl;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +25,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Metadata, assembled from cached encodings of its topics. Confined to the handler thread. */
@@ -47,14 +52,17 @@ public final class MetadataHandler implements EncodingHandler {
 
   private final Supplier<ClusterView> viewSupplier;
   private final @Nullable Function<String, CompletableFuture<Errors>> topicCreator;
+  private final AccessControl access;
   private final Executor handlerThread;
   private final Map<Short, TopicMetadataCache> cachesByVersion = new HashMap<>();
 
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
+      AccessControl access,
       @Nullable Function<String, CompletableFuture<Errors>> topicCreator,
       Executor handlerThread) {
     this.viewSupplier = viewSupplier;
+    this.access = access;
     this.topicCreator = topicCreator;
     this.handlerThread = handlerThread;
   }
@@ -69,10 +77,11 @@ public final class MetadataHandler implements EncodingHandler {
       throw new MalformedRequestException(
           "Metadata version " + body.version() + " needs topic names, and no topic ids");
     }
-    Map<String, CompletableFuture<Errors>> creations = startCreations(body);
+    Map<String, CompletableFuture<Errors>> creations = startCreations(request.context(), body);
     Supplier<ByteBuf> encoder =
         () ->
             encodeResponse(
+                request.context(),
                 body,
                 creations,
                 body.version() >= FIRST_ERROR_VERSION && client.takeRebootstrapNotice());
@@ -87,7 +96,8 @@ public final class MetadataHandler implements EncodingHandler {
     cachesByVersion.values().forEach(TopicMetadataCache::releaseAllTopics);
   }
 
-  private Map<String, CompletableFuture<Errors>> startCreations(MetadataRequest body) {
+  private Map<String, CompletableFuture<Errors>> startCreations(
+      RequestContext context, MetadataRequest body) {
     var creator = topicCreator;
     if (creator == null || body.isAllTopics() || !body.allowAutoTopicCreation()) {
       return Map.of();
@@ -107,15 +117,21 @@ public final class MetadataHandler implements EncodingHandler {
             Collectors.toMap(
                 Function.identity(),
                 name ->
-                    creator
-                        .apply(name)
-                        .exceptionally(_ -> Errors.NONE)
-                        .completeOnTimeout(
-                            Errors.NONE, CREATION_TIMEOUT_MS, TimeUnit.MILLISECONDS)));
+                    access.isAllowed(context, AclOperation.DESCRIBE, ResourceType.TOPIC, name)
+                            && access.authorizeTopicCreation(context, name)
+                        ? creator
+                            .apply(name)
+                            .exceptionally(_ -> Errors.NONE)
+                            .completeOnTimeout(
+                                Errors.NONE, CREATION_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                        : CompletableFuture.completedFuture(Errors.TOPIC_AUTHORIZATION_FAILED)));
   }
 
   private ByteBuf encodeResponse(
-      MetadataRequest body, Map<String, CompletableFuture<Errors>> creations, boolean rebootstrap) {
+      RequestContext context,
+      MetadataRequest body,
+      Map<String, CompletableFuture<Errors>> creations,
+      boolean rebootstrap) {
     ClusterView view = viewSupplier.get();
     short version = body.version();
     TopicMetadataCache cache = cachesByVersion.computeIfAbsent(version, TopicMetadataCache::new);
@@ -138,24 +154,45 @@ public final class MetadataHandler implements EncodingHandler {
     if (version > 0) {
       prefix.writeInt(ClusterNodes.getControllerId(brokers));
     }
+    ByteBuf suffix = encodeSuffix(context, body, rebootstrap);
+    List<byte[]> topics;
     if (body.isAllTopics()) {
-      writer.writeLength(view.topicsByNumber().size());
-      return Unpooled.wrappedBuffer(
-          prefix, cache.getAllTopics(), encodeSuffix(version, rebootstrap));
+      List<Topic> visibleTopics =
+          view.topicsByName().values().stream()
+              .filter(
+                  topic ->
+                      access.isAllowed(
+                          context, AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name()))
+              .toList();
+      if (visibleTopics.size() == view.topicsByName().size()
+          && !body.data().includeTopicAuthorizedOperations()) {
+        writer.writeLength(visibleTopics.size());
+        return Unpooled.wrappedBuffer(prefix, cache.getAllTopics(), suffix);
+      }
+      topics =
+          visibleTopics.stream()
+              .map(
+                  topic ->
+                      addOperations(
+                          context, body, topic.name(), cache.getTopic(topic.topicNumber())))
+              .toList();
+    } else {
+      topics =
+          body.data().topics().stream()
+              .map(topic -> hasTopicId(topic) ? topic.setName(null) : topic)
+              .distinct()
+              .map(topic -> encodeTopic(context, body, topic, view, cache, creations))
+              .toList();
     }
-    List<byte[]> topics =
-        body.data().topics().stream()
-            .distinct()
-            .map(topic -> encodeTopic(topic, view, cache, creations))
-            .distinct()
-            .toList();
     writer.writeLength(topics.size());
     prefix.ensureWritable(topics.stream().mapToInt(bytes -> bytes.length).sum());
     topics.forEach(prefix::writeBytes);
-    return Unpooled.wrappedBuffer(prefix, encodeSuffix(version, rebootstrap));
+    return Unpooled.wrappedBuffer(prefix, suffix);
   }
 
-  private static byte[] encodeTopic(
+  private byte[] encodeTopic(
+      RequestContext context,
+      MetadataRequest body,
       MetadataRequestTopic requested,
       ClusterView view,
       TopicMetadataCache cache,
@@ -165,15 +202,43 @@ public final class MetadataHandler implements EncodingHandler {
       Topic topic =
           view.topicsById()
               .get(new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()));
-      return topic != null
-          ? cache.getTopic(topic.topicNumber())
-          : cache.encodeError(null, topicId, Errors.UNKNOWN_TOPIC_ID);
+      if (topic == null) {
+        return cache.encodeError(null, topicId, Errors.UNKNOWN_TOPIC_ID);
+      }
+      return access.authorizeOperation(
+              context, AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())
+          ? addOperations(context, body, topic.name(), cache.getTopic(topic.topicNumber()))
+          : cache.encodeError(null, topicId, Errors.TOPIC_AUTHORIZATION_FAILED);
     }
     String name = requested.name();
+    if (!access.authorizeOperation(context, AclOperation.DESCRIBE, ResourceType.TOPIC, name)) {
+      return cache.encodeError(name, Uuid.ZERO_UUID, Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
     Topic topic = view.topicsByName().get(name);
-    return topic != null
-        ? cache.getTopic(topic.topicNumber())
-        : cache.encodeError(name, Uuid.ZERO_UUID, getAbsenceError(name, creations.get(name)));
+    return addOperations(
+        context,
+        body,
+        name,
+        topic != null
+            ? cache.getTopic(topic.topicNumber())
+            : cache.encodeError(name, Uuid.ZERO_UUID, getAbsenceError(name, creations.get(name))));
+  }
+
+  /**
+   * Sets the authorized operations, which are the last field of a topic, if the request asks for
+   * them.
+   */
+  private byte[] addOperations(
+      RequestContext context, MetadataRequest body, String name, byte[] topic) {
+    if (!body.data().includeTopicAuthorizedOperations()) {
+      return topic;
+    }
+    int taggedFieldBytes = body.version() >= FIRST_FLEXIBLE_VERSION ? 1 : 0;
+    return ByteBuffer.wrap(topic.clone())
+        .putInt(
+            topic.length - taggedFieldBytes - Integer.BYTES,
+            access.getAllowedOperations(context, ResourceType.TOPIC, name))
+        .array();
   }
 
   private static Errors getAbsenceError(String name, @Nullable CompletableFuture<Errors> creation) {
@@ -188,11 +253,17 @@ public final class MetadataHandler implements EncodingHandler {
         : error;
   }
 
-  private static ByteBuf encodeSuffix(short version, boolean rebootstrap) {
+  private ByteBuf encodeSuffix(RequestContext context, MetadataRequest body, boolean rebootstrap) {
+    short version = body.version();
     var writer = new WireWriter();
     writer.wrap(ByteBufAllocator.DEFAULT.directBuffer(), version >= FIRST_FLEXIBLE_VERSION);
     if (version >= FIRST_CLUSTER_OPERATIONS_VERSION && version <= LAST_CLUSTER_OPERATIONS_VERSION) {
-      writer.getBuffer().writeInt(OPERATIONS_OMITTED);
+      writer
+          .getBuffer()
+          .writeInt(
+              body.data().includeClusterAuthorizedOperations()
+                  ? access.getAllowedClusterOperations(context)
+                  : OPERATIONS_OMITTED);
     }
     if (version >= FIRST_ERROR_VERSION) {
       writer

@@ -6,6 +6,7 @@ import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.ServedPartition;
+import io.tidelog.broker.security.TrafficGuard;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.Log;
@@ -20,9 +21,15 @@ import org.apache.kafka.common.protocol.Errors;
 final class FetchEvaluator {
   private final PartitionDirectory directory;
   private final Connection connection;
+  private final TrafficGuard guard;
   private final FetchRequest request;
 
-  FetchEvaluator(PartitionDirectory directory, Connection connection, FetchRequest request) {
+  FetchEvaluator(
+      PartitionDirectory directory,
+      Connection connection,
+      TrafficGuard guard,
+      FetchRequest request) {
+    this.guard = guard;
     this.directory = directory;
     this.connection = connection;
     this.request = request;
@@ -33,6 +40,9 @@ final class FetchEvaluator {
     entry.recordBytes = 0;
     entry.error = Errors.NONE;
     entry.unsettled = true;
+    if (!guard.isTopicAllowed(entry.topic)) {
+      return fail(entry, Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
     ServedPartition partition = entry.partition;
     if (partition == null || partition.getLeader().getStatus() == LeaderPartition.Status.CLOSED) {
       partition = entry.partitionId < 0 ? null : directory.findPartition(entry.partitionId);

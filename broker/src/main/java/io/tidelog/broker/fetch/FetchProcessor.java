@@ -8,6 +8,7 @@ import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.protocol.WireWriter;
+import io.tidelog.broker.security.TrafficGuard;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
@@ -32,6 +33,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   private final FetchService service;
   private final Connection connection;
+  private final TrafficGuard guard;
   private final Object lock;
   private final FetchSession session;
   private final FetchRequest request = new FetchRequest();
@@ -44,7 +46,8 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private boolean lastResponseFailed;
   private int expectedSizeBytes = MIN_BUFFER_BYTES;
 
-  FetchProcessor(FetchService service, Connection connection) {
+  FetchProcessor(FetchService service, Connection connection, TrafficGuard guard) {
+    this.guard = guard;
     this.service = service;
     this.connection = connection;
     lock = service.directory.getLog().getLock();
@@ -52,14 +55,19 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     responseWriter =
         new FetchResponseWriter(
             request,
-            new FetchEvaluator(service.directory, connection, request),
+            new FetchEvaluator(service.directory, connection, guard, request),
             new LeaderHints(service.directory));
     connection.getClient().markAsConsumer();
   }
 
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
-    request.parse(version, correlationId, reader, service.maxResponseBytes);
+    guard.beginRequest(version, reader);
+    request.parse(
+        version,
+        correlationId,
+        reader,
+        Math.min(service.maxResponseBytes, guard.getMaxResponseBytes()));
     long nowNs = System.nanoTime();
     deadlineNs =
         nowNs
@@ -109,7 +117,9 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
         Math.max(
             MIN_BUFFER_BYTES,
             Math.max(sizeBytes + sizeBytes / 2, expectedSizeBytes - expectedSizeBytes / 8));
-    if (!completed) {
+    if (completed) {
+      responseWriter.setThrottleTime(buffer, guard.chargeBytes(sizeBytes));
+    } else {
       buffer.writerIndex(startIndex);
     }
     return completed;

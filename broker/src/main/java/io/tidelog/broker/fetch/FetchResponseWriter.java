@@ -27,6 +27,7 @@ final class FetchResponseWriter {
   private final LeaderHints hints;
   private int recordBytes;
   private int errorCount;
+  private int throttleTimeIndex;
   private boolean truncated;
 
   FetchResponseWriter(FetchRequest request, FetchEvaluator evaluator, LeaderHints hints) {
@@ -37,6 +38,11 @@ final class FetchResponseWriter {
 
   int getRecordBytes() {
     return recordBytes;
+  }
+
+  /** Sets the throttle time of the response that was last written to {@code buffer}. */
+  void setThrottleTime(ByteBuf buffer, int throttleMs) {
+    buffer.setInt(throttleTimeIndex, throttleMs);
   }
 
   int getErrorCount() {
@@ -60,7 +66,8 @@ final class FetchResponseWriter {
     truncated = false;
     ByteBuf buffer = writer.getBuffer();
     int startIndex = writer.beginResponse(request.correlationId);
-    buffer.writeInt(0); // throttleTimeMs
+    throttleTimeIndex = buffer.writerIndex();
+    buffer.writeInt(0);
     if (request.version >= FetchRequest.FIRST_SESSION_VERSION) {
       buffer.writeShort(sessionError.code()).writeInt(sessionId);
     }

@@ -5,7 +5,9 @@ import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.protocol.MalformedRequestException;
+import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.common.settings.Settings;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Fetch: the state that all connections share. Guarded by the log's lock. */
 public final class FetchService {
@@ -26,11 +28,12 @@ public final class FetchService {
     pacer = new FetchPacer(settings.get(ListenerSettings.FETCH_PACING_MAX_MS), System.nanoTime());
   }
 
-  public ApiEndpoint getEndpoint() {
+  public ApiEndpoint getEndpoint(BrokerSecurity security) {
     return new ApiEndpoint(
         FetchRequest.MIN_VERSION,
         FetchRequest.MAX_VERSION,
-        connection -> new FetchProcessor(this, connection));
+        connection ->
+            new FetchProcessor(this, connection, security.createGuard(connection, ApiKeys.FETCH)));
   }
 
   int allocateSessionId() {

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
@@ -29,6 +30,7 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.GroupCoordinatorService;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorRuntimeMetrics;
+import org.apache.kafka.server.authorizer.Authorizer;
 import org.apache.kafka.server.share.persister.NoOpStatePersister;
 import org.apache.kafka.server.util.PartitionMetadataClient;
 import org.apache.kafka.server.util.timer.SystemTimer;
@@ -66,7 +68,11 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   private boolean closed;
 
   public GroupService(
-      int brokerId, GroupSettings settings, LogAccess logAccess, OffsetCommitVerifier verifier) {
+      int brokerId,
+      GroupSettings settings,
+      LogAccess logAccess,
+      OffsetCommitVerifier verifier,
+      Optional<Plugin<Authorizer>> authorizer) {
     this.logAccess = logAccess;
     log = logAccess.getLog();
     shards = new ShardTable<>(log, CoordinatorTopic.GROUPS, this::createShard);
@@ -74,7 +80,10 @@ public final class GroupService implements Log.Listener, AutoCloseable {
         CompletableFuture.supplyAsync(
             () ->
                 startCoordinator(
-                    brokerId, settings, new OffsetsLog(logAccess, shards::findShard, verifier)),
+                    brokerId,
+                    settings,
+                    new OffsetsLog(logAccess, shards::findShard, verifier),
+                    authorizer),
             metadataExecutor);
     publisher = coordinator.thenApply(GroupMetadataPublisher::new);
   }
@@ -211,7 +220,10 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   }
 
   private static GroupCoordinator startCoordinator(
-      int brokerId, GroupSettings settings, OffsetsLog offsetsLog) {
+      int brokerId,
+      GroupSettings settings,
+      OffsetsLog offsetsLog,
+      Optional<Plugin<Authorizer>> authorizer) {
     var metrics = new Metrics();
     GroupCoordinator coordinator =
         new GroupCoordinatorService.Builder(brokerId, settings.getCoordinatorConfig())
@@ -226,7 +238,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
                 new GroupConfigManager(
                     settings.getCoordinatorConfig(), settings.getShareGroupConfig()))
             .withPersister(new NoOpStatePersister())
-            .withAuthorizerPlugin(Optional.empty())
+            .withAuthorizerPlugin(authorizer)
             .withPartitionMetadataClient(new UnsupportedPartitionMetadataClient())
             .build();
     coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);

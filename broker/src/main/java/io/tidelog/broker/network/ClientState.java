@@ -1,8 +1,15 @@
 package io.tidelog.broker.network;
 
+import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 
 /** What is known about the client of one connection, and what it must be told. Thread-safe. */
 public final class ClientState {
@@ -11,14 +18,36 @@ public final class ClientState {
 
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
 
+  private final InetSocketAddress address;
   private final AtomicBoolean refreshPending = new AtomicBoolean();
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private volatile ClientInformation information = ClientInformation.EMPTY;
   private volatile boolean consumer;
   private volatile long noticeTimeNs;
+  private volatile SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
+  private volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
 
-  public ClientInformation getInformation() {
-    return information;
+  ClientState(InetSocketAddress address) {
+    this.address = address;
+  }
+
+  /** Precedes the first request that needs authentication. */
+  public void setIdentity(SecurityProtocol protocol, KafkaPrincipal principal) {
+    this.protocol = protocol;
+    this.principal = principal;
+  }
+
+  public RequestContext createContext(RequestHeader header) {
+    return new RequestContext(
+        header,
+        address.toString(),
+        address.getAddress(),
+        Optional.of(address.getPort()),
+        principal,
+        ListenerName.forSecurityProtocol(protocol),
+        protocol,
+        information,
+        false);
   }
 
   public void setInformation(ClientInformation information) {

@@ -46,7 +46,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final RequestInput input;
   private final ResponseOutput output;
   private final WakeUpTimer timer;
-  private final ClientState client = new ClientState();
+  private final ClientState client;
   private final WireReader reader = new WireReader();
   private final Map<ApiKeys, RequestProcessor> processors = new EnumMap<>(ApiKeys.class);
   private final ArrayDeque<PendingResponse> pendingResponses = new ArrayDeque<>(8);
@@ -58,18 +58,28 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private long lastActiveNs;
   private boolean requestStartedSinceCheck = true;
   private long receiveStartNs;
+  private boolean paused;
+  private long resumeTimeNs;
 
   Connection(
       Channel channel,
+      ClientState client,
       Map<ApiKeys, ApiEndpoint> endpoints,
       ListenerResources resources,
       ReadBuffers readBuffers) {
     this.channel = channel;
+    this.client = client;
     this.endpoints = endpoints;
     this.resources = resources;
     input = new RequestInput(readBuffers, resources.requestMemory(), channel.alloc());
     output = new ResponseOutput(channel, resources.responseMemory(), this::wakeUp);
     timer = new WakeUpTimer(channel.eventLoop(), this::onWakeUp);
+  }
+
+  /**
+   * Reads the socket in place. Only for a channel that has no other handler and has not been read.
+   */
+  void useSharedReadBuffers() {
     channel.config().setRecvByteBufAllocator(input);
   }
 
@@ -99,6 +109,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Wakes the connection no later than {@code timeNs}. Each wake-up may cancel this request. */
   public void wakeUpAt(long timeNs) {
     timer.scheduleAt(timeNs);
+  }
+
+  /** Starts no further request for {@code durationMs}, because the client exceeds its quota. */
+  public void pauseRequests(int durationMs) {
+    paused = true;
+    resumeTimeNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMs);
   }
 
   /** Closes the connection once the current event has been processed. */
@@ -221,7 +237,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private void startRequests(ByteBuf source) {
     while (!closed) {
       int requiredBytes = getRequiredBytes(source);
-      if (source.readableBytes() < requiredBytes) {
+      if (source.readableBytes() < requiredBytes || (paused && !tryResume())) {
         return;
       }
       reader.wrap(source, source.readerIndex() + Integer.BYTES, requiredBytes - Integer.BYTES);
@@ -243,6 +259,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       pendingWeight += response.getWeight();
       requestStartedSinceCheck = true;
     }
+  }
+
+  private boolean tryResume() {
+    paused = resumeTimeNs - System.nanoTime() > 0;
+    if (paused) {
+      wakeUpAt(resumeTimeNs);
+    }
+    return !paused;
   }
 
   private PendingResponse startRequest(ApiKeys apiKey) {

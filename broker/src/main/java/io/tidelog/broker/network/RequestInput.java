@@ -59,6 +59,13 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
       return received;
     }
     if (received != backlog) {
+      if (backlog.writableBytes() < received.readableBytes()) {
+        // Growing by no more than is needed leaves further growth to keepRemainder and the budget.
+        backlog.discardReadBytes();
+        backlog.capacity(
+            Math.max(backlog.capacity(), backlog.writerIndex() + received.readableBytes()));
+      }
+
       backlog.writeBytes(received);
       updateUsage();
     }

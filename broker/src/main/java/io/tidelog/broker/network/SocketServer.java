@@ -1,11 +1,14 @@
 package io.tidelog.broker.network;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.unix.UnixChannelOption;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -26,10 +29,17 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Accepts client connections and keeps track of them. Thread-safe. */
 public final class SocketServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SocketServer.class);
   private static final long TIMEOUT_CHECK_INTERVAL_MS = 1000;
+
+  /** Behind a gate, handlers keep the buffers that they receive, so those cannot be shared. */
+  private static final RecvByteBufAllocator GATED_READ_BUFFERS =
+      new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10);
 
   /** The state of one event loop, which only that loop touches. */
   private static final class LoopState {
@@ -55,6 +65,7 @@ public final class SocketServer implements AutoCloseable {
   private final Map<EventLoop, LoopState> loopStates = new ConcurrentHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final Map<ApiKeys, ApiEndpoint> endpoints;
+  private final @Nullable ConnectionGate gate;
   private final ListenerResources resources;
   private final int maxConnectionCount;
   private final String bindHost;
@@ -68,7 +79,9 @@ public final class SocketServer implements AutoCloseable {
       Settings settings,
       EventLoopGroup eventLoops,
       Map<ApiKeys, ApiEndpoint> endpoints,
+      @Nullable ConnectionGate gate,
       PrometheusRegistry metrics) {
+    this.gate = gate;
     this.endpoints = endpoints;
     resources = ListenerResources.create(settings, metrics);
     maxConnectionCount = settings.get(ListenerSettings.MAX_CONNECTIONS);
@@ -88,7 +101,7 @@ public final class SocketServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    addConnection(channel);
+                    acceptChannel(channel);
                   }
                 });
     serverChannel =
@@ -147,21 +160,31 @@ public final class SocketServer implements AutoCloseable {
     loopStates.clear();
   }
 
-  private void addConnection(Channel channel) {
+  private void acceptChannel(Channel channel) {
+    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    var client = new ClientState((InetSocketAddress) channel.remoteAddress());
+    if (connectionCount.incrementAndGet() > maxConnectionCount) {
+      LOGGER.info(
+          "Closing the connection from {}: {}={} is reached",
+          channel.remoteAddress(),
+          ListenerSettings.MAX_CONNECTIONS.key(),
+          maxConnectionCount);
+      var _ = channel.close();
+    } else if (gate == null) {
+      addConnection(channel, client).useSharedReadBuffers();
+    } else {
+      channel.config().setRecvByteBufAllocator(GATED_READ_BUFFERS);
+      gate.admitChannel(channel, client, () -> addConnection(channel, client));
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private Connection addConnection(Channel channel, ClientState client) {
     LoopState state = loopStates.computeIfAbsent(channel.eventLoop(), LoopState::new);
-    var connection = new Connection(channel, endpoints, resources, state.readBuffers);
+    var connection = new Connection(channel, client, endpoints, resources, state.readBuffers);
     state.connections.add(connection);
     channel.pipeline().addLast(connection);
-    channel
-        .closeFuture()
-        .addListener(
-            _ -> {
-              state.connections.remove(connection);
-              connectionCount.decrementAndGet();
-            });
-    if (connectionCount.incrementAndGet() > maxConnectionCount) {
-      connection.close(
-          ListenerSettings.MAX_CONNECTIONS.key() + "=" + maxConnectionCount + " is reached");
-    }
+    channel.closeFuture().addListener(_ -> state.connections.remove(connection));
+    return connection;
   }
 }

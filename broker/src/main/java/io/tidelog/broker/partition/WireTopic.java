@@ -49,6 +49,14 @@ public final class WireTopic {
     return new String(utf8Name, StandardCharsets.UTF_8);
   }
 
+  public boolean exists() {
+    return topic != null;
+  }
+
+  public int getTopicNumber() {
+    return topicNumber;
+  }
+
   public boolean isInternal() {
     return internal;
   }

@@ -65,6 +65,12 @@ final class ProduceOperation implements PendingResponse {
     lastTicket = ProduceEntry.NO_TICKET;
     ticketFailed = false;
     request.parse(version, correlationId, reader, service.directory.getTopics());
+    processor.guard.beginRequest(version, reader);
+    request.throttleMs = processor.guard.chargeBytes(reader.getSizeBytes());
+    if (processor.guard.hasAcls()) {
+      request.refuseUnauthorizedEntries(processor.guard);
+    }
+
     ByteBuf buffer = reader.getBuffer();
     int startIndex = reader.getStartIndex();
     boolean valid = processor.validator.validateEntries(request, buffer, startIndex, true);

@@ -6,6 +6,7 @@ import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.broker.security.TrafficGuard;
 import java.util.ArrayDeque;
 
 /** The Produce state of one connection. Confined to its event loop. */
@@ -14,6 +15,7 @@ final class ProduceProcessor implements RequestProcessor {
   private static final int MAX_POOLED_ENTRIES = 256;
 
   final Connection connection;
+  final TrafficGuard guard;
   final Runnable wakeUpTask;
   final RequestValidator validator;
   final RefusalHistory refusals = new RefusalHistory();
@@ -26,10 +28,12 @@ final class ProduceProcessor implements RequestProcessor {
   ProduceProcessor(
       ProduceService service,
       Connection connection,
+      TrafficGuard guard,
       RequestValidator validator,
       ArrayDeque<ProduceOperation> operationPool) {
     this.service = service;
     this.connection = connection;
+    this.guard = guard;
     this.validator = validator;
     this.operationPool = operationPool;
     wakeUpTask = connection::wakeUp;

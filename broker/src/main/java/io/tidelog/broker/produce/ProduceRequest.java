@@ -7,6 +7,7 @@ import io.tidelog.broker.partition.TopicTable;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.protocol.WireWriter;
+import io.tidelog.broker.security.TrafficGuard;
 import java.util.Arrays;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class ProduceRequest {
   @Nullable String transactionalId;
   short acks;
   int timeoutMs;
+  int throttleMs;
   ProduceEntry[] entries = new ProduceEntry[8];
   int entryCount;
 
@@ -62,6 +64,21 @@ final class ProduceRequest {
     reader.skipTaggedFields();
   }
 
+  void refuseUnauthorizedEntries(TrafficGuard guard) {
+    boolean transactionAllowed =
+        transactionalId == null || guard.isTransactionAllowed(transactionalId);
+    for (int index = 0; index < entryCount; index++) {
+      ProduceEntry entry = entries[index];
+      if (!transactionAllowed || !guard.isTopicAllowed(entry.topic)) {
+        entry.fail(
+            transactionAllowed
+                ? Errors.TOPIC_AUTHORIZATION_FAILED
+                : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+        entry.validated = true;
+      }
+    }
+  }
+
   @SuppressWarnings("ReferenceEquality") // The entries of one topic share its instance.
   void writeResponse(ResponseOutput output, LeaderHints hints) {
     WireWriter writer =
@@ -88,7 +105,7 @@ final class ProduceRequest {
       }
       writer.writeTaggedFieldCount(0);
     }
-    writer.getBuffer().writeInt(0); // throttleTimeMs
+    writer.getBuffer().writeInt(throttleMs);
     hints.writeResponseTags(writer);
     writer.endResponse(startIndex);
   }

@@ -6,6 +6,7 @@ import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
+import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.Log;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +62,17 @@ public final class ProduceService implements Log.Listener {
     validators = ThreadLocal.withInitial(() -> new RequestValidator(log, maxDecompressedBytes));
   }
 
-  public ApiEndpoint getEndpoint() {
+  public ApiEndpoint getEndpoint(BrokerSecurity security) {
     return new ApiEndpoint(
         ProduceRequest.MIN_VERSION,
         ProduceRequest.MAX_VERSION,
         connection ->
-            new ProduceProcessor(this, connection, validators.get(), operationPools.get()));
+            new ProduceProcessor(
+                this,
+                connection,
+                security.createGuard(connection, ApiKeys.PRODUCE),
+                validators.get(),
+                operationPools.get()));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tidelog.cli.config;
 import io.tidelog.broker.BrokerSettings;
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.cli.http.HttpSettings;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.volume.VolumeSettings;
@@ -62,6 +63,7 @@ public final class SettingsCatalog {
           new Section("Broker: clients", List.of(BrokerSettings.class, ListenerSettings.class)),
           new Section("Broker: WAL and hot cache", List.of(LogSettings.class)),
           new Section("Broker: topics, groups and transactions", List.of(ControlSettings.class)),
+          new Section("Broker: TLS, SASL and ACLs", List.of(SecuritySettings.class)),
           new Section("Broker: objects", List.of(HistorySettings.class)),
           new Section("Controller", List.of(ControllerSettings.class, SupervisorSettings.class)),
           new Section("Volume service", List.of(VolumeModelSettings.class)),

@@ -1,0 +1,131 @@
+package io.tidelog.broker.security;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.network.ApiHandler;
+import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.network.ConnectionGate;
+import io.tidelog.broker.network.EncodingHandler;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.rpc.Transport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.IllegalSaslStateException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles authentication, authorization and quotas for one broker. Thread-safe. */
+public final class BrokerSecurity implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BrokerSecurity.class);
+  private static final int HANDSHAKE_THREAD_COUNT = 2;
+
+  private final ExecutorService handshakeThreads =
+      Executors.newFixedThreadPool(
+          HANDSHAKE_THREAD_COUNT, new DefaultThreadFactory("kafka-handshake", true));
+  private final Settings settings;
+  private final PrometheusRegistry metrics;
+  private final @Nullable SslContext tls;
+  private final AccessControl access;
+  private final Credentials credentials;
+  private final Quotas quotas;
+
+  /**
+   * Throws ConfigurationException for unsafe or incomplete settings. Does not call {@code view}.
+   */
+  public BrokerSecurity(Settings settings, Supplier<ClusterView> view, PrometheusRegistry metrics) {
+    this.settings = settings;
+    this.metrics = metrics;
+    tls = ChannelAuthenticator.createTlsContext(settings);
+    verifySettings(settings, tls != null);
+    access = new AccessControl(settings, view);
+    credentials = new Credentials(settings, view);
+    quotas = new Quotas(view, metrics);
+  }
+
+  public AccessControl getAccessControl() {
+    return access;
+  }
+
+  /** Returns the listener's gate, or null if neither TLS nor SASL is on. Call it once. */
+  public @Nullable ConnectionGate createGate(EncodingHandler apiVersions) {
+    var sasl =
+        new SaslExchange.Shared(
+            settings.get(SecuritySettings.SASL_MECHANISMS),
+            credentials,
+            apiVersions,
+            handshakeThreads);
+    return tls == null && sasl.mechanisms().isEmpty()
+        ? null
+        : new ChannelAuthenticator(settings, tls, sasl, metrics);
+  }
+
+  /** {@code apiKey} is PRODUCE or FETCH. */
+  public TrafficGuard createGuard(Connection connection, ApiKeys apiKey) {
+    return new TrafficGuard(access, quotas, connection, apiKey);
+  }
+
+  /** Registers the APIs that administer ACLs, credentials and quotas. */
+  public void registerHandlers(
+      ApiRegistry registry, Supplier<ClusterView> view, ControllerAccess controller) {
+    var store = new EntryStore(view, controller);
+    var acls = new AclHandlers(access, store);
+    registry.register(ApiKeys.DESCRIBE_ACLS, 1, 3, acls::describeAcls);
+    registry.register(ApiKeys.CREATE_ACLS, 1, 3, acls::createAcls);
+    registry.register(ApiKeys.DELETE_ACLS, 1, 3, acls::deleteAcls);
+    var users = new CredentialHandlers(credentials, store);
+    registry.register(ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS, 0, 0, users::describeCredentials);
+    registry.register(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, 0, 0, users::alterCredentials);
+    var rates = new QuotaHandlers(quotas, store);
+    registry.register(ApiKeys.DESCRIBE_CLIENT_QUOTAS, 0, 1, rates::describeQuotas);
+    registry.register(ApiKeys.ALTER_CLIENT_QUOTAS, 0, 1, rates::alterQuotas);
+    // These arrive here only after SaslExchange has left the pipeline, or if SASL is off.
+    ApiHandler refuseSasl =
+        _ ->
+            CompletableFuture.failedFuture(
+                new IllegalSaslStateException(
+                    "SASL is off, or this connection has already authenticated"));
+    registry.register(ApiKeys.SASL_HANDSHAKE, 0, 1, refuseSasl);
+    registry.register(ApiKeys.SASL_AUTHENTICATE, 0, 2, refuseSasl);
+  }
+
+  @Override
+  public void close() {
+    handshakeThreads.shutdownNow();
+    quotas.close();
+  }
+
+  private static void verifySettings(Settings settings, boolean tlsEnabled) {
+    List<String> mechanisms = settings.get(SecuritySettings.SASL_MECHANISMS);
+    if (SecuritySettings.hasAdminUser(settings) && mechanisms.isEmpty()) {
+      throw new ConfigurationException(
+          "kafka.admin.password has no effect without kafka.sasl.mechanisms; set both or neither");
+    }
+    String host = settings.get(NodeSettings.BIND_HOST);
+    if (!Transport.isBeyondLoopback(host)) {
+      return;
+    }
+    if (!SecuritySettings.isAuthenticationRequired(settings)
+        && !settings.get(SecuritySettings.ALLOW_UNAUTHENTICATED)) {
+      throw new ConfigurationException(
+          "bind.host="
+              + host
+              + " exposes the Kafka port beyond the loopback interface. Set kafka.sasl.mechanisms or kafka.tls.client.trust.file, or kafka.allow.unauthenticated=true on a trusted network");
+    }
+    if (!tlsEnabled && mechanisms.contains(PlainSaslServer.PLAIN_MECHANISM)) {
+      LOGGER.warn(
+          "SASL PLAIN sends passwords unencrypted, because kafka.tls.certificate.file is not set");
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.tidelog.broker.security;
+
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterView;
+import java.security.InvalidKeyException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.UnsupportedCallbackException;
+import javax.security.sasl.SaslServer;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.common.metadata.UserScramCredentialRecord;
+import org.apache.kafka.common.security.plain.PlainAuthenticateCallback;
+import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
+import org.apache.kafka.common.security.scram.ScramCredential;
+import org.apache.kafka.common.security.scram.ScramCredentialCallback;
+import org.apache.kafka.common.security.scram.internals.ScramFormatter;
+import org.apache.kafka.common.security.scram.internals.ScramSaslServer;
+import org.apache.kafka.common.security.token.delegation.internals.DelegationTokenCredentialCallback;
+import org.apache.kafka.image.ScramImage;
+import org.apache.kafka.metadata.ScramCredentialData;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The users that SASL accepts: those with SCRAM credentials in the controller, and the admin user
+ * of the settings. PLAIN checks passwords against the same salted hashes. Thread-safe.
+ */
+final class Credentials {
+  static final String ADMIN_USER = "admin";
+  static final int MIN_ITERATIONS = 4096;
+  static final EntryFormat<UserScramCredentialRecord> FORMAT =
+      new EntryFormat<>(
+          "scram.v1/",
+          UserScramCredentialRecord::new,
+          record ->
+              new UserScramCredentialRecord()
+                  .setName(record.name())
+                  .setMechanism(record.mechanism()));
+
+  private static final List<ScramMechanism> MECHANISMS =
+      List.of(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512);
+
+  private final String adminPassword;
+  private final Map<ScramMechanism, ScramCredential> adminCredentials = new ConcurrentHashMap<>();
+  private final EntryCache<UserScramCredentialRecord, ScramImage> image;
+
+  Credentials(Settings settings, Supplier<ClusterView> view) {
+    adminPassword = settings.get(SecuritySettings.ADMIN_PASSWORD);
+    image = new EntryCache<>(view, FORMAT, Credentials::buildImage);
+  }
+
+  ScramImage getImage() {
+    return image.getValue();
+  }
+
+  boolean isDefinedBySettings(String user) {
+    return !adminPassword.isEmpty() && user.equals(ADMIN_USER);
+  }
+
+  /** Returns the server side of one authentication with a supported mechanism. */
+  SaslServer createServer(String mechanismName) {
+    if (mechanismName.equals(PlainSaslServer.PLAIN_MECHANISM)) {
+      return new PlainSaslServer(callbacks -> answerCallbacks(ScramMechanism.UNKNOWN, callbacks));
+    }
+    ScramMechanism mechanism = ScramMechanism.fromMechanismName(mechanismName);
+    try {
+      return new ScramSaslServer(
+          getAlgorithm(mechanism), Map.of(), callbacks -> answerCallbacks(mechanism, callbacks));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static ScramFormatter createFormatter(ScramMechanism mechanism) {
+    try {
+      return new ScramFormatter(getAlgorithm(mechanism));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private void answerCallbacks(ScramMechanism mechanism, Callback[] callbacks)
+      throws UnsupportedCallbackException {
+    String user = "";
+    for (Callback callback : callbacks) {
+      switch (callback) {
+        case NameCallback name -> user = name.getDefaultName();
+        case DelegationTokenCredentialCallback _ ->
+            throw new UnsupportedCallbackException(callback);
+        case ScramCredentialCallback scram ->
+            scram.scramCredential(findCredential(mechanism, user));
+        case PlainAuthenticateCallback plain ->
+            plain.authenticated(verifyPassword(user, new String(plain.password())));
+        default -> throw new UnsupportedCallbackException(callback);
+      }
+    }
+  }
+
+  private boolean verifyPassword(String user, String password) {
+    for (ScramMechanism mechanism : MECHANISMS) {
+      ScramCredential credential = findCredential(mechanism, user);
+      if (credential != null
+          && MessageDigest.isEqual(
+              credential.storedKey(), computeStoredKey(mechanism, password, credential))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable ScramCredential findCredential(ScramMechanism mechanism, String user) {
+    if (isDefinedBySettings(user)) {
+      return adminCredentials.computeIfAbsent(
+          mechanism,
+          _ -> createFormatter(mechanism).generateCredential(adminPassword, MIN_ITERATIONS));
+    }
+    ScramCredentialData stored =
+        getImage().mechanisms().getOrDefault(mechanism, Map.of()).get(user);
+    return stored == null ? null : stored.toCredential();
+  }
+
+  private static byte[] computeStoredKey(
+      ScramMechanism mechanism, String password, ScramCredential credential) {
+    ScramFormatter formatter = createFormatter(mechanism);
+    try {
+      return formatter.storedKey(
+          formatter.clientKey(
+              formatter.saltedPassword(password, credential.salt(), credential.iterations())));
+    } catch (InvalidKeyException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static org.apache.kafka.common.security.scram.internals.ScramMechanism getAlgorithm(
+      ScramMechanism mechanism) {
+    return org.apache.kafka.common.security.scram.internals.ScramMechanism.forMechanismName(
+        mechanism.mechanismName());
+  }
+
+  private static ScramImage buildImage(List<UserScramCredentialRecord> records) {
+    return new ScramImage(
+        records.stream()
+            .collect(
+                Collectors.groupingBy(
+                    record -> ScramMechanism.fromType(record.mechanism()),
+                    Collectors.toMap(
+                        UserScramCredentialRecord::name, ScramCredentialData::fromRecord))));
+  }
+}

@@ -1,0 +1,150 @@
+package io.tidelog.broker.security;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.partition.WireTopic;
+import io.tidelog.broker.protocol.WireReader;
+import org.agrona.collections.Int2IntHashMap;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.network.Session;
+import org.apache.kafka.server.quota.ClientQuotaManager;
+import org.apache.kafka.server.quota.QuotaType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ACLs and the quota of one connection's Produce or Fetch requests. Decisions are cached per
+ * topic until the ACLs change. Without ACLs and quotas, a request costs a few field reads. Confined
+ * to the connection's event loop.
+ */
+public final class TrafficGuard {
+  /** The API key, the version and the correlation id precede the client id. */
+  private static final int CLIENT_ID_POSITION = 8;
+
+  private static final int MAX_CACHED_TOPIC_COUNT = 1 << 13;
+  private static final int UNDECIDED = -1;
+  private static final int DENIED = 0;
+  private static final int ALLOWED = 1;
+
+  private final AccessControl access;
+  private final boolean aclsEnabled;
+  private final Quotas quotas;
+  private final Connection connection;
+  private final ApiKeys apiKey;
+  private final QuotaType quotaType;
+  private final Int2IntHashMap decisionsByTopicNumber = new Int2IntHashMap(UNDECIDED);
+  private @Nullable RequestContext context;
+  private @Nullable Session session;
+  private @Nullable String allowedTransactionalId;
+  private long aclGeneration;
+
+  TrafficGuard(AccessControl access, Quotas quotas, Connection connection, ApiKeys apiKey) {
+    this.access = access;
+    this.quotas = quotas;
+    this.connection = connection;
+    this.apiKey = apiKey;
+    aclsEnabled = access.isEnabled();
+    quotaType = apiKey == ApiKeys.PRODUCE ? QuotaType.PRODUCE : QuotaType.FETCH;
+  }
+
+  /** Precedes the other calls for a request. Does not advance {@code reader}. */
+  public void beginRequest(short version, WireReader reader) {
+    if (context == null) {
+      // The first client id stands for the connection, so that changing it evades no quota.
+      var header = new WireReader();
+      header.wrap(
+          reader.getBuffer(),
+          reader.getStartIndex() + CLIENT_ID_POSITION,
+          reader.getSizeBytes() - CLIENT_ID_POSITION);
+      context =
+          connection
+              .getClient()
+              .createContext(
+                  new RequestHeader(
+                      apiKey, version, requireNonNullElse(header.readNullableString(), ""), 0));
+      session = new Session(context.principal, context.clientAddress);
+    }
+    if (aclsEnabled) {
+      long generation = access.getGeneration();
+      if (generation != aclGeneration || decisionsByTopicNumber.size() > MAX_CACHED_TOPIC_COUNT) {
+        aclGeneration = generation;
+        decisionsByTopicNumber.clear();
+        allowedTransactionalId = null;
+      }
+    }
+  }
+
+  public boolean hasAcls() {
+    return aclsEnabled;
+  }
+
+  /** An unknown topic id passes, so that it gets UNKNOWN_TOPIC_ID, which reveals no name. */
+  public boolean isTopicAllowed(WireTopic topic) {
+    if (!aclsEnabled) {
+      return true;
+    }
+    if (!topic.exists()) {
+      return topic.getName().isEmpty() || authorizeTopic(topic);
+    }
+    int decision = decisionsByTopicNumber.get(topic.getTopicNumber());
+    if (decision == UNDECIDED) {
+      decision = authorizeTopic(topic) ? ALLOWED : DENIED;
+      decisionsByTopicNumber.put(topic.getTopicNumber(), decision);
+    }
+    return decision == ALLOWED;
+  }
+
+  public boolean isTransactionAllowed(String transactionalId) {
+    if (transactionalId.equals(allowedTransactionalId)
+        || access.authorizeOperation(
+            requireNonNull(context),
+            AclOperation.WRITE,
+            ResourceType.TRANSACTIONAL_ID,
+            transactionalId)) {
+      allowedTransactionalId = transactionalId;
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns the most bytes of one response: what the quota allows in its whole window. */
+  public int getMaxResponseBytes() {
+    ClientQuotaManager manager = quotas.findManager(quotaType);
+    return manager == null
+        ? Integer.MAX_VALUE
+        : (int) manager.maxValueInQuotaWindow(session, requireNonNull(context).clientId());
+  }
+
+  /**
+   * Counts bytes against the quota, and pauses the connection if they exceed it. Must not run under
+   * the log's lock.
+   *
+   * @return the throttle time for the response, in milliseconds
+   */
+  public int chargeBytes(int sizeBytes) {
+    ClientQuotaManager manager = quotas.findManager(quotaType);
+    int throttleMs =
+        manager == null
+            ? 0
+            : manager.recordAndGetThrottleTimeMs(
+                session, requireNonNull(context).clientId(), sizeBytes, System.currentTimeMillis());
+    if (throttleMs > 0) {
+      connection.pauseRequests(throttleMs);
+      quotas.recordThrottle(quotaType, throttleMs);
+    }
+    return throttleMs;
+  }
+
+  private boolean authorizeTopic(WireTopic topic) {
+    return access.authorizeOperation(
+        requireNonNull(context),
+        apiKey == ApiKeys.PRODUCE ? AclOperation.WRITE : AclOperation.READ,
+        ResourceType.TOPIC,
+        topic.getName());
+  }
+}

@@ -1,0 +1,177 @@
+package io.tidelog.broker.security.authorization;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
+import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
+import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** The rules for the APIs that act on topics. */
+final class TopicRules {
+  private TopicRules() {}
+
+  static void addRules(Map<ApiKeys, Rule> rules) {
+    rules.put(ApiKeys.CREATE_TOPICS, TopicRules::createTopics);
+    rules.put(ApiKeys.DELETE_TOPICS, TopicRules::deleteTopics);
+    rules.put(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, TopicRules::describeTopicPartitions);
+    rules.put(
+        ApiKeys.LIST_OFFSETS,
+        call ->
+            call.filterItems(
+                ListOffsetsRequestData.class,
+                ListOffsetsRequestData::topics,
+                topic -> call.checkTopic(AclOperation.DESCRIBE, topic.name()),
+                ListOffsetsResponseData.class,
+                ListOffsetsResponseData::topics));
+    rules.put(
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+        call ->
+            call.filterItems(
+                OffsetForLeaderEpochRequestData.class,
+                OffsetForLeaderEpochRequestData::topics,
+                topic -> call.checkTopic(AclOperation.DESCRIBE, topic.topic()),
+                OffsetForLeaderEpochResponseData.class,
+                OffsetForLeaderEpochResponseData::topics));
+    rules.put(
+        ApiKeys.CREATE_PARTITIONS,
+        call ->
+            call.filterItems(
+                CreatePartitionsRequestData.class,
+                CreatePartitionsRequestData::topics,
+                topic -> call.checkTopic(AclOperation.ALTER, topic.name()),
+                CreatePartitionsResponseData.class,
+                CreatePartitionsResponseData::results));
+    rules.put(
+        ApiKeys.DELETE_RECORDS,
+        call ->
+            call.filterItems(
+                DeleteRecordsRequestData.class,
+                DeleteRecordsRequestData::topics,
+                topic -> call.checkTopic(AclOperation.DELETE, topic.name()),
+                DeleteRecordsResponseData.class,
+                DeleteRecordsResponseData::topics));
+    rules.put(
+        ApiKeys.DESCRIBE_PRODUCERS,
+        call ->
+            call.filterItems(
+                DescribeProducersRequestData.class,
+                DescribeProducersRequestData::topics,
+                topic -> call.checkTopic(AclOperation.READ, topic.name()),
+                DescribeProducersResponseData.class,
+                DescribeProducersResponseData::topics));
+  }
+
+  private static CompletableFuture<? extends ApiMessage> createTopics(Call call) {
+    return Call.editResponse(
+        call.filterItems(
+            CreateTopicsRequestData.class,
+            CreateTopicsRequestData::topics,
+            topic ->
+                call.access().authorizeTopicCreation(call.request().context(), topic.name())
+                    ? Errors.NONE
+                    : Errors.TOPIC_AUTHORIZATION_FAILED,
+            CreateTopicsResponseData.class,
+            CreateTopicsResponseData::topics),
+        CreateTopicsResponseData.class,
+        response -> {
+          for (var topic : response.topics()) {
+            if (topic.errorCode() == Errors.NONE.code()
+                && !call.isAllowed(
+                    AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, topic.name())) {
+              topic
+                  .setConfigs(List.of())
+                  .setNumPartitions(-1)
+                  .setReplicationFactor((short) -1)
+                  .setTopicConfigErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+            }
+          }
+        });
+  }
+
+  private static CompletableFuture<? extends ApiMessage> deleteTopics(Call call) {
+    if (call.isAllowedOnCluster(AclOperation.DELETE)) {
+      return call.callHandler();
+    }
+    return call.getData(DeleteTopicsRequestData.class).topics().isEmpty()
+        ? call.filterItems(
+            DeleteTopicsRequestData.class,
+            DeleteTopicsRequestData::topicNames,
+            name -> call.checkTopic(AclOperation.DELETE, name),
+            DeleteTopicsResponseData.class,
+            DeleteTopicsResponseData::responses)
+        : call.filterItems(
+            DeleteTopicsRequestData.class,
+            DeleteTopicsRequestData::topics,
+            topic -> call.checkTopic(AclOperation.DELETE, topic.name(), topic.topicId()),
+            DeleteTopicsResponseData.class,
+            DeleteTopicsResponseData::responses);
+  }
+
+  private static CompletableFuture<? extends ApiMessage> describeTopicPartitions(Call call) {
+    DescribeTopicPartitionsRequestData data =
+        call.getData(DescribeTopicPartitionsRequestData.class);
+    if (call.access().isEnabled()) {
+      if (data.topics().isEmpty()) {
+        // The visible topics are named, since filtering the response would leave a name in its
+        // cursor.
+        data.setTopics(
+            call.view().topicsByName().keySet().stream()
+                .filter(name -> call.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name))
+                .map(name -> new DescribeTopicPartitionsRequestData.TopicRequest().setName(name))
+                .toList());
+      }
+      skipToVisibleTopic(call, data);
+      if (data.topics().isEmpty()) {
+        return CompletableFuture.completedFuture(new DescribeTopicPartitionsResponseData());
+      }
+    }
+    return Call.editResponse(
+        call.filterItems(
+            DescribeTopicPartitionsRequestData.class,
+            DescribeTopicPartitionsRequestData::topics,
+            topic -> call.checkTopic(AclOperation.DESCRIBE, topic.name()),
+            DescribeTopicPartitionsResponseData.class,
+            DescribeTopicPartitionsResponseData::topics),
+        DescribeTopicPartitionsResponseData.class,
+        response ->
+            response.topics().stream()
+                .filter(topic -> topic.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code())
+                .forEach(
+                    topic ->
+                        topic.setTopicAuthorizedOperations(
+                            call.getAllowedOperations(ResourceType.TOPIC, topic.name()))));
+  }
+
+  /** Drops the topics before the cursor, and the cursor itself if its topic is not visible. */
+  private static void skipToVisibleTopic(Call call, DescribeTopicPartitionsRequestData data) {
+    if (data.cursor() == null) {
+      return;
+    }
+    String firstName = data.cursor().topicName();
+    data.setTopics(
+        data.topics().stream().filter(topic -> topic.name().compareTo(firstName) >= 0).toList());
+    if (!call.view().topicsByName().containsKey(firstName)
+        || !call.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, firstName)) {
+      data.setCursor(null);
+    }
+  }
+}
