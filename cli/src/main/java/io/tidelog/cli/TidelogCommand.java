@@ -17,6 +17,7 @@ import io.tidelog.cli.command.StatusCommand;
 import io.tidelog.cli.command.UpCommand;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsReference;
+import io.tidelog.cli.failover.FailoverBenchCommand;
 import io.tidelog.cli.faults.FaultTestCommand;
 import io.tidelog.cli.history.HistoryCommands;
 import io.tidelog.cli.node.NodeCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       HistoryCommands.class,
       FaultCommand.class,
       FaultTestCommand.class,
+      FailoverBenchCommand.class,
       CheckCommand.class,
       ConsoleCommand.class,
       BenchCommand.class,

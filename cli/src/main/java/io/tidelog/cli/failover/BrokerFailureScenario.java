@@ -1,0 +1,157 @@
+package io.tidelog.cli.failover;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.bench.BenchResult;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.emulator.volume.VolumeServiceAdmin;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Kills or freezes the last broker that is not draining, or stalls its volume. */
+final class BrokerFailureScenario implements Scenario {
+  /** What happens to the broker. */
+  enum Fault {
+    KILL,
+    FREEZE,
+    STALL
+  }
+
+  /** Longer than any target, so that the end of the fault cannot be what resumes a client. */
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(6);
+
+  /** The drains have begun their moves by then. */
+  private static final Duration DRAIN_LEAD_TIME = Duration.ofMillis(100);
+
+  private final ScenarioOptions options;
+  private final Fault fault;
+  private final int victimId;
+  private @Nullable Backlog backlog;
+
+  BrokerFailureScenario(ScenarioOptions options, Fault fault) {
+    this.options = options;
+    this.fault = fault;
+    victimId = options.brokerCount - 1;
+  }
+
+  @Override
+  public String getLoadArguments() {
+    return "--duration 10";
+  }
+
+  @Override
+  public void prepareRun(Testbed testbed) {
+    int brokerCount = options.brokerCount + options.drainingCount;
+    testbed.cluster.scale(brokerCount);
+    testbed.waitUntilSettled(brokerCount);
+    List<Long> victimPartitionIds = assignPartitions(testbed, brokerCount);
+    if (options.backlogMb > 0) {
+      testbed.setObjectStoreAvailable(false);
+      backlog =
+          Backlog.writeRecords(
+              testbed.cluster.getBootstrap(),
+              testbed.toTopicPartitions(victimPartitionIds),
+              options.backlogMb * 1_000_000L);
+    }
+  }
+
+  @Override
+  public void runEvent(Testbed testbed, Figures figures) {
+    ClusterStatus status = testbed.admin.describeCluster();
+    Wal wal =
+        status.wals().stream()
+            .map(ClusterStatus.WalStatus::wal)
+            .filter(held -> held.holderBrokerId() == victimId && held.isWritable())
+            .findFirst()
+            .orElseThrow();
+    figures.addFigure(
+        "unuploaded data of the broker, MB",
+        status.brokers().get(victimId).unuploadedBytes() / 1e6);
+    LocalNode victim = testbed.cluster.getNode(Role.BROKER, victimId);
+    testbed.setObjectStoreAvailable(!options.objectStoreDown);
+    if (options.drainingCount > 0) {
+      testbed.admin.requestDrain(listDrainingIds());
+      Polling.sleep(DRAIN_LEAD_TIME);
+    }
+    try (var volumes = new VolumeServiceAdmin(testbed.cluster.getClientSettings())) {
+      long startTimeNs = System.nanoTime();
+      switch (fault) {
+        case KILL ->
+            ProcessHandle.of(requireNonNull(victim.getPid()))
+                .ifPresent(ProcessHandle::destroyForcibly);
+        case FREEZE -> victim.pause();
+        case STALL -> volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), 1);
+      }
+      figures.addFigure(
+          "failure to all partitions writable, ms",
+          Testbed.measureUntil(
+              startTimeNs, "every partition has a new owner", () -> isEvacuated(testbed, wal)));
+      Polling.sleep(FAULT_DURATION);
+      victim.resume();
+      volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), 0);
+    }
+  }
+
+  @Override
+  public void finishRun(Testbed testbed, BenchResult result, Figures figures) {
+    if (backlog != null) {
+      long startTimeNs = System.nanoTime();
+      backlog.verifyRecords();
+      figures.addFigure("reading back the backlog, s", (System.nanoTime() - startTimeNs) / 1e9);
+      backlog.deleteRecords();
+    }
+    testbed.setObjectStoreAvailable(true);
+    if (options.drainingCount > 0) {
+      testbed.cluster.drain(listDrainingIds());
+    }
+  }
+
+  private List<Integer> listDrainingIds() {
+    return IntStream.range(0, options.drainingCount)
+        .mapToObj(index -> options.brokerCount + index)
+        .toList();
+  }
+
+  /** Gives the victim an even sample of the loaded partitions, and returns that sample. */
+  private List<Long> assignPartitions(Testbed testbed, int brokerCount) {
+    List<Long> partitionIds = testbed.listLoadedPartitions();
+    if (options.victimPartitionCount > partitionIds.size()) {
+      throw new ConfigurationException(
+          "--victim-partitions exceeds the load's " + partitionIds.size() + " partitions.");
+    }
+    Map<Long, Integer> brokerIds = new HashMap<>();
+    List<Long> victimPartitionIds = new ArrayList<>();
+    for (int index = 0; index < partitionIds.size(); index++) {
+      long partitionId = partitionIds.get(index);
+      if ((long) victimPartitionIds.size() * partitionIds.size()
+          <= (long) index * options.victimPartitionCount) {
+        victimPartitionIds.add(partitionId);
+        brokerIds.put(partitionId, victimId);
+      } else {
+        int rank = (index - victimPartitionIds.size()) % (brokerCount - 1);
+        brokerIds.put(partitionId, rank < victimId ? rank : rank + 1);
+      }
+    }
+    testbed.listPartitions(Topic::isInternal).forEach(id -> brokerIds.put(id, victimId));
+    testbed.assignPartitions(brokerIds);
+    return victimPartitionIds;
+  }
+
+  private static boolean isEvacuated(Testbed testbed, Wal wal) {
+    return testbed.admin.describeCluster().wals().stream()
+        .noneMatch(
+            status -> status.wal().walEpoch() == wal.walEpoch() && status.partitionCount() > 0);
+  }
+}
