@@ -1,0 +1,136 @@
+package io.tidelog.system.compatibility;
+
+import io.tidelog.cli.local.JavaCommand;
+import io.tidelog.system.CommandRun;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The programs of {@link ClientMatrixTest}. A producer sends each line of its input as a record,
+ * and exits with 0 once all are acknowledged. A consumer joins the group with the topic's name,
+ * prints "PARTITION OFFSET VALUE" for each record, commits periodically, and runs until it is
+ * killed.
+ */
+enum ClientProgram {
+  JAVA_2_8(true),
+  JAVA_CURRENT(true),
+  JAVA_CURRENT_KIP_848(true),
+  KCAT(true),
+  LIBRDKAFKA(true),
+  LIBRDKAFKA_KIP_848(true),
+  KAFKAJS(false),
+  KAFKA_PYTHON(false);
+
+  private static final Path TOOLS = Path.of("..", ".tools").toAbsolutePath().normalize();
+  private static final Path PYTHON = TOOLS.resolve("python/bin/python");
+  private static final Path NODE_MODULES = TOOLS.resolve("node_modules");
+  private static final Path SCRIPTS = Path.of("src/test/resources/clients");
+
+  private final boolean idempotent;
+
+  ClientProgram(boolean idempotent) {
+    this.idempotent = idempotent;
+  }
+
+  /** Returns the command that runs a main class with the test's JDK. */
+  static List<String> buildJavaCommand(
+      String classPathPrefix, String mainClass, List<String> arguments) {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    return Stream.of(
+            List.of(java),
+            JavaCommand.SHORT_RUN_OPTIONS,
+            List.of("-cp", classPathPrefix + System.getProperty("java.class.path"), mainClass),
+            arguments)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  boolean isIdempotent() {
+    return idempotent;
+  }
+
+  /** {@code .ci/install-clients} installs the Python and Node.js clients. */
+  boolean isInstalled() {
+    return switch (this) {
+      case JAVA_2_8, JAVA_CURRENT, JAVA_CURRENT_KIP_848 -> true;
+      case KCAT ->
+          Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
+              .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat")));
+      case LIBRDKAFKA, LIBRDKAFKA_KIP_848, KAFKA_PYTHON -> Files.exists(PYTHON);
+      case KAFKAJS -> Files.exists(NODE_MODULES.resolve("kafkajs"));
+    };
+  }
+
+  /** {@code mode} is "produce" or "consume". */
+  CommandRun start(String mode, String bootstrap) {
+    String protocol = name().endsWith("KIP_848") ? "consumer" : "classic";
+    List<String> javaArguments = List.of(protocol, mode, bootstrap, name());
+    var builder =
+        new ProcessBuilder(
+            switch (this) {
+              case JAVA_2_8 ->
+                  buildJavaCommand(
+                      "target/old-client/*" + File.pathSeparator,
+                      JavaClientMain.class.getName(),
+                      javaArguments);
+              case JAVA_CURRENT, JAVA_CURRENT_KIP_848 ->
+                  buildJavaCommand("", JavaClientMain.class.getName(), javaArguments);
+              // Without -E, kcat exits when all of its connections happen to be down.
+              case KCAT ->
+                  mode.equals("produce")
+                      ? List.of(
+                          "kcat",
+                          "-E",
+                          "-b",
+                          bootstrap,
+                          "-P",
+                          "-t",
+                          name(),
+                          "-X",
+                          "enable.idempotence=true",
+                          "-X",
+                          "sticky.partitioning.linger.ms=0")
+                      : List.of(
+                          "kcat",
+                          "-E",
+                          "-b",
+                          bootstrap,
+                          "-u",
+                          "-f",
+                          "%p %o %s\\n",
+                          "-X",
+                          "auto.offset.reset=earliest",
+                          "-G",
+                          name(),
+                          name());
+              case LIBRDKAFKA, LIBRDKAFKA_KIP_848 ->
+                  List.of(
+                      PYTHON.toString(),
+                      SCRIPTS.resolve("confluent_kafka_client.py").toString(),
+                      protocol,
+                      mode,
+                      bootstrap,
+                      name());
+              case KAFKA_PYTHON ->
+                  List.of(
+                      PYTHON.toString(),
+                      SCRIPTS.resolve("kafka_python_client.py").toString(),
+                      mode,
+                      bootstrap,
+                      name());
+              case KAFKAJS ->
+                  List.of(
+                      "node",
+                      SCRIPTS.resolve("kafkajs_client.js").toString(),
+                      mode,
+                      bootstrap,
+                      name());
+            });
+    builder.environment().put("NODE_PATH", NODE_MODULES.toString());
+    return CommandRun.start(builder);
+  }
+}

@@ -1,0 +1,267 @@
+package io.tidelog.system.compatibility;
+
+import static io.tidelog.system.TestCluster.waitUntil;
+import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.model.Topic;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ConsumerGroupTest {
+  @AutoClose private static final KafkaFixture FIXTURE = new KafkaFixture();
+
+  @Test
+  void keepsOffsetsEpochsAndDeletionsThroughMoveAndKill() {
+    FIXTURE.createTopic("durable", 2);
+    var first = new TopicPartition("durable", 0);
+    var second = new TopicPartition("durable", 1);
+    var offset = new OffsetAndMetadata(42, Optional.of(7), "metadata");
+    commitOffsets("kept", Map.of(first, offset, second, offset));
+    commitOffsets("deleted", Map.of(first, offset));
+    getResult(FIXTURE.getAdmin().deleteConsumerGroups(List.of("deleted")).all());
+    getResult(FIXTURE.getAdmin().deleteConsumerGroupOffsets("kept", Set.of(second)).all());
+
+    FIXTURE.moveTopics(2, Topic.CONSUMER_OFFSETS);
+    assertEquals(Map.of(first, offset), FIXTURE.fetchCommittedOffsets("kept"));
+    FIXTURE.killAndReplaceBroker(2, Topic.CONSUMER_OFFSETS);
+
+    assertEquals(Map.of(first, offset), FIXTURE.fetchCommittedOffsets("kept"));
+    assertEquals(Map.of(), FIXTURE.fetchCommittedOffsets("deleted"));
+    List<String> groupIds =
+        getResult(FIXTURE.getAdmin().listGroups().all()).stream()
+            .map(GroupListing::groupId)
+            .toList();
+    assertTrue(groupIds.contains("kept") && !groupIds.contains("deleted"), groupIds::toString);
+  }
+
+  @Test
+  void reportsCoordinatorErrorOnEveryPartitionOfOffsetFetchVersion1() {
+    FIXTURE.createTopic("old-fetch", 2);
+    int otherBrokerId = (FIXTURE.findCoordinator(CoordinatorType.GROUP, "old-fetch") + 1) % 3;
+    try (WireClient client = FIXTURE.connectTo(otherBrokerId)) {
+      OffsetFetchResponseData response =
+          client.call(buildOffsetFetch("old-fetch", List.of(0, 1)), 1);
+      assertEquals(
+          List.of(Errors.NOT_COORDINATOR, Errors.NOT_COORDINATOR),
+          response.topics().getFirst().partitions().stream()
+              .map(partition -> Errors.forCode(partition.errorCode()))
+              .toList());
+    }
+  }
+
+  @Test
+  void expiresPendingMemberThatNeverJoins() {
+    var join =
+        new JoinGroupRequestData()
+            .setGroupId("pending")
+            .setProtocolType("custom")
+            .setSessionTimeoutMs(500)
+            .setRebalanceTimeoutMs(3_600_000);
+    join.protocols().add(new JoinGroupRequestProtocol().setName("only"));
+    try (WireClient client =
+        FIXTURE.connectTo(FIXTURE.findCoordinator(CoordinatorType.GROUP, "pending"))) {
+      JoinGroupResponseData abandoned = client.call(join, 5);
+      JoinGroupResponseData assigned = client.call(join, 5);
+      assertEquals(Errors.MEMBER_ID_REQUIRED, Errors.forCode(abandoned.errorCode()));
+
+      // The rebalance waits for pending members, so only the expiry can end it within the hour.
+      JoinGroupResponseData joined =
+          client.call(join.setMemberId(assigned.memberId()).setSessionTimeoutMs(30_000), 5);
+
+      assertEquals(
+          List.of(assigned.memberId()),
+          joined.members().stream().map(JoinGroupResponseMember::memberId).toList());
+      waitUntil(
+          "the pending member is unknown",
+          () -> {
+            HeartbeatResponseData response =
+                client.call(
+                    new HeartbeatRequestData()
+                        .setGroupId("pending")
+                        .setMemberId(abandoned.memberId()),
+                    3);
+            return response.errorCode() == Errors.UNKNOWN_MEMBER_ID.code();
+          });
+    }
+  }
+
+  @Test
+  void keepsMembershipOfBothProtocolsWhenTheCoordinatorMoves() {
+    FIXTURE.createTopic("stable", 4);
+    try (var classic = FIXTURE.createConsumer(Map.of("group.id", "stable-classic"));
+        var modern =
+            FIXTURE.createConsumer(
+                Map.of("group.id", "stable-consumer", "group.protocol", "consumer"))) {
+      var consumers = List.of(classic, modern);
+      consumers.forEach(consumer -> consumer.subscribe(List.of("stable")));
+      consumers.forEach(consumer -> awaitAssignment(consumer, 4));
+      List<ConsumerGroupMetadata> memberships =
+          consumers.stream().map(KafkaConsumer::groupMetadata).toList();
+
+      for (int brokerId : List.of(0, 1, 0)) {
+        FIXTURE.moveTopics(brokerId, Topic.CONSUMER_OFFSETS);
+        var offsets = Map.of(new TopicPartition("stable", 0), new OffsetAndMetadata(brokerId));
+        for (var consumer : consumers) {
+          consumer.commitSync(offsets);
+          assertEquals(offsets, consumer.committed(offsets.keySet()));
+        }
+      }
+
+      assertEquals(memberships, consumers.stream().map(KafkaConsumer::groupMetadata).toList());
+    }
+  }
+
+  @Test
+  void reassignsAfterTopicsAreCreatedGrownAndDeleted() {
+    FIXTURE.createTopic("pattern-a", 1);
+    try (var consumer =
+        FIXTURE.createConsumer(
+            Map.of(
+                "group.id",
+                "pattern",
+                "group.protocol",
+                "consumer",
+                "metadata.max.age.ms",
+                200,
+                "allow.auto.create.topics",
+                false))) {
+      consumer.subscribe(new SubscriptionPattern("pattern-.*"));
+      awaitAssignment(consumer, 1);
+      consumer.subscribe(new SubscriptionPattern("pattern-[ab]"));
+      FIXTURE.createTopic("pattern-b", 2);
+      awaitAssignment(consumer, 3);
+      getResult(
+          FIXTURE
+              .getAdmin()
+              .createPartitions(Map.of("pattern-a", NewPartitions.increaseTo(3)))
+              .all());
+      awaitAssignment(consumer, 5);
+      consumer.commitSync(Map.of(new TopicPartition("pattern-b", 0), new OffsetAndMetadata(9)));
+
+      getResult(FIXTURE.getAdmin().deleteTopics(List.of("pattern-b")).all());
+
+      awaitAssignment(consumer, 3);
+      waitUntil(
+          "the deleted topic's offsets are gone",
+          () -> FIXTURE.fetchCommittedOffsets("pattern").isEmpty());
+    }
+  }
+
+  @Test
+  void neverServesStaleOffsetFromFormerCoordinator() {
+    FIXTURE.createTopic("stale", 1);
+    var partition = new TopicPartition("stale", 0);
+    commitOffsets("stale", Map.of(partition, new OffsetAndMetadata(1)));
+    FIXTURE.moveTopics(1, Topic.CONSUMER_OFFSETS);
+    try (WireClient formerOwner = FIXTURE.connectTo(1)) {
+      OffsetFetchResponseData before = formerOwner.call(buildOffsetFetch("stale", List.of(0)), 5);
+      assertEquals(1, before.topics().getFirst().partitions().getFirst().committedOffset());
+      FIXTURE.getBroker(1).pause();
+      try {
+        FIXTURE.awaitTakeover(1, Topic.CONSUMER_OFFSETS);
+        commitDirectly("stale", 2);
+        formerOwner.sendRequest(buildOffsetFetch("stale", List.of(0)), 5);
+      } finally {
+        FIXTURE.getBroker(1).resume();
+      }
+
+      assertEquals(
+          List.of(), receiveOffsets(formerOwner).stream().filter(offset -> offset != 2).toList());
+    }
+    FIXTURE.getBroker(1).waitUntilReady();
+    assertEquals(2, FIXTURE.fetchCommittedOffsets("stale").get(partition).offset());
+  }
+
+  /** Returns the offsets of the next response, or none if the broker closed the connection. */
+  private static List<Long> receiveOffsets(WireClient client) {
+    try {
+      return ((OffsetFetchResponseData) client.receiveResponse())
+          .topics().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .map(OffsetFetchResponsePartition::committedOffset)
+              .toList();
+    } catch (UncheckedIOException closed) {
+      return List.of();
+    }
+  }
+
+  /** Commits without a client that could be waiting for the paused broker. */
+  private static void commitDirectly(String name, long offset) {
+    var request =
+        new OffsetCommitRequestData()
+            .setGroupId(name)
+            .setTopics(
+                List.of(
+                    new OffsetCommitRequestTopic()
+                        .setName(name)
+                        .setPartitions(
+                            List.of(
+                                new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
+    waitUntil(
+        "a broker accepts the commit",
+        () ->
+            Stream.of(0, 2)
+                .anyMatch(
+                    brokerId -> {
+                      try (WireClient client = FIXTURE.connectTo(brokerId)) {
+                        OffsetCommitResponseData response = client.call(request, 8);
+                        return response.topics().getFirst().partitions().getFirst().errorCode()
+                            == Errors.NONE.code();
+                      }
+                    }));
+  }
+
+  private static OffsetFetchRequestData buildOffsetFetch(
+      String name, List<Integer> partitionIndexes) {
+    return new OffsetFetchRequestData()
+        .setGroupId(name)
+        .setTopics(
+            List.of(
+                new OffsetFetchRequestTopic().setName(name).setPartitionIndexes(partitionIndexes)));
+  }
+
+  private static void commitOffsets(
+      String groupId, Map<TopicPartition, OffsetAndMetadata> offsets) {
+    getResult(FIXTURE.getAdmin().alterConsumerGroupOffsets(groupId, offsets).all());
+  }
+
+  private static void awaitAssignment(KafkaConsumer<String, String> consumer, int partitionCount) {
+    waitUntil(
+        "the consumer has " + partitionCount + " partitions",
+        () ->
+            consumer.poll(Duration.ofMillis(50)).isEmpty()
+                && consumer.assignment().size() == partitionCount);
+  }
+}

@@ -1,0 +1,238 @@
+package io.tidelog.system.compatibility;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.system.TestCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A three-broker cluster, and the operations that the compatibility tests share. */
+final class KafkaFixture implements AutoCloseable {
+  private static final int BROKER_COUNT = 3;
+
+  private final TestCluster cluster =
+      TestCluster.start(
+          BROKER_COUNT,
+          Map.of(
+              "group.initial.rebalance.delay.ms",
+              "0",
+              "group.min.session.timeout.ms",
+              "500",
+              "group.consumer.heartbeat.interval.ms",
+              "200"));
+  private final String bootstrap = cluster.getBootstrap();
+  private final Admin admin = cluster.createKafkaAdmin();
+
+  static <T> T getResult(java.util.concurrent.Future<T> future) {
+    try {
+      return future.get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    } catch (InterruptedException | TimeoutException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  String getBootstrap() {
+    return bootstrap;
+  }
+
+  Admin getAdmin() {
+    return admin;
+  }
+
+  LocalNode getBroker(int brokerId) {
+    return cluster.getBroker(brokerId);
+  }
+
+  /** Creates a topic, and waits until every broker knows it. */
+  void createTopic(String name, int partitionCount) {
+    getResult(admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 3))).all());
+    awaitPropagation(name, partitions -> partitions.size() == partitionCount);
+  }
+
+  /** Moves every partition of the topics to one broker, and waits until every broker knows. */
+  void moveTopics(int brokerId, String... topicNames) {
+    Map<TopicPartition, Optional<NewPartitionReassignment>> targets = new HashMap<>();
+    for (String name : topicNames) {
+      listPartitions(name)
+          .forEach(
+              partition ->
+                  targets.put(
+                      partition, Optional.of(new NewPartitionReassignment(List.of(brokerId)))));
+    }
+    getResult(admin.alterPartitionReassignments(targets).all());
+    for (String name : topicNames) {
+      awaitPropagation(
+          name,
+          partitions ->
+              partitions.stream().allMatch(partition -> partition.leaderId() == brokerId));
+    }
+  }
+
+  /** Kills a broker, and starts it again once {@code topicName} has other leaders. */
+  void killAndReplaceBroker(int brokerId, String topicName) {
+    getBroker(brokerId).kill();
+    awaitTakeover(brokerId, topicName);
+    getBroker(brokerId).restart();
+  }
+
+  /**
+   * Waits until the next broker reports other leaders than {@code brokerId} for the whole topic.
+   */
+  void awaitTakeover(int brokerId, String topicName) {
+    awaitMetadata(
+        (brokerId + 1) % BROKER_COUNT,
+        topicName,
+        partitions ->
+            partitions.stream()
+                .allMatch(
+                    partition -> partition.leaderId() >= 0 && partition.leaderId() != brokerId));
+  }
+
+  List<TopicPartition> listPartitions(String topicName) {
+    TopicDescription topic =
+        getResult(admin.describeTopics(List.of(topicName)).allTopicNames()).get(topicName);
+    return topic.partitions().stream()
+        .map(partition -> new TopicPartition(topicName, partition.partition()))
+        .toList();
+  }
+
+  Map<TopicPartition, OffsetAndMetadata> fetchCommittedOffsets(String groupId) {
+    var options = new ListConsumerGroupOffsetsOptions().requireStable(true);
+    return getResult(
+        admin.listConsumerGroupOffsets(groupId, options).partitionsToOffsetAndMetadata());
+  }
+
+  WireClient connectTo(int brokerId) {
+    return new WireClient(getBroker(brokerId).getAddress(ListenerSettings.KAFKA_PORT));
+  }
+
+  int findCoordinator(FindCoordinatorRequest.CoordinatorType type, String key) {
+    try (WireClient client = connectTo(0)) {
+      FindCoordinatorResponseData response =
+          client.call(new FindCoordinatorRequestData().setKeyType(type.id()).setKey(key), 3);
+      assertEquals(Errors.NONE, Errors.forCode(response.errorCode()));
+      return response.nodeId();
+    }
+  }
+
+  KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
+    return new KafkaProducer<>(
+        mergeSettings(Map.of(), overrides), new StringSerializer(), new StringSerializer());
+  }
+
+  KafkaConsumer<String, String> createConsumer(Map<String, Object> overrides) {
+    Map<String, Object> defaults =
+        Map.of(
+            "auto.offset.reset",
+            "earliest",
+            "enable.auto.commit",
+            false,
+            "isolation.level",
+            "read_committed",
+            "fetch.max.wait.ms",
+            100);
+    return new KafkaConsumer<>(
+        mergeSettings(defaults, overrides), new StringDeserializer(), new StringDeserializer());
+  }
+
+  /** Waits until the topic has no open transaction, and returns its committed records. */
+  List<ConsumerRecord<String, String>> readCommitted(String topicName) {
+    List<TopicPartition> partitions = listPartitions(topicName);
+    var endOffsets =
+        getResult(
+            admin
+                .listOffsets(
+                    partitions.stream()
+                        .collect(
+                            Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())))
+                .all());
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    try (var consumer = createConsumer(Map.of())) {
+      consumer.assign(partitions);
+      TestCluster.waitUntil(
+          "the committed records of " + topicName + " are read",
+          () -> {
+            consumer.poll(Duration.ofMillis(50)).forEach(records::add);
+            return partitions.stream()
+                .allMatch(
+                    partition ->
+                        consumer.position(partition) >= endOffsets.get(partition).offset());
+          });
+    }
+    return records;
+  }
+
+  List<String> readCommittedValues(String topicName) {
+    return readCommitted(topicName).stream().map(ConsumerRecord::value).sorted().toList();
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+    cluster.close();
+  }
+
+  private Map<String, Object> mergeSettings(
+      Map<String, Object> defaults, Map<String, Object> overrides) {
+    Map<String, Object> settings = new HashMap<>(defaults);
+    settings.put("bootstrap.servers", bootstrap);
+    settings.putAll(overrides);
+    return settings;
+  }
+
+  private void awaitPropagation(
+      String topicName, Predicate<List<MetadataResponsePartition>> condition) {
+    for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
+      awaitMetadata(brokerId, topicName, condition);
+    }
+  }
+
+  private void awaitMetadata(
+      int brokerId, String topicName, Predicate<List<MetadataResponsePartition>> condition) {
+    var request =
+        new MetadataRequestData()
+            .setAllowAutoTopicCreation(false)
+            .setTopics(List.of(new MetadataRequestTopic().setName(topicName)));
+    TestCluster.waitUntil(
+        "broker " + brokerId + " reports the expected partitions of " + topicName,
+        () -> {
+          try (WireClient client = connectTo(brokerId)) {
+            MetadataResponseData response = client.call(request, 9);
+            return condition.test(response.topics().find(topicName).partitions());
+          }
+        });
+  }
+}
