@@ -1,6 +1,9 @@
 package io.tidelog.broker;
 
 import io.tidelog.broker.admin.AdminApis;
+import io.tidelog.broker.admin.DescribeQuorumHandler;
+import io.tidelog.controller.client.ControllerClientSettings;
+import org.apache.kafka.common.protocol.ApiKeys;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.LogAccess;
@@ -72,6 +75,12 @@ public final class ControlPlane implements AutoCloseable {
     AdminApis.registerHandlers(
         registry, settings, groupSettings, logAccess, controller, topicCreator, executor);
     security.registerHandlers(registry, log::getView, controller);
+    registry.register(
+        ApiKeys.DESCRIBE_QUORUM,
+        0,
+        2,
+        new DescribeQuorumHandler(
+            settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES), rpcClient, logAccess));
     GroupApis.registerHandlers(registry, groups, logAccess);
     transactions.registerHandlers(registry, topicCreator, executor);
   }

@@ -1,0 +1,97 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.network.ApiHandler;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.common.Address;
+import io.tidelog.controller.client.ControllerProtocol;
+import io.tidelog.rpc.RpcClient;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.DescribeQuorumRequestData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.Listener;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.Node;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.PartitionData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.TopicData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeQuorumRequest;
+
+/**
+ * Answers DescribeQuorum with the controllers as voters. The high watermark is the version of this
+ * broker's view. The followers' log end offsets and fetch times are reported as unknown.
+ */
+public final class DescribeQuorumHandler implements ApiHandler {
+  private static final long TIMEOUT_MS = 1000;
+
+  /** Differs from every term, so that a controller answers without waiting for a change. */
+  private static final long UNKNOWN_TERM = -1;
+
+  private static final long UNKNOWN_OFFSET = -1;
+
+  private final List<Address> controllerAddresses;
+  private final RpcClient rpcClient;
+  private final LogAccess logAccess;
+
+  public DescribeQuorumHandler(
+      List<Address> controllerAddresses, RpcClient rpcClient, LogAccess logAccess) {
+    this.controllerAddresses = controllerAddresses;
+    this.rpcClient = rpcClient;
+    this.logAccess = logAccess;
+  }
+
+  @Override
+  public CompletableFuture<DescribeQuorumResponseData> handle(KafkaRequest request) {
+    DescribeQuorumRequestData data = request.getBody(DescribeQuorumRequest.class).data();
+    if (!data.equals(
+        DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION))) {
+      return CompletableFuture.completedFuture(
+          DescribeQuorumRequest.getPartitionLevelErrorResponse(
+              data, Errors.UNKNOWN_TOPIC_OR_PARTITION));
+    }
+    return Futures.mapConcurrently(controllerAddresses, this::queryLeaderTerm)
+        .thenApply(this::buildResponse);
+  }
+
+  private CompletableFuture<Long> queryLeaderTerm(Address address) {
+    return rpcClient
+        .call(address, ControllerProtocol.AWAIT_LEADER_TERM, UNKNOWN_TERM, TIMEOUT_MS)
+        .exceptionally(_ -> ControllerProtocol.NOT_LEADER);
+  }
+
+  private DescribeQuorumResponseData buildResponse(List<Long> leaderTerms) {
+    long term = Collections.max(leaderTerms);
+    if (term == ControllerProtocol.NOT_LEADER) {
+      throw Errors.REQUEST_TIMED_OUT.exception("No reachable controller is the leader.");
+    }
+    var response = new DescribeQuorumResponseData();
+    var quorum =
+        new PartitionData()
+            .setLeaderId(leaderTerms.indexOf(term))
+            .setLeaderEpoch((int) Math.min(term, Integer.MAX_VALUE))
+            .setHighWatermark(logAccess.getView().version());
+    for (int nodeId = 0; nodeId < controllerAddresses.size(); nodeId++) {
+      quorum
+          .currentVoters()
+          .add(
+              new ReplicaState()
+                  .setReplicaId(nodeId)
+                  .setLogEndOffset(
+                      nodeId == quorum.leaderId() ? quorum.highWatermark() : UNKNOWN_OFFSET));
+      Address address = controllerAddresses.get(nodeId);
+      var node = new Node().setNodeId(nodeId);
+      node.listeners()
+          .add(new Listener().setName("RPC").setHost(address.host()).setPort(address.port()));
+      response.nodes().add(node);
+    }
+    return response.setTopics(
+        List.of(
+            new TopicData()
+                .setTopicName(Topic.CLUSTER_METADATA_TOPIC_NAME)
+                .setPartitions(List.of(quorum))));
+  }
+}
