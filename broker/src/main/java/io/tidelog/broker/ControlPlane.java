@@ -2,8 +2,6 @@ package io.tidelog.broker;
 
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.DescribeQuorumHandler;
-import io.tidelog.controller.client.ControllerClientSettings;
-import org.apache.kafka.common.protocol.ApiKeys;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.LogAccess;
@@ -17,6 +15,7 @@ import io.tidelog.broker.transaction.TransactionApis;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
@@ -25,6 +24,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /** The Kafka APIs off the data path: administration, groups and transactions. */
 public final class ControlPlane implements AutoCloseable {

@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
     name = "bench",
     description =
         "Sends open-loop load to a Kafka cluster, verifies every record, and reports latency and CPU.",
-    subcommands = NullServerCommand.class,
+    subcommands = {NullServerCommand.class, ControlBenchCommand.class},
     footer = "%nProgress goes to standard error. The exit code is 1 if verification fails.")
 public final class BenchCommand implements Callable<Integer>, Benchmark.Listener {
   @Mixin private DirectoryOption directoryOption = new DirectoryOption();

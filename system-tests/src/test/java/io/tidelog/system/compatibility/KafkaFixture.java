@@ -2,6 +2,7 @@ package io.tidelog.system.compatibility;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.system.TestCluster;
 import java.time.Duration;

@@ -1,0 +1,89 @@
+package io.tidelog.bench.control;
+
+import io.tidelog.common.settings.ConfigurationException;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options of {@link ControlBenchmark}. */
+public final class ControlOptions {
+  /** A group of related measurements. */
+  public enum Scenario {
+    TRANSACTIONS,
+    OFFSETS,
+    TOPICS
+  }
+
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "transactions: transactional commits. offsets: offset commits. topics: topic creation,"
+              + " full Metadata, group rebalances and topic deletion. Default: all")
+  List<Scenario> scenarios = List.of(Scenario.values());
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description =
+          "The measured time of each commit scenario, after a warm-up of the same length."
+              + " Default: ${DEFAULT-VALUE}")
+  int durationSeconds = 15;
+
+  @Option(
+      names = "--transaction-rate",
+      paramLabel = "N",
+      description = "Transactions per second. Default: ${DEFAULT-VALUE}")
+  int transactionRate = 500;
+
+  @Option(
+      names = "--commit-rate",
+      paramLabel = "N",
+      description = "Offset commits per second. Default: ${DEFAULT-VALUE}")
+  int commitRate = 5000;
+
+  @Option(
+      names = "--committers",
+      paramLabel = "N",
+      description = "Transactional producers, or committing groups. Default: ${DEFAULT-VALUE}")
+  int committerCount = 64;
+
+  @Option(names = "--topics", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}")
+  int topicCount = 1500;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "Partitions of all topics together. Default: ${DEFAULT-VALUE}")
+  int partitionCount = 40_000;
+
+  @Option(
+      names = "--metadata-clients",
+      paramLabel = "N",
+      description = "Connections that request full Metadata at once. Default: ${DEFAULT-VALUE}")
+  int metadataClientCount = 1000;
+
+  @Option(
+      names = "--members",
+      paramLabel = "N",
+      description = "Members of the group that rebalances. Default: ${DEFAULT-VALUE}")
+  int memberCount = 10;
+
+  void validateValues() {
+    requireRange("--duration", durationSeconds, 1, 3600);
+    requireRange("--transaction-rate", transactionRate, 1, 1_000_000);
+    requireRange("--commit-rate", commitRate, 1, 1_000_000);
+    requireRange("--committers", committerCount, 1, 1000);
+    requireRange("--topics", topicCount, 1, 100_000);
+    requireRange("--partitions", partitionCount, topicCount, 1_000_000);
+    requireRange("--metadata-clients", metadataClientCount, 1, 10_000);
+    requireRange("--members", memberCount, 2, 1000);
+  }
+
+  private static void requireRange(String option, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new ConfigurationException(
+          "Invalid %s %d: expected %d to %d.".formatted(option, value, minimum, maximum));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.tidelog.bench.control;
+
+import io.tidelog.bench.client.ClusterClient;
+import io.tidelog.bench.workload.TopicLayout;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+
+/** Times the creation, the use and the deletion of many topics. */
+final class TopicScenario {
+  private TopicScenario() {}
+
+  static void measureLifecycle(ControlRun run) {
+    ControlOptions options = run.options();
+    ClusterClient cluster = run.cluster();
+    Map<String, Integer> partitionCountByName = new TreeMap<>();
+    for (int index = 0; index < options.topicCount; index++) {
+      partitionCountByName.put(
+          "%s-%06d".formatted(run.prefix(), index),
+          Math.ceilDiv(options.partitionCount - index, options.topicCount));
+    }
+    List<String> names = List.copyOf(partitionCountByName.keySet());
+
+    run.measureStep(
+        "Create topics until every partition answers",
+        () -> {
+          cluster.createTopics(partitionCountByName, Map.of());
+          TopicLayout layout = cluster.describeTopics(names);
+          ControlRun.verifyResult(
+              "count of empty partitions",
+              (long) options.partitionCount,
+              Arrays.stream(
+                      cluster.listOffsets(
+                          layout,
+                          IntStream.range(0, layout.getPartitionCount()).boxed().toList(),
+                          OffsetSpec.latest()))
+                  .filter(offset -> offset == 0)
+                  .count());
+        });
+    MetadataScenario.measureRefreshes(run);
+    RebalanceScenario.measureRebalances(run, "classic", names);
+    RebalanceScenario.measureRebalances(run, "consumer", names);
+    run.measureStep(
+        "Delete topics until none is listed",
+        () -> {
+          cluster.deleteTopics(names);
+          cluster
+              .startStep("Deleting topics")
+              .waitUntil(() -> cluster.listTopics(run.prefix()).isEmpty());
+        });
+  }
+}

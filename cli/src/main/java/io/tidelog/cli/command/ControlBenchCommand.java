@@ -1,0 +1,45 @@
+package io.tidelog.cli.command;
+
+import io.tidelog.bench.control.ControlBenchmark;
+import io.tidelog.bench.control.ControlOptions;
+import io.tidelog.bench.measure.CpuMeter;
+import io.tidelog.common.settings.ConfigurationException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the benchmark of transactions, groups and administration. */
+@Command(
+    name = "control",
+    description =
+        "Times transactions, offset commits, topic creation, Metadata and rebalances on a Kafka cluster.",
+    footer = "%nThe exit code is 1 if a step fails or gives a wrong result.")
+final class ControlBenchCommand implements Runnable {
+  @Option(
+      names = "--bootstrap",
+      paramLabel = "HOST:PORT,...",
+      description = "Any Kafka cluster without TLS or SASL. Default: ${DEFAULT-VALUE}")
+  private String bootstrap = "127.0.0.1:9092";
+
+  @Option(
+      names = "--server-pids",
+      paramLabel = "PID",
+      split = ",",
+      description = "Local processes whose CPU time to report as the server's. Default: none")
+  private List<Long> serverPids = new ArrayList<>();
+
+  @Mixin private ControlOptions options = new ControlOptions();
+
+  @Override
+  public void run() {
+    for (long pid : serverPids) {
+      if (ProcessHandle.of(pid).isEmpty()) {
+        throw new ConfigurationException("Invalid --server-pids: no process has pid " + pid + ".");
+      }
+    }
+    ControlBenchmark.runScenarios(
+        bootstrap, options, new CpuMeter(() -> serverPids), System.out::println);
+  }
+}
