@@ -171,13 +171,17 @@ public final class BrokerLog implements Log {
         broker != null
             && broker.brokerEpoch() == brokerEpoch
             && broker.phase() != Broker.Phase.FENCED;
-    for (HeldWal held : List.copyOf(heldWalsByHolderEpoch.values())) {
+    List<HeldWal> previousWals = List.copyOf(heldWalsByHolderEpoch.values());
+    // Closing a WAL reconciles its partitions, which must not reach another WAL that is lost too.
+    for (HeldWal held : previousWals) {
       Wal wal = view.wals().get(held.getWal().walEpoch());
-      if (!registered
-          || wal == null
-          || wal.holderBrokerId() != brokerId
-          || wal.holderEpoch() != held.getWal().holderEpoch()) {
+      if (!registered || wal == null || wal.holderEpoch() != held.getWal().holderEpoch()) {
         heldWalsByHolderEpoch.remove(held.getWal().holderEpoch());
+      }
+    }
+    for (HeldWal held : previousWals) {
+      Wal wal = view.wals().get(held.getWal().walEpoch());
+      if (wal == null || !heldWalsByHolderEpoch.containsKey(held.getWal().holderEpoch())) {
         held.close(wal != null || !registered);
       } else if (wal.phase() == Wal.Phase.RETIRED) {
         held.retire();

@@ -134,7 +134,6 @@ final class HeldWal implements WalOpener.Listener, HandoffSender.Source {
   void reconcilePartition(long partitionId, @Nullable Partition partition) {
     if (partition != null) {
       for (Tail bounds : partition.tails()) {
-        // A broker with no role in a partition may have old tails of it, but never of its own WALs.
         if (bounds.walEpoch() == wal.walEpoch()
             && tails.findTail(new TailKey(partitionId, bounds.leaderEpoch())) == null) {
           tails.addTail(createTail(partitionId, bounds));

@@ -2,9 +2,11 @@ package io.tidelog.storage.log;
 
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.storage.wal.ReopeningVolume;
 import io.tidelog.storage.wal.VolumeFencer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,9 +46,11 @@ final class WalOpener {
   }
 
   void openVolume() {
+    VolumeHost host = context.dependencies.volumeHost();
     context.scheduler.onCompletion(
-        context.dependencies.volumeHost().openVolume(wal.volumeId()),
-        volume -> {
+        host.openVolume(wal.volumeId()),
+        handle -> {
+          var volume = new ReopeningVolume(host, wal.volumeId(), handle, context.scheduler);
           listener.onVolumeOpened(volume);
           reserveVolume(volume);
         },

@@ -225,7 +225,10 @@ final class ProducerTable {
     List<ProducerDescription> descriptions = new ArrayList<>(entryCount);
     for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
       long producerId = getLong(entry + PRODUCER_ID);
-      boolean hasBatch = entries[entry + BATCHES + BATCH_OFFSET_COUNT] > 0;
+      // Truncation can empty the batch list; if it undid sequence 0, the last sequence wrapped.
+      boolean hasBatch =
+          entries[entry + BATCHES + BATCH_OFFSET_COUNT] > 0
+              || entries[entry + LAST_SEQUENCE] != Integer.MAX_VALUE;
       descriptions.add(
           new ProducerDescription(
               producerId,

@@ -1,0 +1,113 @@
+package io.tidelog.storage.wal;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.ReservationReport;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.common.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/**
+ * A volume that is opened again after an operation finds its handle invalid, as a new attachment or
+ * a dead process's delayed open leaves it. The failed operation is not repeated.
+ *
+ * <p>Writes use only the first handle. The device lock is released in between, so another process
+ * of this host may have recovered the WAL, and the reservation does not tell the two apart.
+ */
+public final class ReopeningVolume implements BlockVolume {
+  private final VolumeHost host;
+  private final String volumeId;
+  private final Scheduler scheduler;
+  private final BlockVolume firstHandle;
+  private volatile BlockVolume handle;
+  private final AtomicInteger handleGeneration = new AtomicInteger();
+  private boolean invalid;
+  private boolean opening;
+  private boolean closed;
+
+  public ReopeningVolume(
+      VolumeHost host, String volumeId, BlockVolume firstHandle, Scheduler scheduler) {
+    this.host = host;
+    this.volumeId = volumeId;
+    this.scheduler = scheduler;
+    this.firstHandle = firstHandle;
+    handle = firstHandle;
+  }
+
+  @Override
+  public CompletableFuture<Void> write(long position, ByteBuf data) {
+    return firstHandle.write(position, data);
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> read(long position, int sizeBytes) {
+    return callHandle(volume -> volume.read(position, sizeBytes));
+  }
+
+  @Override
+  public CompletableFuture<Void> register(long key) {
+    return callHandle(volume -> volume.register(key));
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceKey(long currentKey, long newKey) {
+    return callHandle(volume -> volume.replaceKey(currentKey, newKey));
+  }
+
+  @Override
+  public CompletableFuture<Void> acquire(long key) {
+    return callHandle(volume -> volume.acquire(key));
+  }
+
+  @Override
+  public CompletableFuture<Void> preempt(long key, long victimKey) {
+    return callHandle(volume -> volume.preempt(key, victimKey));
+  }
+
+  @Override
+  public CompletableFuture<ReservationReport> reportReservation() {
+    return callHandle(BlockVolume::reportReservation);
+  }
+
+  /** Call it on the scheduler. */
+  @Override
+  public void close() {
+    closed = true;
+    handle.close();
+  }
+
+  private <T> CompletableFuture<T> callHandle(
+      Function<BlockVolume, CompletableFuture<T>> operation) {
+    int generation = handleGeneration.get();
+    CompletableFuture<T> result = operation.apply(handle);
+    scheduler.onCompletion(result, _ -> {}, error -> reopenIfInvalid(generation, error));
+    return result;
+  }
+
+  private void reopenIfInvalid(int generation, Throwable error) {
+    if (generation != handleGeneration.get() || opening || closed) {
+      return;
+    }
+    invalid |=
+        VolumeException.hasKind(error, VolumeException.Kind.LOCKED)
+            || VolumeException.hasKind(error, VolumeException.Kind.NOT_ATTACHED);
+    if (invalid) {
+      opening = true;
+      handle.close();
+      scheduler.onCompletion(host.openVolume(volumeId), this::replaceHandle, _ -> opening = false);
+    }
+  }
+
+  private void replaceHandle(BlockVolume opened) {
+    handle = opened;
+    handleGeneration.incrementAndGet();
+    invalid = false;
+    opening = false;
+    if (closed) {
+      opened.close();
+    }
+  }
+}
