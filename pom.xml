@@ -16,6 +16,7 @@
     <module>controller-client</module>
     <module>storage</module>
     <module>controller</module>
+    <module>simulation</module>
     <module>broker</module>
     <module>bench</module>
     <module>cli</module>

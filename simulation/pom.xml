@@ -1,0 +1,51 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tidelog</groupId>
+    <artifactId>tidelog</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tidelog-simulation</artifactId>
+  <description>The deterministic simulation of the controller, the log and the history</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-controller</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-storage</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-common</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-cloud</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>@${project.basedir}/jvm.options -Djava.util.concurrent.ForkJoinPool.common.parallelism=3</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

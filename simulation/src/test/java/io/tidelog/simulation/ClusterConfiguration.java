@@ -1,0 +1,57 @@
+package io.tidelog.simulation;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** The size and the settings of a simulated cluster. Sizes and intervals are scaled down. */
+record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, String> settings) {
+  private static final int KIB = 1024;
+
+  static ClusterConfiguration drawConfiguration(RandomGenerator random) {
+    Map<String, String> settings = new TreeMap<>();
+    drawSetting(random, settings, "cache.hot.bytes", 64 * KIB, 256 * KIB, 4096 * KIB);
+    drawSetting(random, settings, "flush.bytes", 16 * KIB, 128 * KIB, 1024 * KIB);
+    drawSetting(random, settings, "flush.interval.ms", 300, 2_000, 10_000);
+    drawSetting(random, settings, "wal.commit.interval.us", 100, 2_000, 20_000);
+    drawSetting(random, settings, "wal.stall.timeout.ms", 250, 1_500, 1_500);
+    drawSetting(random, settings, "broker.suspicion.timeout.ms", 400, 1_000);
+    drawSetting(random, settings, "broker.session.timeout.ms", 1_500, 10_000);
+    drawSetting(random, settings, "volume.standby.count", 1, 2, 2);
+    drawSetting(random, settings, "volume.spare.count", 0, 1, 3);
+    drawSetting(random, settings, "volume.create.ms", 10, 300);
+    drawSetting(random, settings, "volume.attach.min.ms", 10);
+    drawSetting(random, settings, "volume.attach.max.ms", 50, 500, 2_000);
+    drawSetting(random, settings, "volume.latency.us", 100, 500, 5_000);
+    drawSetting(random, settings, "volume.preempt.drains.writes", false, false, true);
+    drawSetting(random, settings, "volume.preempt.unknown.key.conflicts", false, true);
+    drawSetting(random, settings, "volume.detach.unregisters", false, true);
+    drawSetting(random, settings, "cache.cold.bytes", 1024 * KIB);
+    drawSetting(random, settings, "history.object.bytes", 16 * KIB, 256 * KIB);
+    drawSetting(random, settings, "history.extent.bytes", 2 * KIB, 32 * KIB);
+    drawSetting(random, settings, "history.small.extent.bytes", 0, 2 * KIB, 16 * KIB);
+    drawSetting(random, settings, "history.compaction.object.count", 2, 6);
+    drawSetting(random, settings, "history.compaction.interval.ms", 1_000, 5_000);
+    drawSetting(random, settings, "history.index.fold.extent.count", 2, 16);
+    drawSetting(random, settings, "history.index.page.extent.count", 1, 4);
+    drawSetting(random, settings, "history.index.interval.ms", 1_000, 5_000);
+    drawSetting(random, settings, "history.delete.delay.ms", 0, 2_000);
+    drawSetting(random, settings, "history.orphan.scan.interval.ms", 5_000, 30_000);
+    drawSetting(random, settings, "history.poll.interval.ms", 500, 2_000);
+    drawSetting(random, settings, "history.cleaner.map.bytes", 4 * KIB);
+    return new ClusterConfiguration(
+        drawValue(random, 1, 2, 3, 3, 3, 4),
+        drawValue(random, 512, 512, 1024, 2048) * (long) KIB,
+        settings);
+  }
+
+  @SafeVarargs
+  static <T> T drawValue(RandomGenerator random, T... values) {
+    return values[random.nextInt(values.length)];
+  }
+
+  private static void drawSetting(
+      RandomGenerator random, Map<String, String> settings, String key, Object... values) {
+    settings.put(key, drawValue(random, values).toString());
+  }
+}

@@ -1,0 +1,201 @@
+package io.tidelog.simulation;
+
+import static io.tidelog.simulation.Violation.checkInvariant;
+
+import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.storage.api.LeaderPartition;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * The one history that a partition may have. An appended batch becomes final as soon as any high
+ * watermark, upload or handoff covers it, and every later observation must agree with it.
+ */
+final class ReferenceLog {
+  private final Topic topic;
+  private final long partitionId;
+  private final NavigableMap<Long, RecordBatch> batchesByBaseOffset = new TreeMap<>();
+  private final ArrayDeque<RecordBatch> pendingBatches = new ArrayDeque<>();
+  private final Map<Integer, Long> endOffsetsByLeaderEpoch = new HashMap<>();
+  private final ReferenceState state;
+  private int leaderEpoch;
+  private int checkedLeaderEpoch = -1;
+  private long endOffset;
+  private long logStartOffset;
+  private boolean deleted;
+
+  ReferenceLog(Topic topic, long partitionId) {
+    this.topic = topic;
+    this.partitionId = partitionId;
+    state = new ReferenceState(topic.isInternal());
+  }
+
+  Topic getTopic() {
+    return topic;
+  }
+
+  long getPartitionId() {
+    return partitionId;
+  }
+
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  long getLogStartOffset() {
+    return logStartOffset;
+  }
+
+  boolean isDeleted() {
+    return deleted;
+  }
+
+  ReferenceState getState() {
+    return state;
+  }
+
+  List<AbortedTransaction> getAbortedTransactions() {
+    return state.getAbortedTransactions();
+  }
+
+  /** Returns the final batches from the one that contains {@code offset}. */
+  NavigableMap<Long, RecordBatch> getBatchesFrom(long offset) {
+    return offset >= endOffset
+        ? Collections.emptyNavigableMap()
+        : batchesByBaseOffset.tailMap(batchesByBaseOffset.floorKey(offset), true);
+  }
+
+  /** Records an append. One under a replaced leader epoch can never become final. */
+  void recordAppend(RecordBatch batch) {
+    checkInvariant(
+        batch.partitionLeaderEpoch() <= leaderEpoch,
+        "single owner",
+        "%s took an append under the uncommitted leaderEpoch=%d",
+        this,
+        batch.partitionLeaderEpoch());
+    if (batch.partitionLeaderEpoch() == leaderEpoch) {
+      long expectedOffset =
+          pendingBatches.isEmpty() ? endOffset : pendingBatches.getLast().nextOffset();
+      checkInvariant(
+          batch.baseOffset() == expectedOffset,
+          "dense offsets",
+          "%s assigned baseOffset=%d, expected %d",
+          this,
+          batch.baseOffset(),
+          expectedOffset);
+      pendingBatches.add(batch);
+    }
+  }
+
+  /** Runs after every event of a broker that has the partition. */
+  void checkOwner(LeaderPartition owner) {
+    if (deleted || owner.getLeaderEpoch() > leaderEpoch) {
+      return;
+    }
+    long highWatermark = owner.getHighWatermark();
+    if (owner.getLeaderEpoch() < leaderEpoch) {
+      Long sealedOffset = endOffsetsByLeaderEpoch.get(owner.getLeaderEpoch());
+      if (sealedOffset != null && highWatermark > sealedOffset) {
+        throw new Violation(
+            "fencing",
+            "%s has highWatermark=%d in leaderEpoch=%d, which ended at %d",
+            this,
+            highWatermark,
+            owner.getLeaderEpoch(),
+            sealedOffset);
+      }
+      return;
+    }
+    finalizeBatches(highWatermark);
+    if (highWatermark == endOffset) {
+      long expected = Math.max(owner.getLogStartOffset(), state.getLastStableOffset(endOffset));
+      if (owner.getLastStableOffset() != expected) {
+        throw new Violation(
+            "last stable offset",
+            "%s has lastStableOffset=%d, expected %d",
+            this,
+            owner.getLastStableOffset(),
+            expected);
+      }
+      if (checkedLeaderEpoch < leaderEpoch && pendingBatches.isEmpty()) {
+        checkedLeaderEpoch = leaderEpoch;
+        state.checkTransferredState(owner);
+      }
+    }
+  }
+
+  /** Runs after every command. */
+  void checkControllerState(ClusterState cluster) {
+    Partition partition = cluster.getPartitions().findPartition(partitionId);
+    deleted = partition == null;
+    if (deleted) {
+      return;
+    }
+    long startOffset = partition.tails().getLast().startOffset();
+    if (partition.leaderEpoch() != leaderEpoch) {
+      checkInvariant(
+          partition.leaderEpoch() > leaderEpoch && startOffset >= endOffset,
+          "no lost write",
+          "%s was handed off as %s",
+          this,
+          partition);
+      finalizeBatches(startOffset);
+      endOffsetsByLeaderEpoch.put(leaderEpoch, startOffset);
+      leaderEpoch = partition.leaderEpoch();
+      pendingBatches.clear();
+    } else if (startOffset > endOffset) {
+      finalizeBatches(startOffset);
+    }
+    checkInvariant(
+        partition.logStartOffset() >= logStartOffset && partition.logStartOffset() <= endOffset,
+        "chain",
+        "%s has %s after logStartOffset=%d",
+        this,
+        partition,
+        logStartOffset);
+    logStartOffset = partition.logStartOffset();
+    long previousEndOffset = logStartOffset;
+    for (Tail tail : partition.tails()) {
+      checkInvariant(
+          previousEndOffset <= tail.startOffset()
+              && tail.startOffset() < tail.endOffset()
+              && cluster.getFleet().findWal(tail.walEpoch()) != null,
+          "chain",
+          "%s overlaps, is empty or has no WAL in %s",
+          tail,
+          partition);
+      previousEndOffset = tail.endOffset();
+    }
+  }
+
+  private void finalizeBatches(long offset) {
+    while (endOffset < offset) {
+      RecordBatch batch = pendingBatches.pollFirst();
+      checkInvariant(
+          batch != null && batch.nextOffset() <= offset,
+          "dense offsets",
+          "%s reached offset=%d, at which no appended batch ends",
+          this,
+          offset);
+      state.applyBatch(batch);
+      batchesByBaseOffset.put(batch.baseOffset(), batch);
+      endOffset = batch.nextOffset();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "partitionId=%d (leaderEpoch=%d, endOffset=%d)"
+        .formatted(partitionId, leaderEpoch, endOffset);
+  }
+}

@@ -1,0 +1,134 @@
+package io.tidelog.simulation;
+
+import static io.tidelog.simulation.Violation.checkInvariant;
+
+import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.storage.api.KeyedRecord;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.ProducerDescription;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.common.utils.Utils;
+
+/** What the final batches of a partition imply. Shares no code with PartitionState. */
+final class ReferenceState {
+  private record Producer(short epoch, int lastSequence) {}
+
+  private final boolean internal;
+  private final Map<Long, Producer> producersById = new TreeMap<>();
+  private final Map<Long, Long> transactionOffsetsByProducerId = new HashMap<>();
+  private final List<AbortedTransaction> abortedTransactions = new ArrayList<>();
+  private final Map<Bytes, Long> valueOffsetsByKey = new HashMap<>();
+
+  ReferenceState(boolean internal) {
+    this.internal = internal;
+  }
+
+  List<AbortedTransaction> getAbortedTransactions() {
+    return abortedTransactions;
+  }
+
+  long getLastStableOffset(long endOffset) {
+    long offset = endOffset;
+    for (long firstOffset : transactionOffsetsByProducerId.values()) {
+      offset = Math.min(offset, firstOffset);
+    }
+    return offset;
+  }
+
+  /** Returns whether the log has this sequence, or a later epoch of the producer. */
+  boolean hasSequence(long producerId, short epoch, int sequence) {
+    Producer producer = producersById.get(producerId);
+    return producer != null
+        && (producer.epoch() > epoch
+            || (producer.epoch() == epoch && producer.lastSequence() >= sequence));
+  }
+
+  /** Returns whether the record is the latest of its key and not a tombstone. */
+  boolean isLatestValue(Record record) {
+    return valueOffsetsByKey.getOrDefault(getKey(record), -1L) == record.offset();
+  }
+
+  void applyBatch(RecordBatch batch) {
+    if (internal) {
+      for (Record record : batch) {
+        valueOffsetsByKey.compute(
+            getKey(record), (_, _) -> record.hasValue() ? record.offset() : null);
+      }
+    }
+    if (!batch.hasProducerId()) {
+      return;
+    }
+    Producer previous =
+        producersById.getOrDefault(batch.producerId(), new Producer((short) -1, -1));
+    int lastSequence = previous.epoch() == batch.producerEpoch() ? previous.lastSequence() : -1;
+    checkInvariant(
+        batch.producerEpoch() >= previous.epoch()
+            && (batch.isControlBatch() || batch.baseSequence() == lastSequence + 1),
+        "idempotence",
+        "%s follows %s",
+        batch,
+        previous);
+    producersById.put(
+        batch.producerId(),
+        new Producer(
+            batch.producerEpoch(), batch.isControlBatch() ? lastSequence : batch.lastSequence()));
+    if (batch.isControlBatch()) {
+      Long firstOffset = transactionOffsetsByProducerId.remove(batch.producerId());
+      if (firstOffset != null
+          && ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT) {
+        abortedTransactions.add(
+            new AbortedTransaction(batch.producerId(), firstOffset, batch.baseOffset()));
+      }
+    } else if (batch.isTransactional()) {
+      transactionOffsetsByProducerId.putIfAbsent(batch.producerId(), batch.baseOffset());
+    }
+  }
+
+  /** Compares the state of a new owner, which has taken no append. */
+  void checkTransferredState(LeaderPartition owner) {
+    Map<Long, ProducerDescription> actualById =
+        owner.describeProducers().stream()
+            .collect(Collectors.toMap(ProducerDescription::producerId, producer -> producer));
+    producersById.forEach(
+        (producerId, expected) -> {
+          ProducerDescription actual = actualById.get(producerId);
+          // An unconfirmed batch that was undone leaves its higher epoch behind.
+          checkInvariant(
+              actual != null
+                  && actual.producerEpoch() >= expected.epoch()
+                  && (actual.producerEpoch() > expected.epoch()
+                      || actual.lastSequence() == expected.lastSequence())
+                  && actual.transactionStartOffset()
+                      == transactionOffsetsByProducerId.getOrDefault(producerId, -1L),
+              "state transfer",
+              "partitionId=%d has %s, expected producerId=%d with %s",
+              owner.getPartitionId(),
+              actual,
+              producerId,
+              expected);
+        });
+    Map<Bytes, Long> actualOffsetsByKey =
+        owner.getKeyedRecords().stream()
+            .collect(Collectors.toMap(record -> Bytes.wrap(record.key()), KeyedRecord::offset));
+    checkInvariant(
+        actualOffsetsByKey.equals(valueOffsetsByKey),
+        "state transfer",
+        "partitionId=%d has the keyed records %s, expected %s",
+        owner.getPartitionId(),
+        actualOffsetsByKey,
+        valueOffsetsByKey);
+  }
+
+  private static Bytes getKey(Record record) {
+    return Bytes.wrap(Utils.toArray(record.key()));
+  }
+}

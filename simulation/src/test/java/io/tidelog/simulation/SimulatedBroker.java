@@ -1,0 +1,223 @@
+package io.tidelog.simulation;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.FakeVolumeService;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.common.Address;
+import io.tidelog.controller.client.BrokerProbes;
+import io.tidelog.controller.client.ControllerSession;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.history.HistoryStores;
+import io.tidelog.storage.history.ObjectHistory;
+import io.tidelog.storage.log.BrokerLog;
+import io.tidelog.storage.log.LogDependencies;
+import io.tidelog.storage.log.LogEvent;
+import io.tidelog.storage.log.LogStatistics;
+import io.tidelog.storage.log.PeerRequest;
+import io.tidelog.storage.log.PeerResponse;
+import io.tidelog.storage.wal.WalLayout;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** One broker process: the real session, log and history, without the Kafka listener. */
+final class SimulatedBroker {
+  private static final long MAX_WORKER_DELAY_NS = 200_000;
+
+  private final SimulatedCluster cluster;
+  private final int brokerId;
+  private final SimulatedProcess process;
+  private final FakeVolumeService.FakeHost volumeHost;
+  private final ControllerSession session;
+  private final BrokerLog log;
+  private long dataRingOffset;
+  private long dataRingReadBytes;
+
+  SimulatedBroker(SimulatedCluster cluster, int brokerId) {
+    this.cluster = cluster;
+    this.brokerId = brokerId;
+    String hostId = getNodeName(brokerId);
+    process = cluster.createProcess(hostId);
+    volumeHost = cluster.getVolumes().createHost(hostId);
+    var controller = new SimulatedControllerClient(cluster, process);
+    var address = new Address(hostId, 1);
+    session =
+        new ControllerSession(
+            new ControllerSession.Identity(brokerId, hostId, address, address),
+            process,
+            cluster.getRandom(),
+            controller,
+            this::measureLoad,
+            this::applyUpdate);
+    Executor worker =
+        task -> process.schedule(cluster.getRandom().nextLong(MAX_WORKER_DELAY_NS), task);
+    ObjectStore store = process.bindService(ObjectStore.class, cluster.getObjects());
+    ObjectHistory history =
+        ObjectHistory.start(
+            cluster.getSettings(),
+            process,
+            worker,
+            new HistoryStores(store, store, store),
+            controller,
+            this::getView,
+            session::getBrokerEpoch,
+            new PrometheusRegistry());
+    log =
+        new BrokerLog(
+            new LogDependencies(
+                brokerId,
+                cluster.getSettings(),
+                new Object(),
+                process,
+                worker,
+                new BoundVolumeHost(),
+                controller,
+                this::callPeer,
+                history));
+    process.setInvariantCheck(this::checkPartitions);
+    log.start();
+    session.start();
+  }
+
+  static String getNodeName(int brokerId) {
+    return "broker-" + brokerId;
+  }
+
+  int getBrokerId() {
+    return brokerId;
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  FakeVolumeService.FakeHost getVolumeHost() {
+    return volumeHost;
+  }
+
+  BrokerLog getLog() {
+    return log;
+  }
+
+  long getDataRingReadBytes() {
+    return dataRingReadBytes;
+  }
+
+  ClusterView getView() {
+    return log.getView();
+  }
+
+  /** Returns the partition if this broker would serve a request for it now. */
+  LeaderPartition findActivePartition(long partitionId) {
+    LeaderPartition partition = log.findPartition(partitionId);
+    return partition != null && partition.getStatus() == LeaderPartition.Status.ACTIVE
+        ? partition
+        : null;
+  }
+
+  void killProcess(boolean powerLoss) {
+    if (process.isKilled()) {
+      return;
+    }
+    process.killProcess(powerLoss);
+    volumeHost.killProcess();
+    if (!powerLoss) {
+      cluster.getController().reportClosedConnection(brokerId, session.getBrokerEpoch());
+    }
+    for (LogEvent event : LogEvent.values()) {
+      cluster.getTrace().addCount("log." + event, log.getEventCount(event));
+    }
+  }
+
+  CompletableFuture<Boolean> pingBroker(Broker suspect) {
+    SimulatedBroker peer = cluster.getBroker(suspect.brokerId());
+    return cluster
+        .getNetwork()
+        .call(
+            process,
+            peer.process,
+            BrokerProbes.PING_TIMEOUT_MS,
+            () -> CompletableFuture.completedFuture(peer.session.getBrokerEpoch()))
+        .handle((epoch, error) -> error == null && epoch == suspect.brokerEpoch());
+  }
+
+  private CompletableFuture<PeerResponse> callPeer(
+      Broker broker, PeerRequest request, long timeoutMs) {
+    SimulatedBroker peer = cluster.getBroker(broker.brokerId());
+    PeerRequest received = SimulatedController.copyValue(PeerRequest.class, request);
+    return cluster
+        .getNetwork()
+        .call(process, peer.process, timeoutMs, () -> peer.log.handlePeerRequest(received));
+  }
+
+  private BrokerLoad measureLoad() {
+    LogStatistics statistics = log.getStatistics();
+    return new BrokerLoad(List.of(), statistics.unuploadedBytes(), statistics.walUsedBytes());
+  }
+
+  /** Shows the log WALs below the minimum of wal.capacity.bytes, so that short runs wrap them. */
+  private void applyUpdate(long brokerEpoch, ClusterUpdate update) {
+    log.applyUpdate(
+        brokerEpoch,
+        new ClusterUpdate(
+            update.version(),
+            update.full(),
+            update.clusterId(),
+            update.brokers(),
+            update.wals() == null ? null : update.wals().stream().map(this::resizeWal).toList(),
+            update.topics(),
+            update.deletedTopicNumbers(),
+            update.partitions(),
+            update.entries()));
+    getView().wals().values().stream()
+        .findAny()
+        .ifPresent(wal -> dataRingOffset = WalLayout.of(wal).dataRing().volumeOffset());
+  }
+
+  private Wal resizeWal(Wal wal) {
+    return new Wal(
+        wal.walEpoch(),
+        wal.volumeId(),
+        cluster.getConfiguration().walCapacityBytes(),
+        wal.phase(),
+        wal.holderBrokerId(),
+        wal.holderEpoch(),
+        wal.endPosition());
+  }
+
+  private void checkPartitions() {
+    for (ReferenceLog reference : cluster.getReferences()) {
+      LeaderPartition partition = log.findPartition(reference.getPartitionId());
+      if (partition != null) {
+        reference.checkOwner(partition);
+      }
+    }
+  }
+
+  private final class BoundVolumeHost implements VolumeHost {
+    @Override
+    public String getHostId() {
+      return volumeHost.getHostId();
+    }
+
+    @Override
+    public CompletableFuture<BlockVolume> openVolume(String volumeId) {
+      return process
+          .bindFuture(volumeHost.openVolume(volumeId))
+          .thenApply(volume -> process.bindService(BlockVolume.class, volume, this::countRead));
+    }
+
+    private void countRead(String methodName, Object[] arguments) {
+      if (methodName.equals("read") && (long) arguments[0] >= dataRingOffset) {
+        dataRingReadBytes += (int) arguments[1];
+      }
+    }
+  }
+}

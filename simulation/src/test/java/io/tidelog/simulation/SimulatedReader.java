@@ -1,0 +1,296 @@
+package io.tidelog.simulation;
+
+import static io.tidelog.simulation.Violation.checkInvariant;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.ReadResult;
+import io.tidelog.storage.api.TimestampedOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Reads one partition as the Fetch and ListOffsets handlers do, on any broker that believes that it
+ * owns the partition, and compares each answer with the reference log.
+ */
+final class SimulatedReader {
+  private static final long RETRY_DELAY_MS = 200;
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final ReferenceLog reference;
+
+  SimulatedReader(SimulatedCluster cluster, ReferenceLog reference) {
+    this.cluster = cluster;
+    this.random = cluster.getRandom();
+    this.reference = reference;
+  }
+
+  /** Sends one random request to each broker. */
+  void sendRequests() {
+    for (SimulatedBroker broker : cluster.getBrokers()) {
+      if (broker.getLog().findPartition(reference.getPartitionId()) != null) {
+        broker.getProcess().execute(() -> handleRandomRequest(broker));
+      }
+    }
+  }
+
+  /** Reads from logStartOffset to the current end, with retries. No broker may fail meanwhile. */
+  CompletableFuture<Void> readWholeLog() {
+    var done = new CompletableFuture<Void>();
+    readFrom(0, reference.getEndOffset(), done);
+    return done;
+  }
+
+  private void readFrom(long offset, long endOffset, CompletableFuture<Void> done) {
+    long startOffset = Math.max(offset, reference.getLogStartOffset());
+    if (startOffset >= endOffset || reference.isDeleted()) {
+      done.complete(null);
+      return;
+    }
+    Runnable retry =
+        () ->
+            cluster
+                .getClientProcess()
+                .scheduleMs(RETRY_DELAY_MS, () -> readFrom(startOffset, endOffset, done));
+    SimulatedBroker broker = cluster.findHolder(reference.getPartitionId());
+    LeaderPartition partition =
+        broker == null || broker.getProcess().isKilled()
+            ? null
+            : broker.findActivePartition(reference.getPartitionId());
+    if (partition == null || partition.getHighWatermark() < endOffset) {
+      retry.run();
+    } else {
+      readBatches(
+          broker,
+          partition,
+          startOffset,
+          1 << 20,
+          nextOffset -> readFrom(nextOffset, endOffset, done),
+          retry);
+    }
+  }
+
+  private void handleRandomRequest(SimulatedBroker broker) {
+    LeaderPartition partition = broker.findActivePartition(reference.getPartitionId());
+    if (partition == null || reference.isDeleted()) {
+      return;
+    }
+    long startOffset = partition.getLogStartOffset();
+    long highWatermark = partition.getHighWatermark();
+    int choice = random.nextInt(8);
+    if (choice < 3 || startOffset == highWatermark) {
+      listEndOffset(broker, highWatermark);
+    } else if (choice == 3 && !reference.getTopic().isInternal()) {
+      searchTimestamp(broker, partition);
+    } else {
+      long offset =
+          random.nextLong(
+              choice < 6 ? Math.max(startOffset, highWatermark - 20) : startOffset, highWatermark);
+      readBatches(broker, partition, offset, random.nextInt(1, 32 << 10), _ -> {}, () -> {});
+    }
+  }
+
+  private void listEndOffset(SimulatedBroker broker, long highWatermark) {
+    long finalEndOffset = reference.getEndOffset();
+    broker
+        .getProcess()
+        .onCompletion(
+            broker.getLog().awaitTicket(broker.getLog().requestTicket()),
+            confirmed -> {
+              cluster
+                  .getTrace()
+                  .countPath(confirmed ? "read.end_offset" : "read.end_offset_refused");
+              checkInvariant(
+                  !confirmed || highWatermark >= finalEndOffset,
+                  "no stale read",
+                  "%s reported highWatermark=%d after reaching %d",
+                  reference,
+                  highWatermark,
+                  finalEndOffset);
+            },
+            SimulatedNetwork::checkExpectedError);
+  }
+
+  private void searchTimestamp(SimulatedBroker broker, LeaderPartition partition) {
+    long startOffset = partition.getLogStartOffset();
+    List<Record> records = getRecords(startOffset, partition.getHighWatermark());
+    boolean highest = random.nextBoolean();
+    long timestamp =
+        highest
+            ? records.stream().mapToLong(Record::timestamp).max().orElseThrow()
+            : cluster.drawElement(records).timestamp() + random.nextInt(2);
+    Optional<Long> expected =
+        records.stream()
+            .filter(record -> record.timestamp() >= timestamp)
+            .findFirst()
+            .map(Record::offset);
+    broker
+        .getProcess()
+        .onCompletion(
+            highest ? partition.findMaxTimestamp() : partition.findOffset(timestamp),
+            match -> {
+              cluster.getTrace().countPath("read.timestamp");
+              checkInvariant(
+                  match.map(TimestampedOffset::offset).equals(expected)
+                      || reference.getLogStartOffset() > startOffset
+                      || reference.isDeleted(),
+                  "timestamp search",
+                  "%s found %s for timestamp=%d, highest=%b, expected %s",
+                  reference,
+                  match,
+                  timestamp,
+                  highest,
+                  expected);
+            },
+            SimulatedNetwork::checkExpectedError);
+  }
+
+  private void readBatches(
+      SimulatedBroker broker,
+      LeaderPartition partition,
+      long offset,
+      int maxBytes,
+      LongConsumer onRead,
+      Runnable onFailure) {
+    long endOffset = partition.getHighWatermark();
+    long stableOffset = partition.getLastStableOffset();
+    ByteBuf output = Unpooled.buffer();
+    long nextOffset = partition.readHot(offset, endOffset, maxBytes, true, output);
+    String path = nextOffset < 0 ? "read.cold" : "read.hot";
+    broker
+        .getProcess()
+        .onCompletion(
+            nextOffset < 0
+                ? partition.readCold(offset, endOffset, maxBytes)
+                : CompletableFuture.completedFuture(
+                    new ReadResult(
+                        output, nextOffset, partition.getAbortedTransactions(offset, nextOffset))),
+            result -> {
+              cluster.getTrace().countPath(path);
+              if (!reference.isDeleted()) {
+                checkBatches(offset, endOffset, result);
+                checkAbortedTransactions(offset, stableOffset, result);
+              }
+              result.batches().release();
+              onRead.accept(result.nextOffset());
+            },
+            error -> {
+              SimulatedNetwork.checkExpectedError(error);
+              cluster.getTrace().countPath("read.failed");
+              cluster.getTrace().printMessage("Read failed: " + error);
+              onFailure.run();
+            });
+  }
+
+  private void checkBatches(long offset, long endOffset, ReadResult result) {
+    checkInvariant(
+        result.nextOffset() > offset && result.nextOffset() <= endOffset,
+        "read",
+        "%s returned nextOffset=%d for offset=%d and endOffset=%d",
+        reference,
+        result.nextOffset(),
+        offset,
+        endOffset);
+    List<RecordBatch> actual = new ArrayList<>();
+    MemoryRecords.readableRecords(result.batches().nioBuffer()).batches().forEach(actual::add);
+    if (reference.getTopic().isInternal()) {
+      checkCompactedBatches(offset, result.nextOffset(), actual);
+      return;
+    }
+    List<RecordBatch> expected =
+        List.copyOf(reference.getBatchesFrom(offset).headMap(result.nextOffset()).values());
+    checkInvariant(
+        actual.equals(expected) && actual.getLast().nextOffset() == result.nextOffset(),
+        "read",
+        "%s returned %s for offset=%d, expected %s",
+        reference,
+        actual,
+        offset,
+        expected);
+  }
+
+  /** Key compaction may remove any record but the latest value of a key. */
+  private void checkCompactedBatches(long offset, long nextOffset, List<RecordBatch> batches) {
+    List<Record> actual = new ArrayList<>();
+    for (RecordBatch batch : batches) {
+      batch.ensureValid();
+      batch.forEach(actual::add);
+    }
+    actual.removeIf(record -> record.offset() < offset);
+    int matchCount = 0;
+    for (Record expected : getRecords(offset, nextOffset)) {
+      Record record = matchCount < actual.size() ? actual.get(matchCount) : null;
+      if (record != null && hasSameContent(record, expected)) {
+        matchCount++;
+      } else {
+        cluster.getTrace().countPath("read.compacted_record");
+        checkInvariant(
+            !reference.getState().isLatestValue(expected)
+                || expected.offset() < reference.getLogStartOffset(),
+            "read",
+            "%s lacks %s",
+            reference,
+            expected);
+      }
+    }
+    checkInvariant(
+        matchCount == actual.size(),
+        "read",
+        "%s returned foreign records in %s",
+        reference,
+        actual);
+  }
+
+  private static boolean hasSameContent(Record first, Record second) {
+    return first.offset() == second.offset()
+        && first.timestamp() == second.timestamp()
+        && first.key().equals(second.key())
+        && (first.hasValue() ? first.value().equals(second.value()) : !second.hasValue());
+  }
+
+  /** A read_committed consumer needs every aborted transaction that overlaps what it receives. */
+  private void checkAbortedTransactions(long offset, long stableOffset, ReadResult result) {
+    List<AbortedTransaction> all = reference.getAbortedTransactions();
+    for (AbortedTransaction aborted : all) {
+      checkInvariant(
+          aborted.markerOffset() <= Math.max(offset, reference.getLogStartOffset())
+              || Math.max(offset, aborted.firstOffset())
+                  >= Math.min(stableOffset, result.nextOffset())
+              || result.abortedTransactions().contains(aborted),
+          "aborted transactions",
+          "%s omitted %s for offset=%d in %s",
+          reference,
+          aborted,
+          offset,
+          result);
+    }
+    // An abort marker that is not yet confirmed concerns only offsets from stableOffset.
+    for (AbortedTransaction aborted : result.abortedTransactions()) {
+      checkInvariant(
+          aborted.firstOffset() >= stableOffset || offset >= stableOffset || all.contains(aborted),
+          "aborted transactions",
+          "%s reported %s, which was not aborted",
+          reference,
+          aborted);
+    }
+  }
+
+  private List<Record> getRecords(long startOffset, long endOffset) {
+    List<Record> records = new ArrayList<>();
+    for (RecordBatch batch : reference.getBatchesFrom(startOffset).headMap(endOffset).values()) {
+      batch.forEach(records::add);
+    }
+    records.removeIf(record -> record.offset() < startOffset || record.offset() >= endOffset);
+    return records;
+  }
+}

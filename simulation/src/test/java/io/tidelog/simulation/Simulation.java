@@ -1,0 +1,48 @@
+package io.tidelog.simulation;
+
+import static io.tidelog.simulation.ClusterConfiguration.drawValue;
+
+import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.metadata.model.Topic;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** One run, which its seed determines: load with faults, then the checks of a healed cluster. */
+final class Simulation {
+  private Simulation() {}
+
+  /** Throws if an invariant is violated or a node fails. */
+  static Trace runSeed(long seed) {
+    var random = new SplittableRandom(seed);
+    var cluster = new SimulatedCluster(random, ClusterConfiguration.drawConfiguration(random));
+    createTopic(cluster, "retained", random.nextInt(1, 5), Map.of());
+    if (random.nextBoolean()) {
+      createTopic(cluster, "expiring", 1, Map.of("retention.bytes", "20000"));
+    }
+    if (random.nextBoolean()) {
+      createTopic(
+          cluster,
+          Topic.CONSUMER_OFFSETS,
+          1,
+          Map.of("segment.ms", "1000", "delete.retention.ms", "3000"));
+    }
+    var workload =
+        new Workload(cluster, drawValue(random, 8, 25, 80), drawValue(random, 200, 3_000, 12_000));
+    var faults = new FaultSchedule(cluster);
+    cluster.getScheduler().runFor(random.nextLong(5_000, 20_000));
+    faults.stopFaults();
+    FinalChecks.checkCluster(cluster, workload);
+    for (VolumeFault fault : VolumeFault.values()) {
+      cluster
+          .getTrace()
+          .addCount("volume." + fault, cluster.getVolumes().getFaults().getInjectionCount(fault));
+    }
+    return cluster.getTrace();
+  }
+
+  private static void createTopic(
+      SimulatedCluster cluster, String name, int partitionCount, Map<String, String> configs) {
+    cluster.getScheduler().await(cluster.createTopic(name, partitionCount, configs, List.of()));
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidelog.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import io.tidelog.storage.log.LogEvent;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 1_500;
+
+  @Test
+  void fixedSeedsKeepEveryInvariantAndReachEveryLogEvent() {
+    Set<String> reachedPaths = ConcurrentHashMap.newKeySet();
+    LongStream.range(0, SEED_COUNT)
+        .parallel()
+        .forEach(seed -> reachedPaths.addAll(runSeed(seed).getCounts().keySet()));
+    Set<LogEvent> missedEvents = EnumSet.allOf(LogEvent.class);
+    missedEvents.removeIf(event -> reachedPaths.contains("log." + event));
+    missedEvents.removeAll(
+        Set.of(LogEvent.WAL_CORRUPT, LogEvent.PRODUCERS_EVICTED, LogEvent.HANDOFF_REFUSED));
+    assertEquals(Set.of(), missedEvents);
+  }
+
+  @Test
+  void aSeedDeterminesItsRun() {
+    for (long seed = 0; seed < 20; seed++) {
+      assertEquals(runSeed(seed).getDigest(), runSeed(seed).getDigest(), "seed=" + seed);
+    }
+    assertNotEquals(runSeed(0).getDigest(), runSeed(1).getDigest());
+  }
+
+  private static Trace runSeed(long seed) {
+    try {
+      return Simulation.runSeed(seed);
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError("Reproduce with: simulation/run --trace " + seed + " 1 1", e);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.tidelog.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.storage.log.LogEvent;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class TakeoverTest {
+  private static final int MIB = 1 << 20;
+
+  @Test
+  void survivesTheDeathOfTheRecovererAtEveryEvent() {
+    boolean diedBeforeEndCommit = false;
+    boolean usedCommittedEnd = false;
+    boolean completed = false;
+    for (int eventCount = 0; !completed; eventCount++) {
+      var scenario = new Scenario(3, 2);
+      SimulatedCluster cluster = scenario.cluster;
+      var workload = new Workload(cluster, 5, 2_000);
+      cluster.getScheduler().runFor(200);
+      long walEpoch = scenario.getPartition().walEpoch();
+      cluster.getBroker(0).killProcess(false);
+      scenario.runUntilApplied(SupervisorCommand.AssignRecoverer.class);
+      int recovererId = scenario.getOwningWal().holderBrokerId();
+      scenario.runEvents(eventCount);
+      completed = scenario.isEveryPartitionServed();
+      diedBeforeEndCommit |=
+          cluster.getState().getFleet().findWal(walEpoch).endPosition() == Wal.UNKNOWN_END;
+
+      cluster.getBroker(recovererId).killProcess(false);
+      scenario.runUntil(scenario::isEveryPartitionServed);
+      usedCommittedEnd |=
+          cluster
+                  .getBroker(3 - recovererId)
+                  .getLog()
+                  .getEventCount(LogEvent.WAL_RECOVERED_AT_COMMITTED_END)
+              > 0;
+      cluster.restartBroker(0);
+      cluster.restartBroker(recovererId);
+      FinalChecks.checkCluster(cluster, workload);
+    }
+    assertTrue(diedBeforeEndCommit && usedCommittedEnd);
+  }
+
+  @Test
+  void readsNoMoreRecordDataWithALargeBacklogThanWithASmallOne() {
+    long smallReadBytes = measureTakeoverReadBytes(3 * MIB);
+    long largeReadBytes = measureTakeoverReadBytes(80 * MIB);
+    assertTrue(smallReadBytes > 0);
+    assertTrue(largeReadBytes <= smallReadBytes, largeReadBytes + " > " + smallReadBytes);
+  }
+
+  /** A standby had learned of the tail through a move, and then not of its removal. */
+  @Test
+  void recoversAWalWhoseSealedTailWasUploadedWhileTheStandbyHadNoRoleInIt() {
+    var scenario = new Scenario(3, 2);
+    SimulatedCluster cluster = scenario.cluster;
+    scenario.produceBytes(scenario.createProducer(100), 10_000, 1_000);
+    scenario.movePartition(2);
+    scenario.runUntil(() -> scenario.isServedBy(2) && scenario.getPartition().tails().size() == 1);
+    cluster.getScheduler().runFor(100);
+    for (SimulatedBroker broker : cluster.getBrokers()) {
+      assertEquals(
+          1, broker.getView().findPartition(scenario.getPartition().partitionId()).tails().size());
+    }
+    cluster.getBroker(0).killProcess(false);
+    scenario.runUntil(scenario::isEveryPartitionServed);
+  }
+
+  /** The only attached host is the recoverer, so the controller cannot replace it. */
+  @Test
+  void reopensAVolumeWhoseHandleADelayedOpenInvalidated() {
+    var scenario = new Scenario(1, 1);
+    SimulatedCluster cluster = scenario.cluster;
+    scenario.produceBytes(scenario.createProducer(100), 10_000, 1_000);
+    Wal wal = scenario.getOwningWal();
+    cluster.getBroker(0).killProcess(false);
+    var deadProcess = cluster.getVolumes().createHost(SimulatedBroker.getNodeName(0));
+    deadProcess.setPartitioned(true);
+    var _ = deadProcess.openVolume(wal.volumeId());
+    deadProcess.killProcess();
+
+    cluster.restartBroker(0);
+    scenario.runUntil(() -> cluster.getVolumes().getStorage().getReadCount() > 0);
+    deadProcess.setPartitioned(false);
+    scenario.runUntil(scenario::isEveryPartitionServed);
+    assertNotEquals(wal.walEpoch(), scenario.getPartition().walEpoch());
+    FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
+  }
+
+  /** Returns the bytes read from the data ring until the partition takes appends again. */
+  private static long measureTakeoverReadBytes(long backlogBytes) {
+    var scenario =
+        new Scenario(3, 1, 256 * MIB, Map.of("cache.hot.bytes", String.valueOf(8 * MIB)));
+    SimulatedCluster cluster = scenario.cluster;
+    cluster.getObjects().setUnavailable(true);
+    scenario.produceBytes(scenario.createProducer(100), backlogBytes, 32 << 10);
+    SimulatedBroker owner = cluster.getBroker(0);
+    assertTrue(owner.getLog().getStatistics().unuploadedBytes() > backlogBytes * 3 / 4);
+    owner.killProcess(false);
+    scenario.runUntil(scenario::isEveryPartitionServed);
+    long readBytes =
+        cluster.getBroker(1).getDataRingReadBytes() + cluster.getBroker(2).getDataRingReadBytes();
+
+    cluster.getObjects().setUnavailable(false);
+    cluster.restartBroker(0);
+    FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
+    return readBytes;
+  }
+}

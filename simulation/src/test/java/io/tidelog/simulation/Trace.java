@@ -1,0 +1,80 @@
+package io.tidelog.simulation;
+
+import io.tidelog.common.ManualScheduler;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The record of one run: a digest of its events, coverage counts and an optional printed log. */
+final class Trace {
+  private static final ThreadLocal<Trace> CURRENT = new ThreadLocal<>();
+  private static final boolean PRINTED = Boolean.getBoolean("simulation.trace");
+
+  private final ManualScheduler scheduler;
+  private final Map<String, Long> countsByName = new TreeMap<>();
+  private String nodeName = "simulation";
+  private String loggedViolation;
+  private long eventCount;
+  private long digest;
+
+  /** Also receives the log messages of the calling thread. */
+  Trace(ManualScheduler scheduler) {
+    this.scheduler = scheduler;
+    CURRENT.set(this);
+  }
+
+  static Trace findCurrent() {
+    return CURRENT.get();
+  }
+
+  static boolean isPrinted() {
+    return PRINTED;
+  }
+
+  void beginEvent(String eventNodeName) {
+    nodeName = eventNodeName;
+    eventCount++;
+    digest = (digest * 31 + scheduler.getTimeNs()) * 31 + nodeName.hashCode();
+  }
+
+  /** A future would swallow an exception from the logger, so the violation is thrown here. */
+  void endEvent() {
+    nodeName = "simulation";
+    if (loggedViolation != null) {
+      throw new Violation("no unexpected error", "%s", loggedViolation);
+    }
+  }
+
+  void recordViolation(String message) {
+    loggedViolation = message;
+  }
+
+  void printMessage(Object message) {
+    if (PRINTED) {
+      System.out.printf(
+          Locale.ROOT, "%12.3f %-12s %s%n", scheduler.getTimeNs() / 1e6, nodeName, message);
+    }
+  }
+
+  void countPath(String name) {
+    addCount(name, 1);
+  }
+
+  void addCount(String name, long count) {
+    if (count > 0) {
+      countsByName.merge(name, count, Long::sum);
+    }
+  }
+
+  Map<String, Long> getCounts() {
+    return countsByName;
+  }
+
+  long getEventCount() {
+    return eventCount;
+  }
+
+  long getDigest() {
+    return digest;
+  }
+}
