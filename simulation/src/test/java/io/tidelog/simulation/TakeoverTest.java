@@ -63,13 +63,10 @@ class TakeoverTest {
     scenario.produceBytes(scenario.createProducer(100), 10_000, 1_000);
     scenario.movePartition(2);
     scenario.runUntil(() -> scenario.isServedBy(2) && scenario.getPartition().tails().size() == 1);
-    cluster.getScheduler().runFor(100);
-    for (SimulatedBroker broker : cluster.getBrokers()) {
-      assertEquals(
-          1, broker.getView().findPartition(scenario.getPartition().partitionId()).tails().size());
-    }
     cluster.getBroker(0).killProcess(false);
+    scenario.runUntilApplied(SupervisorCommand.AssignRecoverer.class);
     scenario.runUntil(scenario::isEveryPartitionServed);
+    assertEquals(1, cluster.getBroker(1).getLog().getEventCount(LogEvent.WAL_RECOVERED));
   }
 
   /** The only attached host is the recoverer, so the controller cannot replace it. */
