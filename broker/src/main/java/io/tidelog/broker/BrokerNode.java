@@ -6,6 +6,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.network.PacedIoHandler;
+import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.S3ObjectStore;
@@ -79,7 +81,12 @@ public final class BrokerNode implements Node {
   private BrokerNode(Settings settings, PrometheusRegistry metrics) {
     brokerId = settings.get(NodeSettings.NODE_ID);
     security = new BrokerSecurity(settings, this::getView, metrics);
-    networkLoops = Transport.createGroup("network", settings.get(BrokerSettings.NETWORK_THREADS));
+    var pacer = new Pacer(settings, System.nanoTime());
+    networkLoops =
+        Transport.createGroup(
+            "network",
+            settings.get(BrokerSettings.NETWORK_THREADS),
+            handler -> new PacedIoHandler(handler, pacer));
     EventLoop logLoop = networkLoops.next();
     scheduler = new EventLoopScheduler(logLoop, lock);
     controller = new RpcControllerClient(settings, rpcLoop.next());
@@ -119,7 +126,7 @@ public final class BrokerNode implements Node {
     controlPlane =
         new ControlPlane(
             settings, scheduler, log, controller, rpcServer, rpcClient, security, apis);
-    listener = new KafkaListener(settings, networkLoops, log, apis, security, metrics);
+    listener = new KafkaListener(settings, networkLoops, pacer, log, apis, security, metrics);
     String host = settings.get(NodeSettings.ADVERTISED_HOST);
     session =
         new ControllerSession(

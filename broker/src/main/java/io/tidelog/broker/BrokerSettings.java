@@ -6,7 +6,7 @@ import io.tidelog.common.settings.Setting;
 public final class BrokerSettings {
   public static final Setting<Integer> NETWORK_THREADS =
       Setting.ofInt(
-          "network.threads", 2, 1, 64, "The number of threads that serve Kafka connections.");
+          "network.threads", 1, 1, 64, "The number of threads that serve Kafka connections.");
 
   private BrokerSettings() {}
 }

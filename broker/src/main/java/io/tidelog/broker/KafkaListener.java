@@ -17,6 +17,7 @@ import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.HandlerProcessor;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.SocketServer;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
@@ -57,6 +58,7 @@ public final class KafkaListener implements AutoCloseable {
   public KafkaListener(
       Settings settings,
       EventLoopGroup eventLoops,
+      Pacer pacer,
       Log log,
       ApiRegistry apis,
       BrokerSecurity security,
@@ -77,10 +79,12 @@ public final class KafkaListener implements AutoCloseable {
       directory =
           new PartitionDirectory(log, brokerId, settings.get(ListenerSettings.PAUSE_MAX_MS));
       var produceService =
-          new ProduceService(settings, directory, apis.getTransactionVerifier(), workers, traffic);
+          new ProduceService(
+              settings, directory, apis.getTransactionVerifier(), workers, traffic, pacer);
       endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
       endpoints.put(
-          ApiKeys.FETCH, new FetchService(settings, directory, traffic).getEndpoint(security));
+          ApiKeys.FETCH,
+          new FetchService(settings, directory, traffic, pacer).getEndpoint(security));
       log.addListener(produceService);
       log.addListener(directory);
       log.addListener(

@@ -82,7 +82,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
         nextAttemptNs = lastResponseNs + REPEATED_ERROR_DELAY_NS;
       } else {
         nextAttemptNs =
-            lastResponseTruncated ? nowNs : service.getReleaseTimeNs(lastResponseNs, nowNs);
+            lastResponseTruncated ? nowNs : service.pacer.getNextFetchTimeNs(lastResponseNs, nowNs);
       }
     }
     if (sessionError != Errors.NONE || request.minBytes <= 0) {

@@ -2,6 +2,7 @@ package io.tidelog.broker.fetch;
 
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.protocol.MalformedRequestException;
@@ -16,16 +17,17 @@ public final class FetchService {
 
   final PartitionDirectory directory;
   final TrafficMetrics metrics;
+  final Pacer pacer;
   final int maxResponseBytes;
-  private final FetchPacer pacer;
   private int lastSessionId;
   private int entryCount;
 
-  public FetchService(Settings settings, PartitionDirectory directory, TrafficMetrics metrics) {
+  public FetchService(
+      Settings settings, PartitionDirectory directory, TrafficMetrics metrics, Pacer pacer) {
     this.directory = directory;
     this.metrics = metrics;
     maxResponseBytes = settings.get(ListenerSettings.FETCH_MAX_BYTES);
-    pacer = new FetchPacer(settings.get(ListenerSettings.FETCH_PACING_MAX_MS), System.nanoTime());
+    this.pacer = pacer;
   }
 
   public ApiEndpoint getEndpoint(BrokerSecurity security) {
@@ -53,9 +55,5 @@ public final class FetchService {
 
   void releaseEntry() {
     entryCount--;
-  }
-
-  long getReleaseTimeNs(long lastResponseNs, long nowNs) {
-    return pacer.getReleaseTimeNs(lastResponseNs, nowNs, metrics.getBatchCount());
   }
 }

@@ -69,6 +69,13 @@ public final class ListenerSettings {
           0,
           500,
           "The interval between a tail consumer's Fetch responses at high load. Longer saves CPU and adds latency; 0 disables pacing.");
+  public static final Setting<Integer> POLL_PACING_MAX_US =
+      Setting.ofInt(
+          "network.pacing.max.us",
+          3000,
+          0,
+          50_000,
+          "The interval at which a broker polls its sockets at high load. An acknowledgement takes two to three intervals. Longer saves CPU; 0 disables pacing.");
   public static final Setting<Integer> PAUSE_MAX_MS =
       Setting.ofInt(
           "partition.pause.max.ms",

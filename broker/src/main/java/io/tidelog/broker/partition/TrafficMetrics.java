@@ -78,10 +78,6 @@ public final class TrafficMetrics {
     errors.labelValues(error.name()).inc();
   }
 
-  public long getBatchCount() {
-    return batchCount;
-  }
-
   private void registerCounter(String name, String help, LongSupplier value) {
     CounterWithCallback.builder()
         .name(name)

@@ -246,6 +246,7 @@ final class ProduceOperation implements PendingResponse {
       complete &= entry.decided;
     }
     service.metrics.recordAppends(batchCount, appendedBytes);
+    service.pacer.recordBatches(batchCount, startNs);
     return complete;
   }
 

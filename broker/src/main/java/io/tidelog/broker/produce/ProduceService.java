@@ -3,6 +3,7 @@ package io.tidelog.broker.produce;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
@@ -26,6 +27,7 @@ public final class ProduceService implements Log.Listener {
   final Log log;
   final TransactionVerifier verifier;
   final TrafficMetrics metrics;
+  final Pacer pacer;
   private final Executor workers;
 
   /** In order of their last tickets. Guarded by the log's lock. */
@@ -44,10 +46,12 @@ public final class ProduceService implements Log.Listener {
       PartitionDirectory directory,
       @Nullable TransactionVerifier verifier,
       Executor workers,
-      TrafficMetrics metrics) {
+      TrafficMetrics metrics,
+      Pacer pacer) {
     this.directory = directory;
     this.workers = workers;
     this.metrics = metrics;
+    this.pacer = pacer;
     log = directory.getLog();
     this.verifier =
         verifier != null

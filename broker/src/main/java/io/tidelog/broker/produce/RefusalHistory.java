@@ -1,7 +1,6 @@
 package io.tidelog.broker.produce;
 
-import java.util.HashMap;
-import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -15,7 +14,7 @@ final class RefusalHistory {
 
   private record Refusal(long producerId, short producerEpoch, int lastSequence, Errors error) {}
 
-  private final Map<Long, Refusal> refusalsByPartition = new HashMap<>();
+  private final Long2ObjectHashMap<Refusal> refusalsByPartition = new Long2ObjectHashMap<>();
 
   /** Fails {@code entry} with a retriable error, and remembers that. */
   void refuse(ProduceEntry entry, Errors error) {

@@ -56,8 +56,13 @@ final class BatchList {
 
   /** Returns the first batch that ends after {@code offset}, or the batch count. */
   int findBatch(long offset) {
-    int low = 0;
+    // Tail consumers need the newest batches, so the search widens from the end.
     int high = batchCount;
+    int low = Math.max(0, high - 2);
+    for (int step = 4; low > 0 && getEndOffset(low - 1) > offset; step *= 4) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (getEndOffset(middle) <= offset) {

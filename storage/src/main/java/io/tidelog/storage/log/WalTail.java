@@ -153,8 +153,10 @@ final class WalTail {
 
   /** Implements {@link LeaderPartition#readHot}. */
   long readHot(long offset, long endOffset, int maxBytes, boolean allowOversize, ByteBuf output) {
-    int runIndex =
-        lastRun != null && offset >= lastRun.startOffset ? runs.size() - 1 : findRun(offset);
+    if (lastRun != null && offset >= lastRun.startOffset && lastRun.batches != null) {
+      return lastRun.batches.copyBatches(offset, endOffset, maxBytes, allowOversize, output);
+    }
+    int runIndex = findRun(offset);
     if (runIndex == runs.size()
         || runs.get(runIndex).startOffset > offset
         || runs.get(runIndex).batches == null) {

@@ -20,6 +20,9 @@ final class TransactionIndex {
   private final TreeMap<Long, Unstable> endedByMarkerOffset = new TreeMap<>();
   private final TreeMap<Long, AbortedTransaction> abortedByMarkerOffset = new TreeMap<>();
 
+  /** Spares a partition without transactions the cache misses of reading the maps. */
+  private boolean hasUnstable;
+
   static TransactionIndex fromSnapshot(Snapshot snapshot) {
     var index = new TransactionIndex();
     snapshot.unstable().forEach(index::addUnstable);
@@ -40,14 +43,12 @@ final class TransactionIndex {
 
   /** Returns the first offset of the producer's open transaction, or -1. */
   long getOpenStartOffset(long producerId) {
-    Unstable open = openByProducerId.isEmpty() ? null : openByProducerId.get(producerId);
+    Unstable open = hasUnstable ? openByProducerId.get(producerId) : null;
     return open == null ? -1 : open.firstOffset();
   }
 
   long getLastStableOffset(long highWatermark) {
-    return unstableByFirstOffset.isEmpty()
-        ? highWatermark
-        : Math.min(highWatermark, unstableByFirstOffset.firstKey());
+    return hasUnstable ? Math.min(highWatermark, unstableByFirstOffset.firstKey()) : highWatermark;
   }
 
   void recordBatch(long producerId, long baseOffset) {
@@ -68,14 +69,18 @@ final class TransactionIndex {
   }
 
   void confirm(long highWatermark) {
-    while (!endedByMarkerOffset.isEmpty() && endedByMarkerOffset.firstKey() < highWatermark) {
+    while (hasUnstable
+        && !endedByMarkerOffset.isEmpty()
+        && endedByMarkerOffset.firstKey() < highWatermark) {
       unstableByFirstOffset.remove(endedByMarkerOffset.pollFirstEntry().getValue().firstOffset());
+      hasUnstable = !unstableByFirstOffset.isEmpty();
     }
   }
 
   /** Undoes the batches and markers from {@code highWatermark}. */
   void truncate(long highWatermark) {
     List<Unstable> started = List.copyOf(unstableByFirstOffset.headMap(highWatermark).values());
+    hasUnstable = false;
     unstableByFirstOffset.clear();
     openByProducerId.clear();
     endedByMarkerOffset.clear();
@@ -101,6 +106,7 @@ final class TransactionIndex {
   }
 
   private void addUnstable(Unstable transaction) {
+    hasUnstable = true;
     unstableByFirstOffset.put(transaction.firstOffset(), transaction);
     if (transaction.markerOffset() == OPEN) {
       openByProducerId.put(transaction.producerId(), transaction);

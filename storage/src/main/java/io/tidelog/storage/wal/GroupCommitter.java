@@ -188,12 +188,9 @@ public final class GroupCommitter<T> {
       return;
     }
     submitScheduled = true;
-    long delayNs = nextTokenTimeNs - scheduler.getTimeNs();
-    if (delayNs > 0) {
-      scheduler.schedule(delayNs, submitTask);
-    } else {
-      scheduler.execute(submitTask);
-    }
+    // A timer runs after the tasks that are queued with it. Those may complete writes, which this
+    // commit then confirms.
+    scheduler.schedule(Math.max(0, nextTokenTimeNs - scheduler.getTimeNs()), submitTask);
   }
 
   private void submitScheduledCommit() {
