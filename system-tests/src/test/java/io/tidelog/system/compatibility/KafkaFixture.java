@@ -39,7 +39,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A three-broker cluster, and the operations that the compatibility tests share. */
-final class KafkaFixture implements AutoCloseable {
+public final class KafkaFixture implements AutoCloseable {
   private static final int BROKER_COUNT = 3;
 
   private final TestCluster cluster =
@@ -55,7 +55,7 @@ final class KafkaFixture implements AutoCloseable {
   private final String bootstrap = cluster.getBootstrap();
   private final Admin admin = cluster.createKafkaAdmin();
 
-  static <T> T getResult(java.util.concurrent.Future<T> future) {
+  public static <T> T getResult(java.util.concurrent.Future<T> future) {
     try {
       return future.get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     } catch (ExecutionException e) {
@@ -65,26 +65,26 @@ final class KafkaFixture implements AutoCloseable {
     }
   }
 
-  String getBootstrap() {
+  public String getBootstrap() {
     return bootstrap;
   }
 
-  Admin getAdmin() {
+  public Admin getAdmin() {
     return admin;
   }
 
-  LocalNode getBroker(int brokerId) {
+  public LocalNode getBroker(int brokerId) {
     return cluster.getBroker(brokerId);
   }
 
   /** Creates a topic, and waits until every broker knows it. */
-  void createTopic(String name, int partitionCount) {
+  public void createTopic(String name, int partitionCount) {
     getResult(admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 3))).all());
     awaitPropagation(name, partitions -> partitions.size() == partitionCount);
   }
 
   /** Moves every partition of the topics to one broker, and waits until every broker knows. */
-  void moveTopics(int brokerId, String... topicNames) {
+  public void moveTopics(int brokerId, String... topicNames) {
     Map<TopicPartition, Optional<NewPartitionReassignment>> targets = new HashMap<>();
     for (String name : topicNames) {
       listPartitions(name)
@@ -103,7 +103,7 @@ final class KafkaFixture implements AutoCloseable {
   }
 
   /** Kills a broker, and starts it again once {@code topicName} has other leaders. */
-  void killAndReplaceBroker(int brokerId, String topicName) {
+  public void killAndReplaceBroker(int brokerId, String topicName) {
     getBroker(brokerId).kill();
     awaitTakeover(brokerId, topicName);
     getBroker(brokerId).restart();
@@ -136,7 +136,7 @@ final class KafkaFixture implements AutoCloseable {
         admin.listConsumerGroupOffsets(groupId, options).partitionsToOffsetAndMetadata());
   }
 
-  WireClient connectTo(int brokerId) {
+  public WireClient connectTo(int brokerId) {
     return new WireClient(getBroker(brokerId).getAddress(ListenerSettings.KAFKA_PORT));
   }
 
