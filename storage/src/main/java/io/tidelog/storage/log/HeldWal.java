@@ -282,10 +282,12 @@ final class HeldWal implements WalOpener.Listener, HandoffSender.Source {
   public void onRecovered(
       BlockVolume reservedVolume, WalRecovery.Result result, long commitVersion) {
     LOG.info(
-        "Recovered walEpoch={} with endPosition={}, tailCount={}",
+        "Recovered walEpoch={} with endPosition={}, tailCount={}, stateReadBytes={}, dataReadBytes={}",
         wal.walEpoch(),
         result.endPosition(),
-        result.tails().size());
+        result.tails().size(),
+        result.stateReadBytes(),
+        result.dataReadBytes());
     result.tails().forEach(tails::addTail);
     long endPosition = result.endPosition();
     segmentLoader =

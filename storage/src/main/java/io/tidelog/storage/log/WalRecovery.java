@@ -28,13 +28,14 @@ import java.util.concurrent.Executor;
  */
 final class WalRecovery {
   /** The end of the data ring, and every tail that has state in the WAL. */
-  record Result(long endPosition, Collection<WalTail> tails) {}
+  record Result(
+      long endPosition, Collection<WalTail> tails, long stateReadBytes, long dataReadBytes) {}
 
   private static final int READ_PARALLELISM = 8;
 
-  private final BlockVolume volume;
   private final WalLayout layout;
-  private final Executor worker;
+  private final RingReader stateReader;
+  private final RingReader dataReader;
   private final ClusterView view;
   private final Map<TailKey, StateRecord.TailSnapshot> snapshots = new LinkedHashMap<>();
   private final List<StateRecord.BatchDescriptors> descriptors = new ArrayList<>();
@@ -46,9 +47,9 @@ final class WalRecovery {
   private boolean readingLength = true;
 
   private WalRecovery(BlockVolume volume, WalLayout layout, Executor worker, ClusterView view) {
-    this.volume = volume;
     this.layout = layout;
-    this.worker = worker;
+    stateReader = new RingReader(volume, layout.stateRing(), worker, READ_PARALLELISM);
+    dataReader = new RingReader(volume, layout.dataRing(), worker, READ_PARALLELISM);
     this.view = view;
   }
 
@@ -60,13 +61,9 @@ final class WalRecovery {
         .thenCompose(
             markers ->
                 recovery
-                    .createReader(recovery.layout.stateRing())
+                    .stateReader
                     .scanFrames(markers.stateStartPosition(), recovery::readStateFrame)
                     .thenCompose(_ -> recovery.replayBatches(markers, wal.endPosition())));
-  }
-
-  private RingReader createReader(Ring ring) {
-    return new RingReader(volume, ring, worker, READ_PARALLELISM);
   }
 
   private void readStateFrame(
@@ -118,8 +115,8 @@ final class WalRecovery {
                     replayBatch(key, ring.getSegmentNumber(position), buffer, index));
     CompletableFuture<Long> end =
         committedEndPosition == Wal.UNKNOWN_END
-            ? createReader(ring).scanFrames(scanPosition, visitor)
-            : createReader(ring)
+            ? dataReader.scanFrames(scanPosition, visitor)
+            : dataReader
                 .readFrames(scanPosition, committedEndPosition, visitor)
                 .thenApply(_ -> committedEndPosition);
     return end.thenApply(
@@ -130,7 +127,8 @@ final class WalRecovery {
                 endPosition, scanPosition, markers.durablePosition());
           }
           tails.values().forEach(tail -> tail.state.confirm(tail.state.getEndOffset()));
-          return new Result(endPosition, tails.values());
+          return new Result(
+              endPosition, tails.values(), stateReader.getReadBytes(), dataReader.getReadBytes());
         });
   }
 

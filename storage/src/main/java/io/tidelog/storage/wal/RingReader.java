@@ -6,6 +6,7 @@ import io.tidelog.cloud.volume.BlockVolume;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads a ring's frames, one segment at a time, into heap memory. Parses on the given executor.
@@ -24,6 +25,7 @@ public final class RingReader {
   private final Ring ring;
   private final Executor executor;
   private final int parallelism;
+  private final AtomicLong readBytes = new AtomicLong();
 
   /** {@code parallelism} is the number of reads in flight. */
   public RingReader(BlockVolume volume, Ring ring, Executor executor, int parallelism) {
@@ -31,6 +33,11 @@ public final class RingReader {
     this.ring = ring;
     this.executor = executor;
     this.parallelism = parallelism;
+  }
+
+  /** Returns the bytes that have been requested from the volume. */
+  public long getReadBytes() {
+    return readBytes.get();
   }
 
   /** Visits the frames in [startPosition, endPosition), all of which must be valid. */
@@ -118,6 +125,7 @@ public final class RingReader {
   }
 
   private CompletableFuture<ByteBuf> readBytes(long position, int sizeBytes) {
+    readBytes.addAndGet(sizeBytes);
     return CompletableFuture.supplyAsync(() -> new byte[sizeBytes], executor)
         .thenCompose(
             bytes -> {

@@ -1,0 +1,75 @@
+package io.tidelog.system.failover;
+
+import static io.tidelog.system.failover.FailoverFixture.SEND_INTERVAL;
+import static io.tidelog.system.failover.FailoverFixture.waitForProgress;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.system.VerifiedTopic;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Brokers that freeze, and volumes that stall or disappear. */
+class BrokerIsolationTest {
+  private static FailoverFixture fixture;
+
+  @BeforeAll
+  static void startCluster() {
+    fixture =
+        new FailoverFixture(
+            3, Map.of("broker.suspicion.timeout.ms", "2000", "wal.stall.timeout.ms", "2000"));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @BeforeEach
+  void restoreCluster() {
+    fixture.setObjectStoreAvailable(true);
+    fixture.restoreBrokers();
+  }
+
+  @Test
+  void discardsRequestsThatFrozenBrokerReadsAfterItResumes() {
+    var topic = new VerifiedTopic(fixture.cluster.getBootstrap(), "frozen", 9);
+    Wal wal = fixture.getWal(2).wal();
+    try (var _ = topic.startLoad(SEND_INTERVAL)) {
+      waitForProgress(topic);
+      fixture.getBroker(2).pause();
+      fixture.waitUntilEvacuated(wal);
+      waitForProgress(topic);
+      fixture.getBroker(2).resume();
+      fixture.restoreBrokers();
+      fixture.moveTopic("frozen", 2);
+      waitForProgress(topic);
+    }
+    topic.verifyRecords();
+    assertNotEquals(wal.walEpoch(), fixture.getWal(2).wal().walEpoch());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stalled", "destroyed"})
+  void leavesFailedVolumeAndUploadsFromMemory(String failure) {
+    VerifiedTopic topic = fixture.createTopic(failure, 4, 1);
+    Wal wal = fixture.getWal(1).wal();
+    try (var _ = topic.startLoad(SEND_INTERVAL)) {
+      waitForProgress(topic);
+      if (failure.equals("stalled")) {
+        fixture.setVolumeStalled(wal, true);
+      } else {
+        assertTrue(fixture.volumes.destroyVolume(wal.volumeId()));
+      }
+      fixture.waitUntilRemoved(wal);
+      waitForProgress(topic);
+    }
+    topic.verifyRecords();
+  }
+}

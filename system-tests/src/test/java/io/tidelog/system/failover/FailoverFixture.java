@@ -1,0 +1,183 @@
+package io.tidelog.system.failover;
+
+import static io.tidelog.system.TestCluster.waitUntil;
+
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.emulator.object.ObjectFault;
+import io.tidelog.emulator.object.ObjectServiceAdmin;
+import io.tidelog.emulator.volume.VolumeServiceAdmin;
+import io.tidelog.metadata.model.ClusterStatus.WalStatus;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.VerifiedTopic;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A cluster whose partitions move only when a test or a failure moves them. */
+final class FailoverFixture implements AutoCloseable {
+  static final Duration SEND_INTERVAL = Duration.ofMillis(2);
+
+  /** On a busy machine, these timeouts would fence brokers and retire WALs at random. */
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "balancer.enabled", "false",
+          "broker.suspicion.timeout.ms", "60000",
+          "broker.session.timeout.ms", "60000",
+          "wal.stall.timeout.ms", "60000");
+
+  final TestCluster cluster;
+  final ClusterAdmin admin;
+  final VolumeServiceAdmin volumes;
+  final ObjectServiceAdmin objects;
+
+  FailoverFixture(int brokerCount, Map<String, String> overrides) {
+    var settings = new HashMap<>(SETTINGS);
+    settings.putAll(overrides);
+    cluster = TestCluster.start(brokerCount, settings);
+    admin = cluster.createClusterAdmin();
+    volumes = new VolumeServiceAdmin(cluster.getCluster().getClientSettings());
+    objects = new ObjectServiceAdmin(cluster.getCluster().getClientSettings());
+  }
+
+  /** Waits until 50 more records are acknowledged. */
+  static void waitForProgress(VerifiedTopic topic) {
+    int expectedCount = topic.getAcknowledgedCount() + 50;
+    waitUntil("more records are acknowledged", () -> topic.getAcknowledgedCount() >= expectedCount);
+  }
+
+  /** Restarts the stopped brokers, and waits until each has an OPEN WAL with its standbys. */
+  void restoreBrokers() {
+    cluster.getCluster().start();
+    int brokerCount = cluster.getCluster().getNodes(Role.BROKER).size();
+    waitUntil(
+        "every broker has an OPEN WAL with its standbys",
+        () ->
+            listWals().stream()
+                    .filter(
+                        status ->
+                            status.wal().phase() == Wal.Phase.OPEN
+                                && status.standbyBrokerIds().size() >= Math.min(2, brokerCount - 1))
+                    .count()
+                == brokerCount);
+  }
+
+  VerifiedTopic createTopic(String name, int partitionCount, int brokerId) {
+    var topic = new VerifiedTopic(cluster.getBootstrap(), name, partitionCount);
+    moveTopic(name, brokerId);
+    return topic;
+  }
+
+  /** Moves every partition of the topic, and leaves none pinned. */
+  void moveTopic(String name, int brokerId) {
+    reassignTopic(name, brokerId);
+    waitUntil(
+        "broker " + brokerId + " owns " + name,
+        () -> getLeaderIds(name).stream().allMatch(id -> id == brokerId));
+    reassignTopic(name, -1);
+  }
+
+  List<Partition> getPartitions(String name) {
+    ClusterView view = admin.fetchView();
+    return view.topicsByNumber().get(view.topicsByName().get(name).topicNumber()).partitions();
+  }
+
+  long getPartitionId(String name, int index) {
+    return PartitionIds.of(admin.fetchView().topicsByName().get(name).topicNumber(), index);
+  }
+
+  List<Integer> getLeaderIds(String name) {
+    List<Partition> partitions = getPartitions(name);
+    return partitions.stream().map(admin.fetchView()::getLeaderId).toList();
+  }
+
+  List<WalStatus> listWals() {
+    return admin.describeCluster().wals();
+  }
+
+  /** Returns the WAL that the broker writes. */
+  WalStatus getWal(int brokerId) {
+    return listWals().stream()
+        .filter(status -> status.wal().holderBrokerId() == brokerId && status.wal().isWritable())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Waits until a broker other than {@code previousId} holds the WAL, and returns its id. */
+  int waitForRecoverer(Wal wal, int previousId) {
+    waitUntil(
+        "WAL " + wal.walEpoch() + " has a new holder",
+        () -> !List.of(-1, previousId).contains(getHolderId(wal)));
+    return getHolderId(wal);
+  }
+
+  /** Waits until the WAL owns no partition. */
+  void waitUntilEvacuated(Wal wal) {
+    waitUntil(
+        "every partition of WAL " + wal.walEpoch() + " has a new owner",
+        () ->
+            listWals().stream()
+                .noneMatch(
+                    status ->
+                        status.wal().walEpoch() == wal.walEpoch() && status.partitionCount() > 0));
+  }
+
+  /** Waits until the WAL's tails are uploaded and it has been removed. */
+  void waitUntilRemoved(Wal wal) {
+    waitUntil(
+        "WAL " + wal.walEpoch() + " is removed",
+        () -> !admin.fetchView().wals().containsKey(wal.walEpoch()));
+  }
+
+  void setVolumeStalled(Wal wal, boolean stalled) {
+    volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), stalled ? 1 : 0);
+  }
+
+  void setObjectStoreAvailable(boolean available) {
+    objects.setFaultProbability(ObjectFault.UNAVAILABLE, available ? 0 : 1);
+  }
+
+  double getEventCount(int brokerId, String eventName) {
+    try {
+      return getBroker(brokerId)
+          .scrapeMetrics()
+          .getSum("tidelog_log_events_total", '"' + eventName + '"');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  LocalNode getBroker(int brokerId) {
+    return cluster.getBroker(brokerId);
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+    volumes.close();
+    objects.close();
+    cluster.close();
+  }
+
+  private int getHolderId(Wal wal) {
+    return admin.fetchView().wals().get(wal.walEpoch()).holderBrokerId();
+  }
+
+  private void reassignTopic(String name, int brokerId) {
+    admin.submit(
+        new TopicCommand.ReassignPartitions(
+            getPartitions(name).stream()
+                .collect(Collectors.toMap(Partition::partitionId, _ -> brokerId))));
+  }
+}

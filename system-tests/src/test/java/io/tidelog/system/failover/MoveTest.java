@@ -1,0 +1,99 @@
+package io.tidelog.system.failover;
+
+import static io.tidelog.system.TestCluster.waitUntil;
+import static io.tidelog.system.failover.FailoverFixture.SEND_INTERVAL;
+import static io.tidelog.system.failover.FailoverFixture.waitForProgress;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.system.VerifiedTopic;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Planned moves and drains under load. */
+class MoveTest {
+  private static FailoverFixture fixture;
+
+  @BeforeAll
+  static void startCluster() {
+    fixture = new FailoverFixture(3, Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @BeforeEach
+  void restoreCluster() {
+    fixture.setObjectStoreAvailable(true);
+    fixture.restoreBrokers();
+  }
+
+  @Test
+  void movesPartitionAwayAndBackWhileObjectStoreIsDown() throws Exception {
+    VerifiedTopic topic = fixture.createTopic("away-and-back", 1, 0);
+    fixture.setObjectStoreAvailable(false);
+    try (var _ = topic.startLoad(SEND_INTERVAL);
+        Admin admin = fixture.cluster.createKafkaAdmin()) {
+      for (int brokerId : List.of(1, 0, 2, 1, 0)) {
+        waitForProgress(topic);
+        admin
+            .alterPartitionReassignments(
+                Map.of(
+                    new TopicPartition("away-and-back", 0),
+                    Optional.of(new NewPartitionReassignment(List.of(brokerId)))))
+            .all()
+            .get();
+        waitUntil(
+            "the move completes",
+            () -> fixture.getLeaderIds("away-and-back").equals(List.of(brokerId)));
+      }
+      waitForProgress(topic);
+    }
+    topic.verifyRecords();
+  }
+
+  @Test
+  void keepsFirstBatchesOfProducersThatStartWhileEveryPartitionMoves() {
+    VerifiedTopic topic = fixture.createTopic("moving", 24, 0);
+    var producers =
+        CompletableFuture.runAsync(
+            () -> IntStream.range(0, 15).forEach(_ -> topic.produceRecords(300)),
+            Thread::startVirtualThread);
+    int moveCount = 0;
+    while (!producers.isDone() || moveCount < 3) {
+      fixture.moveTopic("moving", ++moveCount % 3);
+    }
+    producers.join();
+    topic.verifyRecords();
+  }
+
+  @Test
+  void drainsOnSigtermWithoutTakeover() {
+    VerifiedTopic topic = fixture.createTopic("terminated", 8, 2);
+    try (var _ = topic.startLoad(SEND_INTERVAL)) {
+      waitForProgress(topic);
+      fixture.getBroker(2).terminate();
+      waitForProgress(topic);
+    }
+    topic.verifyRecords();
+    ClusterStatus status = fixture.admin.describeCluster();
+    assertEquals(Broker.Phase.DRAINED, status.brokers().get(2).broker().phase());
+    assertTrue(
+        status.events().stream()
+            .noneMatch(event -> event.type() == ClusterStatus.EventType.TAKEOVER));
+  }
+}
