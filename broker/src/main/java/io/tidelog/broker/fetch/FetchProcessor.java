@@ -118,9 +118,12 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
             MIN_BUFFER_BYTES,
             Math.max(sizeBytes + sizeBytes / 2, expectedSizeBytes - expectedSizeBytes / 8));
     if (completed) {
-      responseWriter.setThrottleTime(buffer, guard.chargeBytes(sizeBytes));
+      responseWriter.setThrottleTime(
+          buffer, guard.chargeBytes(sizeBytes + responseWriter.getColdBytes()));
+      responseWriter.transferColdRecords(output);
     } else {
       buffer.writerIndex(startIndex);
+      responseWriter.releaseColdRecords();
     }
     return completed;
   }
@@ -136,6 +139,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   @Override
   public void close() {
+    responseWriter.releaseColdRecords();
     synchronized (lock) {
       session.close();
     }

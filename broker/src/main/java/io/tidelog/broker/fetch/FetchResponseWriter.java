@@ -3,6 +3,7 @@ package io.tidelog.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireWriter;
@@ -10,22 +11,31 @@ import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.ReadResult;
 import io.tidelog.storage.api.RecordBatches;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Evaluates the candidates of a session and encodes them, copying records straight into the
- * response. The caller may discard the response, so nothing here changes what the client is known
- * to have seen. Reused by one connection; runs under the log's lock.
+ * Evaluates the candidates of a session and encodes them, copying hot records straight into the
+ * response; cold records are inserted without a copy. The caller may discard the response, so
+ * nothing here changes what the client is known to have seen. Reused by one connection; runs under
+ * the log's lock.
  */
 final class FetchResponseWriter {
   private static final int CURRENT_LEADER_TAG = 1;
   private static final int NO_READ_REPLICA = -1;
 
+  /**
+   * Bounds the time for which a replay's socket write delays the event loop's other connections.
+   */
+  private static final int MAX_COLD_BYTES = 2 << 20;
+
+  private final List<ResponseOutput.Insertion> coldRecords = new ArrayList<>();
   private final FetchRequest request;
   private final FetchEvaluator evaluator;
   private final LeaderHints hints;
   private int recordBytes;
+  private int coldBytes;
   private int errorCount;
   private int throttleTimeIndex;
   private boolean truncated;
@@ -45,6 +55,25 @@ final class FetchResponseWriter {
     buffer.setInt(throttleTimeIndex, throttleMs);
   }
 
+  /** Returns the bytes of the last response that are not in the writer's buffer. */
+  int getColdBytes() {
+    return coldBytes;
+  }
+
+  /** Adds the last response's cold records to {@code output}. Needs no lock. */
+  void transferColdRecords(ResponseOutput output) {
+    if (!coldRecords.isEmpty()) {
+      output.insertBytes(coldRecords);
+      coldRecords.clear();
+    }
+  }
+
+  /** Releases the cold records of a response that is not sent. Needs no lock. */
+  void releaseColdRecords() {
+    coldRecords.forEach(insertion -> insertion.bytes().release());
+    coldRecords.clear();
+  }
+
   int getErrorCount() {
     return errorCount;
   }
@@ -62,6 +91,7 @@ final class FetchResponseWriter {
       List<FetchEntry> candidates,
       int maxBytes) {
     recordBytes = 0;
+    coldBytes = 0;
     errorCount = 0;
     truncated = false;
     ByteBuf buffer = writer.getBuffer();
@@ -93,6 +123,7 @@ final class FetchResponseWriter {
     writer.setLength(topicCountIndex, topicCount);
     hints.writeResponseTags(writer);
     writer.endResponse(startIndex);
+    buffer.setInt(startIndex, buffer.getInt(startIndex) + coldBytes);
   }
 
   /** Returns whether the entry is part of the response. */
@@ -166,13 +197,22 @@ final class FetchResponseWriter {
       WireWriter writer, FetchEntry entry, ReadResult result, int maxBytes, boolean allowOversize) {
     ByteBuf batches = result.batches();
     int sizeBytes = batches.readableBytes();
-    if (sizeBytes > maxBytes) {
+    if (coldBytes > 0 && coldBytes + sizeBytes > MAX_COLD_BYTES) {
+      sizeBytes = 0;
+    } else if (sizeBytes > maxBytes) {
       sizeBytes = allowOversize ? getPrefixSizeBytes(batches, maxBytes) : 0;
     }
     int lengthIndex =
         beginRecords(writer, sizeBytes > 0 ? result.abortedTransactions() : List.of());
-    writer.getBuffer().writeBytes(batches, batches.readerIndex(), sizeBytes);
-    endRecords(writer, entry, lengthIndex);
+    if (sizeBytes > 0) {
+      coldRecords.add(
+          new ResponseOutput.Insertion(
+              writer.getBuffer().writerIndex(),
+              batches.retainedSlice(batches.readerIndex(), sizeBytes)));
+      coldBytes += sizeBytes;
+    }
+    entry.recordBytes = sizeBytes;
+    writer.setLength(lengthIndex, sizeBytes);
     truncated = true;
   }
 

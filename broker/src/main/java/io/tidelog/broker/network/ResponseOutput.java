@@ -1,9 +1,12 @@
 package io.tidelog.broker.network;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.tidelog.broker.protocol.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * to the connection's event loop.
  */
 public final class ResponseOutput {
+  /** Bytes that belong before the byte at {@code index} of the writer's buffer. */
+  public record Insertion(int index, ByteBuf bytes) {}
+
   private final Channel channel;
   private final MemoryBudget memory;
   private final Runnable onDrained;
@@ -34,6 +40,19 @@ public final class ResponseOutput {
     }
     writer.wrap(buffer, flexible);
     return writer;
+  }
+
+  /**
+   * Completes the collected responses with {@code insertions}, which are in index order, without a
+   * copy. Takes ownership of their bytes.
+   */
+  public void insertBytes(List<Insertion> insertions) {
+    ByteBuf collected = requireNonNull(buffer);
+    for (Insertion insertion : insertions) {
+      queueWrite(collected.readRetainedSlice(insertion.index() - collected.readerIndex()));
+      queueWrite(insertion.bytes());
+    }
+    queueBuffer();
   }
 
   /** Appends a complete response without a copy, and takes ownership of it. */
