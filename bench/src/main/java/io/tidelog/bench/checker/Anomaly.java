@@ -34,8 +34,12 @@ public enum Anomaly {
   WRONG_COMMITTED_OFFSET,
   /** The latest offset is below one that was already visible, or beyond the log. */
   WRONG_END_OFFSET,
-  /** Records were deleted without a request, or reappeared after one. */
+  /** Records were deleted without a request or before their retention, or reappeared. */
   WRONG_START_OFFSET,
+  /** Key compaction removed a key's last record, or left an older one after its tombstone. */
+  WRONG_COMPACTION,
+  /** Moving the partitions transferred a large part of their records. */
+  COPIED_HISTORY,
   /** A send took over 5 seconds or failed, with moves but no fault. */
   SLOW_MOVE,
   /** A client reported an error that no tolerated fault may cause, such as an offset reset. */

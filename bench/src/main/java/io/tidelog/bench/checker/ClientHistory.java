@@ -10,9 +10,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The events of one run, in the order in which they ended. Thread-safe. */
 public final class ClientHistory {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientHistory.class);
+
   private final long originNs = System.nanoTime();
   private final List<Event> events = new ArrayList<>();
 
@@ -26,11 +30,21 @@ public final class ClientHistory {
   }
 
   public void addFailure(Anomaly anomaly, String description) {
+    LOG.error("{}: {}", anomaly, description);
     addEvent(new Event.Failure(anomaly, description, getTimeNs()));
   }
 
   public synchronized <T extends Event> List<T> getEvents(Class<T> type) {
     return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  /** Returns the size of the values in the final reads. */
+  long countStoredBytes() {
+    return getEvents(Event.FinalRead.class).stream()
+        .filter(read -> !read.committedOnly())
+        .flatMap(read -> read.entries().stream())
+        .mapToLong(entry -> Values.createValue(entry.valueId()).length)
+        .sum();
   }
 
   /** Writes one line of text per event, compressed with gzip. */

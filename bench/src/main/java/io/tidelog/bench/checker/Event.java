@@ -85,6 +85,18 @@ public sealed interface Event {
       TopicPartition partition, long beforeOffset, long startNs, long endNs, Outcome outcome)
       implements Event {}
 
+  /** Declares that a partition keeps only the last record of each key. */
+  record KeyCompaction(TopicPartition partition) implements Event {}
+
+  /** Declares a partition's retention.bytes. */
+  record SizeLimit(TopicPartition partition, long sizeBytes) implements Event {}
+
+  /** A change of retention.ms, after which records up to {@code maxValueId} may be deleted. */
+  record Expiration(TopicPartition partition, long maxValueId, long startNs) implements Event {}
+
+  /** A move of all partitions after the final reads, and the bytes that brokers received. */
+  record IdleMove(int partitionCount, long receivedBytes) implements Event {}
+
   /** A whole partition, read by a new consumer after the faults and the writes have ended. */
   record FinalRead(
       TopicPartition partition,

@@ -3,15 +3,19 @@ package io.tidelog.bench.checker;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tidelog.bench.checker.Event.Deletion;
+import io.tidelog.bench.checker.Event.Expiration;
 import io.tidelog.bench.checker.Event.Failure;
 import io.tidelog.bench.checker.Event.FaultFreePeriod;
 import io.tidelog.bench.checker.Event.FinalRead;
+import io.tidelog.bench.checker.Event.IdleMove;
+import io.tidelog.bench.checker.Event.KeyCompaction;
 import io.tidelog.bench.checker.Event.OffsetCommit;
 import io.tidelog.bench.checker.Event.OffsetFetch;
 import io.tidelog.bench.checker.Event.OffsetQuery;
 import io.tidelog.bench.checker.Event.Outcome;
 import io.tidelog.bench.checker.Event.Poll;
 import io.tidelog.bench.checker.Event.Send;
+import io.tidelog.bench.checker.Event.SizeLimit;
 import io.tidelog.bench.checker.Event.Subscription;
 import io.tidelog.bench.checker.Event.Transaction;
 import java.util.ArrayList;
@@ -29,11 +33,18 @@ public final class HistoryChecker {
 
   private static final long MAX_MOVE_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A move may transfer producer state and heartbeats, which are far below this share. */
+  private static final double MAX_MOVED_HISTORY_RATIO = 0.25;
+
   private final ClientHistory history;
   private final Violations violations = new Violations();
+  private final Map<Long, Transaction> transactionsById;
 
   private HistoryChecker(ClientHistory history) {
     this.history = history;
+    transactionsById =
+        history.getEvents(Transaction.class).stream()
+            .collect(Collectors.toMap(Transaction::transactionId, transaction -> transaction));
   }
 
   public static Violations checkHistory(ClientHistory history) {
@@ -45,12 +56,14 @@ public final class HistoryChecker {
     checker.checkLogs(checker.createLogs());
     checker.checkCommittedOffsets();
     checker.checkMoveDelays();
+    checker.checkMoveTraffic();
     return checker.violations;
   }
 
   private List<ObservedLog> createLogs() {
     var pollsByPartition = groupEvents(Poll.class, Poll::partition);
     var readsByPartition = groupEvents(FinalRead.class, FinalRead::partition);
+    var compactedPartitions = groupEvents(KeyCompaction.class, KeyCompaction::partition).keySet();
     var logs = new ArrayList<ObservedLog>();
     groupEvents(Send.class, Send::partition)
         .forEach(
@@ -65,6 +78,9 @@ public final class HistoryChecker {
                     Anomaly.NO_PROGRESS,
                     "%s could not be read to its end, so it is unchecked",
                     partition);
+              } else if (compactedPartitions.contains(partition)) {
+                new CompactionChecks(committedRead, sends, transactionsById, violations)
+                    .runChecks();
               } else {
                 logs.add(
                     ObservedLog.create(
@@ -79,27 +95,38 @@ public final class HistoryChecker {
 
   private void checkLogs(List<ObservedLog> logs) {
     var queriesByPartition = groupEvents(OffsetQuery.class, OffsetQuery::partition);
-    var deletionsByPartition = groupEvents(Deletion.class, Deletion::partition);
     List<Subscription> subscriptions = history.getEvents(Subscription.class);
     for (ObservedLog log : logs) {
       new WriteChecks(log, violations).runChecks();
       var readChecks = new ReadChecks(log, violations);
       readChecks.checkPolls();
       readChecks.checkOffsetQueries(
-          queriesByPartition.getOrDefault(log.partition(), List.of()),
-          deletionsByPartition.getOrDefault(log.partition(), List.of()));
+          queriesByPartition.getOrDefault(log.partition(), List.of()), listDeletions(log));
       subscriptions.stream()
           .filter(subscription -> subscription.partitions().contains(log.partition()))
           .map(Subscription::reader)
           .distinct()
           .forEach(readChecks::checkSubscriberSawEverything);
     }
-    new TransactionChecks(
-            logs,
-            history.getEvents(Transaction.class).stream()
-                .collect(Collectors.toMap(Transaction::transactionId, transaction -> transaction)),
-            violations)
-        .runChecks();
+    new TransactionChecks(logs, transactionsById, violations).runChecks();
+  }
+
+  /** Returns the requested deletions of a partition, and those that its retention allows. */
+  private List<Deletion> listDeletions(ObservedLog log) {
+    var bounds = new RetentionBounds(log);
+    var deletions = new ArrayList<Deletion>();
+    for (Event event : history.getEvents(Event.class)) {
+      switch (event) {
+        case Deletion deletion when deletion.partition().equals(log.partition()) ->
+            deletions.add(deletion);
+        case SizeLimit limit when limit.partition().equals(log.partition()) ->
+            deletions.addAll(bounds.listDeletions(limit));
+        case Expiration expiration when expiration.partition().equals(log.partition()) ->
+            deletions.add(bounds.toDeletion(expiration));
+        default -> {}
+      }
+    }
+    return deletions;
   }
 
   /** A fetch must return a commit that no other had certainly replaced when the fetch began. */
@@ -142,6 +169,15 @@ public final class HistoryChecker {
                 }
               }
             });
+  }
+
+  private void checkMoveTraffic() {
+    for (IdleMove move : history.getEvents(IdleMove.class)) {
+      long storedBytes = history.countStoredBytes();
+      if ((double) move.receivedBytes() > MAX_MOVED_HISTORY_RATIO * (double) storedBytes) {
+        violations.addViolation(Anomaly.COPIED_HISTORY, "%s of storedBytes=%d", move, storedBytes);
+      }
+    }
   }
 
   private void checkMoveDelays() {

@@ -60,6 +60,8 @@ public final class HistoryReport {
         Transactions: %s
         Offset commits: %s
         Offset fetches: %d, offset queries: %d, deletions: %d
+        Records in the final logs: %d, with %d bytes of values
+        %s\
         """,
         TimeUnit.NANOSECONDS.toSeconds(history.getTimeNs()),
         faults.size(),
@@ -71,7 +73,21 @@ public final class HistoryReport {
         countBy(history.getEvents(OffsetCommit.class), OffsetCommit::outcome),
         history.getEvents(OffsetFetch.class).size(),
         history.getEvents(OffsetQuery.class).size(),
-        history.getEvents(Deletion.class).size());
+        history.getEvents(Deletion.class).size(),
+        history.getEvents(Event.FinalRead.class).stream()
+            .filter(read -> !read.committedOnly())
+            .mapToLong(read -> read.entries().size())
+            .sum(),
+        history.countStoredBytes(),
+        history.getEvents(Event.IdleMove.class).stream()
+            .map(
+                move ->
+                    "Brokers received "
+                        + move.receivedBytes()
+                        + " bytes while all "
+                        + move.partitionCount()
+                        + " partitions moved\n")
+            .collect(Collectors.joining()));
   }
 
   private static <T, K extends Comparable<K>> Map<K, Long> countBy(

@@ -328,4 +328,91 @@ class HistoryCheckerTest {
     history.addFailure(CLIENT_ERROR, "OffsetOutOfRangeException");
     assertAnomalies(NO_PROGRESS, NODE_CRASH, CLIENT_ERROR);
   }
+
+  @Test
+  void acceptsSizeRetentionThatKeepsTheLimit() {
+    addLogWithoutFirstRecord();
+    history.addEvent(new Event.SizeLimit(PARTITION, Values.createValue(101).length));
+    assertAnomalies();
+  }
+
+  @Test
+  void detectsSizeRetentionBelowTheLimit() {
+    addLogWithoutFirstRecord();
+    int maxRetainedBytes =
+        Values.createValue(101).length + RetentionBounds.MAX_RECORD_OVERHEAD_BYTES;
+    history.addEvent(new Event.SizeLimit(PARTITION, maxRetainedBytes + 1));
+    assertAnomalies(WRONG_START_OFFSET);
+  }
+
+  @Test
+  void acceptsDeletionOfExpiredRecord() {
+    addLogWithoutFirstRecord();
+    history.addEvent(new Event.Expiration(PARTITION, 100, 20));
+    assertAnomalies();
+  }
+
+  @Test
+  void detectsDeletionOfUnexpiredRecord() {
+    addLogWithoutFirstRecord();
+    history.addEvent(new Event.Expiration(PARTITION, 99, 20));
+    assertAnomalies(WRONG_START_OFFSET);
+  }
+
+  private void addLogWithoutFirstRecord() {
+    addSend(100, SUCCEEDED, 0);
+    addSend(101, SUCCEEDED, 1);
+    addFinalLog(1, 101);
+  }
+
+  @Test
+  void acceptsCompactionToLastRecordsWithoutTombstone() {
+    addCompactedLog(1, 108);
+    assertAnomalies();
+  }
+
+  @Test
+  void detectsCompactionOfLastRecord() {
+    addCompactedLog(0, 100);
+    assertAnomalies(Anomaly.WRONG_COMPACTION);
+  }
+
+  @Test
+  void detectsRecordThatOutlivesItsTombstone() {
+    addCompactedLog(1, 108, 2, 102);
+    assertAnomalies(Anomaly.WRONG_COMPACTION);
+  }
+
+  @Test
+  void detectsOffsetChangedByCompaction() {
+    addCompactedLog(2, 108);
+    assertAnomalies(DUPLICATE);
+  }
+
+  @Test
+  void detectsAbortedRecordThatReplacesCommittedOne() {
+    history.addEvent(new Send("producer", true, PARTITION, 116, 7, 0, 10, SUCCEEDED, 4));
+    history.addEvent(new Transaction(7, 50, FAILED));
+    addCompactedLog(4, 116);
+    assertAnomalies(ABORTED_READ);
+  }
+
+  /** The values 100, 108 and 116 share a key. 110 is the tombstone of 102. */
+  private void addCompactedLog(long... remainingOffsetsAndValues) {
+    history.addEvent(new Event.KeyCompaction(PARTITION));
+    addSend(100, SUCCEEDED, 0);
+    addSend(108, SUCCEEDED, 1);
+    addSend(102, SUCCEEDED, 2);
+    addSend(110, SUCCEEDED, 3);
+    addFinalLog(remainingOffsetsAndValues);
+  }
+
+  @Test
+  void detectsMoveThatTransfersTheRecords() {
+    addValidLog();
+    history.addEvent(new Event.IdleMove(1, history.countStoredBytes() / 10));
+    assertAnomalies();
+    history.addEvent(new Event.IdleMove(1, history.countStoredBytes()));
+    assertAnomalies(Anomaly.COPIED_HISTORY);
+  }
 }

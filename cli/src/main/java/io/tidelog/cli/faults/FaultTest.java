@@ -96,8 +96,8 @@ final class FaultTest {
       Workload workload = Workload.start(cluster.getBootstrap(), history, options);
       BooleanSupplier unfinished =
           () -> faultCount.get() < minFaultCount || history.getTimeNs() < minDuration.toNanos();
+      boolean recovered = waitForRecovery(workload);
       try (var ownershipChanges = new OwnershipChanges(cluster)) {
-        boolean recovered = waitForRecovery(workload);
         ownershipChanges.start(seeds);
         runFaultFreePeriod();
         while (recovered && unfinished.getAsBoolean()) {
@@ -116,9 +116,23 @@ final class FaultTest {
               (double) (history.getTimeNs() - healTimeNs) / 1e9);
         }
       }
+      if (recovered) {
+        workload.waitForCleanup();
+      }
       workload.finishRun();
+      if (recovered) {
+        measureIdleMove();
+      }
     }
     return history;
+  }
+
+  private void measureIdleMove() {
+    try {
+      new IdleMove(cluster, history).moveAllPartitions();
+    } catch (OperationException e) {
+      history.addFailure(Anomaly.NO_PROGRESS, e + "; " + describeCluster());
+    }
   }
 
   private void runFaultFreePeriod() throws InterruptedException {

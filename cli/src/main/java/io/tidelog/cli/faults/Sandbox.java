@@ -1,5 +1,6 @@
 package io.tidelog.cli.faults;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cli.admin.OperationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,8 +62,9 @@ final class Sandbox {
     runCommand("mount", "-t", "tmpfs", "tmpfs", Files.createDirectories(directory));
   }
 
-  /** Runs a command, and throws OperationException with its output unless it succeeds. */
-  static void runCommand(Object... words) {
+  /** Runs a command and returns its output. Throws OperationException unless it succeeds. */
+  @CanIgnoreReturnValue
+  static String runCommand(Object... words) {
     List<String> command = Arrays.stream(words).map(Object::toString).toList();
     try {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
@@ -71,6 +73,7 @@ final class Sandbox {
         throw new OperationException(
             "`" + String.join(" ", command) + "` failed: " + output.strip());
       }
+      return output;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -62,6 +62,13 @@ final class VirtualNetwork {
     return () -> rules.forEach(rule -> runIp("-n " + ROUTER + " rule delete " + rule));
   }
 
+  long countReceivedBytes(String host) {
+    return Long.parseLong(
+        Sandbox.runCommand(
+                "ip", "netns", "exec", host, "cat", "/sys/class/net/eth0/statistics/rx_bytes")
+            .strip());
+  }
+
   private String getAddress(String host) {
     return requireNonNull(addressesByHost.get(host));
   }

@@ -8,12 +8,15 @@ import io.tidelog.bench.checker.Event.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -22,6 +25,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 
@@ -40,13 +44,16 @@ final class AdminOperations implements AutoCloseable {
   }
 
   /** Returns whether the topic is known to exist. */
-  boolean createTopic(String name, int partitionCount) throws InterruptedException {
+  boolean createTopic(List<TopicPartition> partitions, Map<String, String> configs)
+      throws InterruptedException {
+    var topic =
+        new NewTopic(
+            partitions.getFirst().topic(), Optional.of(partitions.size()), Optional.empty());
+    var allConfigs = new HashMap<>(configs);
+    // By default a broker whose clock is an hour behind rejects records for good, as in Kafka 4.
+    allConfigs.put("message.timestamp.after.max.ms", String.valueOf(Long.MAX_VALUE));
     try {
-      return awaitSuccess(
-          admin
-              .createTopics(
-                  List.of(new NewTopic(name, Optional.of(partitionCount), Optional.empty())))
-              .all());
+      return awaitSuccess(admin.createTopics(List.of(topic.configs(allConfigs))).all());
     } catch (TopicExistsException _) {
       return true;
     }
@@ -55,6 +62,13 @@ final class AdminOperations implements AutoCloseable {
   /** Makes one attempt. */
   void deleteTopics(Collection<String> names) throws InterruptedException {
     var _ = awaitSuccess(admin.deleteTopics(names).all());
+  }
+
+  /** Makes one attempt. */
+  void setTopicConfig(String topic, String key, String value) throws InterruptedException {
+    var change = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var _ = awaitSuccess(admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all());
   }
 
   /** Commits offset 0 for every partition, so that a consumer never has a reason to reset. */

@@ -95,7 +95,7 @@ final class JavaConsumer implements ConsumerClient {
       entries
           .computeIfAbsent(
               new TopicPartition(record.topic(), record.partition()), _ -> new ArrayList<>())
-          .add(new Entry(record.offset(), Values.parseValueId(record.value())));
+          .add(new Entry(record.offset(), RecordFormat.parseValueId(record)));
     }
     return entries;
   }

@@ -4,19 +4,24 @@ import io.tidelog.bench.checker.Event.Outcome;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Kafka's Java producer. */
-final class JavaProducer implements ProducerClient {
+class JavaProducer implements ProducerClient {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
 
   private final KafkaProducer<byte[], byte[]> producer;
+  private final RecordFormat format;
   private final boolean idempotent;
 
   JavaProducer(Map<String, Object> config) {
+    this(config, RecordFormat.PLAIN);
+  }
+
+  JavaProducer(Map<String, Object> config, RecordFormat format) {
+    this.format = format;
     producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
     idempotent = !config.containsKey("retries");
   }
@@ -34,8 +39,7 @@ final class JavaProducer implements ProducerClient {
   public void sendRecord(TopicPartition partition, long valueId, Callback callback) {
     var _ =
         producer.send(
-            new ProducerRecord<>(
-                partition.topic(), partition.partition(), null, Values.createValue(valueId)),
+            format.createRecord(partition, valueId),
             (metadata, error) -> {
               if (error == null) {
                 callback.onCompletion(Outcome.SUCCEEDED, metadata.offset(), null);

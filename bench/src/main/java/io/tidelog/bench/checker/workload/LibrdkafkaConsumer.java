@@ -2,6 +2,7 @@ package io.tidelog.bench.checker.workload;
 
 import io.tidelog.bench.checker.Anomaly;
 import io.tidelog.bench.checker.Event.Entry;
+import io.tidelog.bench.checker.Values;
 import io.tidelog.bench.client.Librdkafka;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;

@@ -3,18 +3,19 @@ package io.tidelog.bench.checker.workload;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.bench.checker.Event.Outcome;
+import io.tidelog.bench.checker.Values;
 import io.tidelog.bench.client.Librdkafka;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 
 /** An idempotent librdkafka producer. Confined to one thread. */
-final class LibrdkafkaProducer implements ProducerClient {
-  private static final long CLOSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
+class LibrdkafkaProducer implements ProducerClient {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
 
   private final Librdkafka library;
   private final MemorySegment client;
@@ -22,26 +23,32 @@ final class LibrdkafkaProducer implements ProducerClient {
   private final Map<String, MemorySegment> topicsByName = new HashMap<>();
   private final Map<Long, Callback> callbacksByValueId = new HashMap<>();
 
-  LibrdkafkaProducer(WorkloadContext context, String clientId, Librdkafka library) {
+  LibrdkafkaProducer(
+      WorkloadContext context, String clientId, Librdkafka library, Map<String, ?> overrides) {
     this.library = library;
+    var config =
+        context.createConfig(
+            clientId,
+            Map.of(
+                "enable.idempotence",
+                true,
+                "compression.type",
+                "lz4",
+                "socket.timeout.ms",
+                WorkloadContext.REQUEST_TIMEOUT_MS,
+                "reconnect.backoff.max.ms",
+                1000,
+                "log_level",
+                2));
+    config.putAll(overrides);
     client =
         library.createClient(
-            false,
-            Librdkafka.EVENT_DELIVERY_REPORT | Librdkafka.EVENT_ERROR,
-            context.createConfig(
-                clientId,
-                Map.of(
-                    "enable.idempotence",
-                    true,
-                    "compression.type",
-                    "lz4",
-                    "socket.timeout.ms",
-                    WorkloadContext.REQUEST_TIMEOUT_MS,
-                    "reconnect.backoff.max.ms",
-                    1000,
-                    "log_level",
-                    2)));
+            false, Librdkafka.EVENT_DELIVERY_REPORT | Librdkafka.EVENT_ERROR, config);
     queue = library.callPointer("queue_get_main", client);
+  }
+
+  MemorySegment getHandle() {
+    return client;
   }
 
   @Override
@@ -97,12 +104,22 @@ final class LibrdkafkaProducer implements ProducerClient {
     }
   }
 
-  @Override
-  public void close() {
+  /** Returns whether every send has completed within {@code timeout}. */
+  boolean waitForCallbacks(Duration timeout) {
     long startNs = System.nanoTime();
-    while (!callbacksByValueId.isEmpty() && System.nanoTime() - startNs < CLOSE_TIMEOUT_NS) {
+    while (!callbacksByValueId.isEmpty() && System.nanoTime() - startNs < timeout.toNanos()) {
       var _ = library.pollEvent(queue, 100, this::handleEvent);
     }
+    return callbacksByValueId.isEmpty();
+  }
+
+  @Override
+  public void close() {
+    close(CLOSE_TIMEOUT);
+  }
+
+  void close(Duration timeout) {
+    var _ = waitForCallbacks(timeout);
     callbacksByValueId
         .values()
         .forEach(

@@ -1,16 +1,13 @@
 package io.tidelog.bench.checker.workload;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.bench.checker.Event.Outcome;
 import io.tidelog.bench.checker.Event.Send;
 import io.tidelog.bench.checker.Event.Transaction;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.apache.kafka.clients.CommonClientConfigs;
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -31,20 +28,21 @@ final class TransactionWriter implements Actor {
   private final WorkloadContext context;
   private final String name;
   private final Random random;
-  private final ConsumerGroupMetadata group;
-  private @Nullable JavaProducer client;
+  private final List<TopicPartition> partitions;
+  private final Supplier<TransactionClient> clientFactory;
+  private @Nullable TransactionClient client;
 
-  TransactionWriter(WorkloadContext context, String name, Random random) {
+  TransactionWriter(
+      WorkloadContext context,
+      String name,
+      List<TopicPartition> partitions,
+      Supplier<TransactionClient> clientFactory,
+      Random random) {
     this.context = context;
     this.name = name;
+    this.partitions = partitions;
+    this.clientFactory = clientFactory;
     this.random = random;
-    try (var consumer =
-        JavaConsumer.createKafkaConsumer(
-            context,
-            name,
-            Map.of(CommonClientConfigs.GROUP_ID_CONFIG, context.qualifyName(name)))) {
-      group = consumer.groupMetadata();
-    }
     context.reportProgress(name, 0);
   }
 
@@ -59,38 +57,29 @@ final class TransactionWriter implements Actor {
     }
   }
 
-  /** Also ends whatever transaction the previous producer left open. */
-  @CanIgnoreReturnValue
-  private JavaProducer initializeProducer() {
-    client =
-        new JavaProducer(
-            context.createConfig(
-                name,
-                Map.of("transactional.id", context.qualifyName(name), "max.block.ms", 15_000)));
-    client.getProducer().initTransactions();
+  private TransactionClient initializeProducer() {
+    client = clientFactory.get();
+    client.initTransactions();
     return client;
   }
 
-  private void runTransaction(JavaProducer producer) {
+  private void runTransaction(TransactionClient producer) {
     long transactionId = context.allocateValueId();
     long startNs = context.getTimeNs();
     TopicPartition offsetPartition = context.getPlainPartitions().getFirst();
     long commitRequestNs = Long.MAX_VALUE;
     Outcome outcome = Outcome.FAILED;
     try {
-      producer.getProducer().beginTransaction();
+      producer.beginTransaction();
       for (int count = 1 + random.nextInt(MAX_RECORD_COUNT); count > 0; count--) {
         sendRecord(producer, transactionId);
       }
-      producer
-          .getProducer()
-          .sendOffsetsToTransaction(
-              Map.of(offsetPartition, new OffsetAndMetadata(transactionId)), group);
+      producer.sendOffset(offsetPartition, transactionId);
       int percentile = random.nextInt(100);
       if (percentile < ABANDON_PERCENT) {
         abandonProducer();
       } else if (percentile < ABORT_PERCENT) {
-        producer.getProducer().abortTransaction();
+        producer.abortTransaction();
       } else {
         commitRequestNs = context.getTimeNs();
         outcome = Outcome.UNKNOWN;
@@ -99,29 +88,34 @@ final class TransactionWriter implements Actor {
     } finally {
       context.getHistory().addEvent(new Transaction(transactionId, commitRequestNs, outcome));
       context.addOffsetCommit(
-          group.groupId(), Map.of(offsetPartition, transactionId), startNs, outcome);
+          context.qualifyName(name), Map.of(offsetPartition, transactionId), startNs, outcome);
     }
     if (outcome == Outcome.SUCCEEDED) {
       context.reportProgress(name, transactionId);
     }
+    // A request that timed out may still arrive, so a new epoch must fence it (KAFKA-17754).
+    if (!producer.isEpochPerTransaction()
+        && TimeUnit.NANOSECONDS.toMillis(context.getTimeNs() - startNs)
+            >= WorkloadContext.REQUEST_TIMEOUT_MS) {
+      abandonProducer();
+    }
   }
 
   /** Throws if the outcome is unknown. */
-  private Outcome commitTransaction(JavaProducer producer) {
+  private Outcome commitTransaction(TransactionClient producer) {
     try {
-      producer.getProducer().commitTransaction();
+      producer.commitTransaction();
       return Outcome.SUCCEEDED;
     } catch (TimeoutException e) {
       throw e;
     } catch (KafkaException e) {
       LOG.info("{} aborts after {}", name, e.toString());
-      producer.getProducer().abortTransaction();
+      producer.abortTransaction();
       return Outcome.FAILED;
     }
   }
 
-  private void sendRecord(JavaProducer producer, long transactionId) {
-    List<TopicPartition> partitions = context.getTransactionalPartitions();
+  private void sendRecord(TransactionClient producer, long transactionId) {
     TopicPartition partition = partitions.get(random.nextInt(partitions.size()));
     long valueId = context.allocateValueId();
     long startNs = context.getTimeNs();
@@ -144,7 +138,7 @@ final class TransactionWriter implements Actor {
 
   private void abandonProducer() {
     if (client != null) {
-      client.getProducer().close(Duration.ZERO);
+      client.abandon();
       client = null;
     }
   }

@@ -3,34 +3,26 @@ package io.tidelog.bench.checker.workload;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.bench.checker.Anomaly;
 import io.tidelog.bench.checker.ClientHistory;
-import io.tidelog.bench.checker.Event.Entry;
 import io.tidelog.bench.checker.Event.FinalRead;
-import io.tidelog.bench.checker.Event.OffsetQuery;
 import io.tidelog.bench.checker.Event.Subscription;
 import io.tidelog.bench.client.Librdkafka;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.KafkaException;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /** Drives real Java and librdkafka clients against a cluster, and records what they observe. */
 public final class Workload {
-  private interface Condition {
-    boolean test() throws InterruptedException;
-  }
-
   /** How long a cluster without faults may take to resume any activity. */
   public static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
 
-  private static final List<String> TRANSACTION_WRITERS =
-      List.of("transactions-0", "transactions-1");
   private static final List<String> COMPRESSION_TYPES =
       List.of("none", "gzip", "snappy", "lz4", "zstd");
   private static final String TAIL_READER = "tail-reader";
@@ -42,6 +34,7 @@ public final class Workload {
   private final Librdkafka librdkafka;
   private final Random seeds;
   private final AdminOperations admin;
+  private final CleanupTopics cleanupTopics;
   private final ActorGroup writers;
   private final ActorGroup readers;
 
@@ -51,6 +44,7 @@ public final class Workload {
     context = new WorkloadContext(bootstrap, history);
     seeds = new Random(options.getSeed());
     admin = new AdminOperations(context);
+    cleanupTopics = new CleanupTopics(context, admin);
     writers = new ActorGroup(history);
     readers = new ActorGroup(history);
   }
@@ -63,6 +57,7 @@ public final class Workload {
     workload.startGroups();
     workload.startAssignedReaders();
     workload.startWriters(options.getRecordsPerSecond());
+    workload.startTransactionWriters();
     workload.startDeletions();
     return workload;
   }
@@ -70,7 +65,7 @@ public final class Workload {
   /** Waits until every client has completed new work on every partition, or records a failure. */
   public boolean waitForProgress() throws InterruptedException {
     long valueId = context.allocateValueId();
-    if (pollUntil(() -> context.listActivitiesBehind(valueId).isEmpty())) {
+    if (context.pollUntil(() -> context.listActivitiesBehind(valueId).isEmpty())) {
       return true;
     }
     history.addFailure(
@@ -82,26 +77,33 @@ public final class Workload {
     return false;
   }
 
+  /** Records a failure unless retention and key compaction remove records. */
+  public void waitForCleanup() throws InterruptedException {
+    if (!context.pollUntil(cleanupTopics::isCleaned)) {
+      history.addFailure(Anomaly.NO_PROGRESS, "retention or key compaction has removed nothing");
+    }
+  }
+
   /** Stops the writers, reads every partition again, lets the readers catch up, and stops them. */
   public void finishRun() throws InterruptedException {
     writers.stopActors(PROGRESS_TIMEOUT);
     Map<TopicPartition, Long> lastOffsets = new ConcurrentHashMap<>();
     var finalReaders = new ActorGroup(history);
-    for (TopicPartition partition : context.getAllPartitions()) {
+    for (TopicPartition partition : listCheckedPartitions()) {
       finalReaders.startLoop(
           "final-read-" + partition,
           () -> Thread.sleep(1),
           () -> {
-            readPartition(partition, false);
-            readPartition(partition, true)
-                .forEach(entry -> lastOffsets.put(partition, entry.offset()));
+            List<FinalRead> reads = new FinalReader(context, admin).readInBothModes(partition);
+            reads.forEach(history::addEvent);
+            reads.getLast().entries().forEach(entry -> lastOffsets.put(partition, entry.offset()));
           });
     }
     finalReaders.stopActors(PROGRESS_TIMEOUT.multipliedBy(3));
     List<Subscription> subscriptions = history.getEvents(Subscription.class);
     // The checker reports whatever a subscriber has still not received.
     var _ =
-        pollUntil(
+        context.pollUntil(
             () ->
                 subscriptions.stream()
                     .allMatch(
@@ -122,10 +124,15 @@ public final class Workload {
             context.getPlainPartitions(),
             context.getTrimmedPartitions(),
             context.getTransactionalPartitions())) {
-      waitUntil(
-          "the topics are created",
-          () -> admin.createTopic(partitions.getFirst().topic(), partitions.size()));
+      context.waitUntil("the topics are created", () -> admin.createTopic(partitions, Map.of()));
     }
+    context.waitUntil("the topics with a cleanup policy are created", cleanupTopics::createTopics);
+  }
+
+  private List<TopicPartition> listCheckedPartitions() {
+    return Stream.concat(
+            context.getAllPartitions().stream(), cleanupTopics.getAllPartitions().stream())
+        .toList();
   }
 
   private void startGroups() throws InterruptedException {
@@ -165,7 +172,7 @@ public final class Workload {
   @CanIgnoreReturnValue
   private String startOffsetFetches(String name) throws InterruptedException {
     String group = context.qualifyName(name);
-    waitUntil("group " + group + " has offsets", () -> admin.initializeGroup(group));
+    context.waitUntil("group " + group + " has offsets", () -> admin.initializeGroup(group));
     readers.startPeriodicTask(name + "-offsets", 100, () -> admin.fetchCommittedOffsets(group));
     return group;
   }
@@ -183,14 +190,16 @@ public final class Workload {
           name, new Replayer(context, name, committedOnly, TAIL_READER, createRandom()));
     }
     readers.startPeriodicTask(
-        "offset-queries", 100, () -> admin.queryOffsets(context.getAllPartitions()));
+        "offset-queries", 100, () -> admin.queryOffsets(listCheckedPartitions()));
   }
 
   private void startWriters(int recordsPerSecond) throws InterruptedException {
     int tenthRate = recordsPerSecond / 10;
     startWriter("java", new JavaProducer(context.createConfig("java", Map.of())), 4 * tenthRate);
     startWriter(
-        "librdkafka", new LibrdkafkaProducer(context, "librdkafka", librdkafka), 4 * tenthRate);
+        "librdkafka",
+        new LibrdkafkaProducer(context, "librdkafka", librdkafka, Map.of()),
+        4 * tenthRate);
     startWriter(
         "java-no-retries",
         new JavaProducer(
@@ -221,10 +230,40 @@ public final class Workload {
             }
           }
         });
-    for (String name : TRANSACTION_WRITERS) {
-      startOffsetFetches(name);
-      writers.startActor(name, new TransactionWriter(context, name, createRandom()));
-    }
+    List<TopicPartition> cleanedPartitions = cleanupTopics.getAllPartitions();
+    context.expectProgress("keyed", cleanedPartitions);
+    var keyedClient = new JavaProducer(context.createConfig("keyed", Map.of()), RecordFormat.KEYED);
+    writers.startActor(
+        "keyed-writer",
+        new RecordWriter(
+            context, "keyed", keyedClient, cleanedPartitions, 2 * tenthRate, createRandom()));
+  }
+
+  private void startTransactionWriters() throws InterruptedException {
+    List<TopicPartition> partitions = context.getTransactionalPartitions();
+    startJavaTransactions("transactions-0", partitions, RecordFormat.PLAIN);
+    startJavaTransactions("transactions-1", partitions, RecordFormat.PLAIN);
+    startJavaTransactions(
+        "keyed-transactions", cleanupTopics.getCompactedPartitions(), RecordFormat.KEYED);
+    String name = "librdkafka-transactions";
+    startTransactions(
+        name, partitions, () -> new LibrdkafkaTransactionClient(context, name, librdkafka));
+  }
+
+  private void startJavaTransactions(
+      String name, List<TopicPartition> partitions, RecordFormat format)
+      throws InterruptedException {
+    var group = JavaTransactionClient.createGroupMetadata(context, name);
+    startTransactions(
+        name, partitions, () -> new JavaTransactionClient(context, name, group, format));
+  }
+
+  private void startTransactions(
+      String name, List<TopicPartition> partitions, Supplier<TransactionClient> clientFactory)
+      throws InterruptedException {
+    startOffsetFetches(name);
+    writers.startActor(
+        name, new TransactionWriter(context, name, partitions, clientFactory, createRandom()));
   }
 
   private void startWriter(String name, ProducerClient client, int recordsPerSecond) {
@@ -241,6 +280,7 @@ public final class Workload {
   }
 
   private void startDeletions() {
+    writers.startPeriodicTask("expiration", 2000, cleanupTopics::expireRecords);
     for (TopicPartition partition : context.getTrimmedPartitions()) {
       writers.startPeriodicTask(
           "trim-" + partition,
@@ -258,9 +298,10 @@ public final class Workload {
         "temporary-topics",
         1000,
         () -> {
-          var partition =
-              new TopicPartition(context.qualifyName("temporary-" + context.allocateValueId()), 0);
-          if (admin.createTopic(partition.topic(), 2)) {
+          List<TopicPartition> partitions =
+              context.createPartitions("temporary-" + context.allocateValueId(), 2);
+          TopicPartition partition = partitions.getFirst();
+          if (admin.createTopic(partitions, Map.of())) {
             try (var client = new JavaProducer(context.createConfig("temporary", Map.of()))) {
               IntStream.range(0, 200)
                   .forEach(valueId -> client.sendRecord(partition, valueId, (_, _, _) -> {}));
@@ -271,52 +312,7 @@ public final class Workload {
         });
   }
 
-  @CanIgnoreReturnValue
-  private List<Entry> readPartition(TopicPartition partition, boolean committedOnly)
-      throws InterruptedException {
-    var queries = new ArrayList<OffsetQuery>();
-    waitUntil(
-        partition + " reports its offsets",
-        () -> queries.addAll(admin.queryOffsets(List.of(partition))));
-    OffsetQuery bounds = queries.getFirst();
-    var entries = new ArrayList<Entry>();
-    try (JavaConsumer consumer =
-        JavaConsumer.createUnassigned(context, "final-read", committedOnly)) {
-      consumer.assignPositions(Map.of(partition, bounds.earliestOffset()));
-      for (long deadlineNs = history.getTimeNs() + PROGRESS_TIMEOUT.toNanos();
-          consumer.getPosition(partition) < bounds.latestOffset(); ) {
-        if (history.getTimeNs() > deadlineNs) {
-          throw new KafkaException(
-              "The read of %s with committedOnly=%s stopped at position=%d"
-                  .formatted(bounds, committedOnly, consumer.getPosition(partition)));
-        }
-        entries.addAll(consumer.pollRecords().getOrDefault(partition, List.of()));
-      }
-    }
-    history.addEvent(
-        new FinalRead(
-            partition, committedOnly, bounds.earliestOffset(), bounds.latestOffset(), entries));
-    return entries;
-  }
-
   private Random createRandom() {
     return new Random(seeds.nextLong());
-  }
-
-  private void waitUntil(String description, Condition condition) throws InterruptedException {
-    if (!pollUntil(condition)) {
-      throw new KafkaException("Timed out waiting until " + description);
-    }
-  }
-
-  private boolean pollUntil(Condition condition) throws InterruptedException {
-    long deadlineNs = history.getTimeNs() + PROGRESS_TIMEOUT.toNanos();
-    while (!condition.test()) {
-      if (history.getTimeNs() > deadlineNs) {
-        return false;
-      }
-      Thread.sleep(20);
-    }
-    return true;
   }
 }

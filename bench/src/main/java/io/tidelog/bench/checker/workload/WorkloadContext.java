@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** What the clients of one run share: its topics, its history and their progress. Thread-safe. */
@@ -24,7 +25,13 @@ final class WorkloadContext {
   static final int REQUEST_TIMEOUT_MS = 2000;
 
   static final int SESSION_TIMEOUT_MS = 6000;
+  static final int TRANSACTION_CALL_TIMEOUT_MS = 15_000;
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Something to wait for. */
+  interface Condition {
+    boolean test() throws InterruptedException;
+  }
 
   private record Reader(String name, TopicPartition partition) {}
 
@@ -155,12 +162,30 @@ final class WorkloadContext {
                 new OffsetCommit(group, partition, offset, startNs, endNs, outcome, resent)));
   }
 
+  /** Throws unless {@code condition} holds within the progress timeout. */
+  void waitUntil(String description, Condition condition) throws InterruptedException {
+    if (!pollUntil(condition)) {
+      throw new KafkaException("Timed out waiting until " + description);
+    }
+  }
+
+  boolean pollUntil(Condition condition) throws InterruptedException {
+    long deadlineNs = getTimeNs() + Workload.PROGRESS_TIMEOUT.toNanos();
+    while (!condition.test()) {
+      if (getTimeNs() > deadlineNs) {
+        return false;
+      }
+      Thread.sleep(20);
+    }
+    return true;
+  }
+
   private void updateExpectedProgress(String client, TopicPartition partition, long valueId) {
     progressByActivity.computeIfPresent(
         client + " " + partition, (_, previous) -> Math.max(previous, valueId));
   }
 
-  private List<TopicPartition> createPartitions(String topic, int count) {
+  List<TopicPartition> createPartitions(String topic, int count) {
     return IntStream.range(0, count)
         .mapToObj(index -> new TopicPartition(qualifyName(topic), index))
         .toList();
