@@ -72,6 +72,11 @@ final class BatchAppender {
         if (earlierError != Errors.NONE) {
           return refuse(entry, earlierError);
         }
+        // After a leader change librdkafka can send a batch ahead of one that it is retrying, and
+        // before version 2.3 a sequence error is then fatal. Only a repeated gap gets that error.
+        if (leader.getLeaderEpoch() > 0 && !refusals.hasRefusal(entry)) {
+          return refuse(entry, Errors.NOT_ENOUGH_REPLICAS);
+        }
         entry.fail(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
       }
       case INVALID_PRODUCER_EPOCH -> entry.fail(Errors.INVALID_PRODUCER_EPOCH);

@@ -2,6 +2,7 @@ package io.tidelog.broker.produce;
 
 import org.agrona.collections.Long2ObjectHashMap;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The idempotent batches that one connection had refused with a retriable error. The batches that
@@ -31,15 +32,27 @@ final class RefusalHistory {
    * not higher than the last refused one is a retry, and clients retry from their oldest batch.
    */
   Errors findEarlierError(ProduceEntry entry) {
-    Refusal refusal =
-        refusalsByPartition.isEmpty() ? null : refusalsByPartition.get(entry.partitionId);
-    if (refusal == null
-        || refusal.producerId != entry.producerId
-        || refusal.producerEpoch != entry.producerEpoch) {
+    Refusal refusal = findRefusal(entry);
+    if (refusal == null) {
       return Errors.NONE;
     }
     // Sequences have 31 bits and wrap; the shift makes their difference signed.
     return (entry.baseSequence - refusal.lastSequence) << 1 > 0 ? refusal.error : Errors.NONE;
+  }
+
+  /** Returns whether the producer was refused since its last accepted batch for the partition. */
+  boolean hasRefusal(ProduceEntry entry) {
+    return findRefusal(entry) != null;
+  }
+
+  private @Nullable Refusal findRefusal(ProduceEntry entry) {
+    Refusal refusal =
+        refusalsByPartition.isEmpty() ? null : refusalsByPartition.get(entry.partitionId);
+    return refusal != null
+            && refusal.producerId == entry.producerId
+            && refusal.producerEpoch == entry.producerEpoch
+        ? refusal
+        : null;
   }
 
   void forgetPartition(ProduceEntry entry) {
