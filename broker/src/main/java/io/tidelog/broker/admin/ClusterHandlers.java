@@ -24,6 +24,7 @@ import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsPartition;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsResult;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeLogDirsRequest;
 
@@ -44,6 +45,10 @@ final class ClusterHandlers {
 
   CompletableFuture<DescribeClusterResponseData> describeCluster(KafkaRequest request) {
     DescribeClusterRequestData data = request.getBody(DescribeClusterRequest.class).data();
+    if (EndpointType.fromId(data.endpointType()) == EndpointType.UNKNOWN) {
+      throw Errors.UNSUPPORTED_ENDPOINT_TYPE.exception(
+          "Unsupported endpoint type " + data.endpointType());
+    }
     if (data.endpointType() != EndpointType.BROKER.id()) {
       throw new MismatchedEndpointTypeException(
           "This is a broker endpoint; the controllers do not speak the Kafka protocol.");

@@ -17,7 +17,8 @@ final class FetchEntry implements ServedPartition.Subscriber {
   /** Is -1 if the partition does not exist. */
   final long partitionId;
 
-  final WireTopic topic;
+  /** The latest version of the topic, so that a response lists its partitions together. */
+  WireTopic topic;
 
   long fetchOffset = -1;
   int maxBytes;
@@ -94,6 +95,10 @@ final class FetchEntry implements ServedPartition.Subscriber {
       coldRead.discard();
       coldRead = null;
     }
+  }
+
+  boolean isAwaitingOwnership() {
+    return ownershipCheck != null && !ownershipCheck.isDone();
   }
 
   boolean hasNewOffsets() {

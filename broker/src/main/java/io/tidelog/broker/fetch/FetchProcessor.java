@@ -28,6 +28,9 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   /** Each attempt to reach minBytes copies the available records, so attempts are spaced. */
   private static final long MAX_ATTEMPT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
+  /** How long a response waits for the WAL write that must precede OFFSET_OUT_OF_RANGE. */
+  private static final long OWNERSHIP_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final int ATTEMPTS_PER_WAIT = 8;
   private static final long COLD_RESULT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -39,6 +42,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private final FetchRequest request = new FetchRequest();
   private final FetchResponseWriter responseWriter;
   private Errors sessionError = Errors.NONE;
+  private long startNs;
   private long deadlineNs;
   private long nextAttemptNs;
   private long lastResponseNs = System.nanoTime();
@@ -69,6 +73,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
         reader,
         Math.min(service.maxResponseBytes, guard.getMaxResponseBytes()));
     long nowNs = System.nanoTime();
+    startNs = nowNs;
     deadlineNs =
         nowNs
             + TimeUnit.MILLISECONDS.toNanos(
@@ -174,6 +179,11 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
         writer, Errors.NONE, session.getSessionId(), session.getCandidates(), maxBytes);
     int recordBytes = responseWriter.getRecordBytes();
     boolean hasErrors = responseWriter.getErrorCount() > 0;
+    if ((expired || hasErrors || recordBytes > 0) && isOutOfRangeUndecided(nowNs)) {
+      session.setWakeUpOnChange(true);
+      connection.wakeUpAt(startNs + OWNERSHIP_WAIT_NS);
+      return false;
+    }
     if (expired
         || hasErrors
         || recordBytes >= request.minBytes
@@ -203,6 +213,10 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
       connection.wakeUpAt(deadlineNs);
     }
     return false;
+  }
+
+  private boolean isOutOfRangeUndecided(long nowNs) {
+    return responseWriter.isAwaitingOwnership() && nowNs - startNs < OWNERSHIP_WAIT_NS;
   }
 
   private void wakeUpAtNextAttempt() {

@@ -39,6 +39,7 @@ final class FetchResponseWriter {
   private int errorCount;
   private int throttleTimeIndex;
   private boolean truncated;
+  private boolean awaitingOwnership;
 
   FetchResponseWriter(FetchRequest request, FetchEvaluator evaluator, LeaderHints hints) {
     this.request = request;
@@ -74,6 +75,10 @@ final class FetchResponseWriter {
     coldRecords.clear();
   }
 
+  boolean isAwaitingOwnership() {
+    return awaitingOwnership;
+  }
+
   int getErrorCount() {
     return errorCount;
   }
@@ -94,6 +99,7 @@ final class FetchResponseWriter {
     coldBytes = 0;
     errorCount = 0;
     truncated = false;
+    awaitingOwnership = false;
     ByteBuf buffer = writer.getBuffer();
     int startIndex = writer.beginResponse(request.correlationId);
     throttleTimeIndex = buffer.writerIndex();
@@ -129,6 +135,7 @@ final class FetchResponseWriter {
   /** Returns whether the entry is part of the response. */
   private boolean writeEntry(WireWriter writer, FetchEntry entry, int maxBytes) {
     boolean hasRecords = evaluator.evaluateEntry(entry);
+    awaitingOwnership |= entry.isAwaitingOwnership();
     boolean required = request.isFull() || entry.error != Errors.NONE || entry.hasNewOffsets();
     if (!hasRecords && !required) {
       return false;

@@ -196,6 +196,7 @@ final class FetchSession {
         entries.put(entry.partitionId, entry);
       }
     }
+    entry.topic = topic;
     return entry;
   }
 

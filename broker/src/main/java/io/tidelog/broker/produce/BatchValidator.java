@@ -75,12 +75,12 @@ final class BatchValidator {
    */
   void validateBatch(ByteBuf buffer, int index, int sizeBytes, LogConfig config) {
     validateEnvelope(buffer, index, sizeBytes, config);
-    validateHeader(buffer, index);
     CompressionType compression = getCompressionType(buffer, index);
     if (compression == CompressionType.ZSTD && version < FIRST_ZSTD_VERSION) {
       throw new BatchRejectedException(
           Errors.UNSUPPORTED_COMPRESSION_TYPE, "zstd needs Produce version " + FIRST_ZSTD_VERSION);
     }
+    validateHeader(buffer, index);
     long maxTimestamp = validateRecords(buffer, index, sizeBytes, compression, config);
     short attributes = buffer.getShort(index + ATTRIBUTES_OFFSET);
     if (config.messageTimestampType == TimestampType.LOG_APPEND_TIME) {

@@ -54,11 +54,12 @@ final class RequestValidator {
   }
 
   private Errors checkDestination(ProduceRequest request, ProduceEntry entry) {
-    if (request.acks < -1 || request.acks > 1) {
-      return Errors.INVALID_REQUIRED_ACKS;
-    }
+
     if (entry.partitionId < 0) {
       return entry.topic.getUnknownPartitionError(log.getView(), request.version);
+    }
+    if (request.acks < -1 || request.acks > 1) {
+      return Errors.INVALID_REQUIRED_ACKS;
     }
     return entry.topic.isInternal() ? Errors.INVALID_TOPIC_EXCEPTION : Errors.NONE;
   }

@@ -10,8 +10,8 @@ import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.security.AccessControl;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -172,14 +172,8 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
       List<Errors> errors,
       Errors selected) {
     Q copy = copyMessage(getData(requestType));
-    Collection<I> items = getItems.apply(copy);
-    List<I> allItems = new ArrayList<>(items);
-    items.clear();
-    for (int index = 0; index < allItems.size(); index++) {
-      if (errors.get(index) == selected) {
-        items.add(allItems.get(index));
-      }
-    }
+    Iterator<Errors> itemErrors = errors.iterator();
+    getItems.apply(copy).removeIf(_ -> itemErrors.next() != selected);
     short version = request.getVersion();
     return AbstractRequest.parseRequest(
             request.body().apiKey(), version, MessageUtil.toByteBufferAccessor(copy, version))

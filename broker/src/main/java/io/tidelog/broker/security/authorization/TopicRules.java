@@ -3,6 +3,7 @@ package io.tidelog.broker.security.authorization;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for the APIs that act on topics. */
 final class TopicRules {
@@ -115,15 +117,24 @@ final class TopicRules {
         ? call.filterItems(
             DeleteTopicsRequestData.class,
             DeleteTopicsRequestData::topicNames,
-            name -> call.checkTopic(AclOperation.DELETE, name),
+            name -> checkDeletion(call, name, Uuid.ZERO_UUID),
             DeleteTopicsResponseData.class,
             DeleteTopicsResponseData::responses)
         : call.filterItems(
             DeleteTopicsRequestData.class,
             DeleteTopicsRequestData::topics,
-            topic -> call.checkTopic(AclOperation.DELETE, topic.name(), topic.topicId()),
+            topic -> checkDeletion(call, topic.name(), topic.topicId()),
             DeleteTopicsResponseData.class,
             DeleteTopicsResponseData::responses);
+  }
+
+  /** A client that may describe a topic also learns that it does not exist. */
+  private static Errors checkDeletion(Call call, @Nullable String name, Uuid topicId) {
+    return name != null
+            && !call.view().topicsByName().containsKey(name)
+            && call.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name)
+        ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+        : call.checkTopic(AclOperation.DELETE, name, topicId);
   }
 
   private static CompletableFuture<? extends ApiMessage> describeTopicPartitions(Call call) {

@@ -1,6 +1,7 @@
 package io.tidelog.broker.security.authorization;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.broker.control.TopicLookup;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -87,13 +88,16 @@ final class TransactionRules {
     Map<TopicPartition, Errors> errors = new HashMap<>();
     for (var topic : data.v3AndBelowTopics()) {
       Errors error = call.checkTopic(AclOperation.WRITE, topic.name());
-      topic
-          .partitions()
-          .forEach(
-              index ->
-                  errors.put(
-                      new TopicPartition(topic.name(), index),
-                      error == Errors.NONE ? Errors.OPERATION_NOT_ATTEMPTED : error));
+      for (int index : topic.partitions()) {
+        boolean exists =
+            TopicLookup.findPartitionId(call.view(), topic.name(), index)
+                != TopicLookup.NO_PARTITION;
+        errors.put(
+            new TopicPartition(topic.name(), index),
+            error != Errors.NONE
+                ? error
+                : exists ? Errors.OPERATION_NOT_ATTEMPTED : Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      }
     }
     return errors.containsValue(Errors.TOPIC_AUTHORIZATION_FAILED)
         ? CompletableFuture.completedFuture(
