@@ -76,10 +76,6 @@ final class BatchValidator {
   void validateBatch(ByteBuf buffer, int index, int sizeBytes, LogConfig config) {
     validateEnvelope(buffer, index, sizeBytes, config);
     CompressionType compression = getCompressionType(buffer, index);
-    if (compression == CompressionType.ZSTD && version < FIRST_ZSTD_VERSION) {
-      throw new BatchRejectedException(
-          Errors.UNSUPPORTED_COMPRESSION_TYPE, "zstd needs Produce version " + FIRST_ZSTD_VERSION);
-    }
     validateHeader(buffer, index);
     long maxTimestamp = validateRecords(buffer, index, sizeBytes, compression, config);
     short attributes = buffer.getShort(index + ATTRIBUTES_OFFSET);
@@ -136,6 +132,10 @@ final class BatchValidator {
               + sizeBytes
               + " bytes start with a batch of "
               + declaredBytes);
+    }
+    if (version < FIRST_ZSTD_VERSION && getCompressionType(buffer, index) == CompressionType.ZSTD) {
+      throw new BatchRejectedException(
+          Errors.UNSUPPORTED_COMPRESSION_TYPE, "zstd needs Produce version " + FIRST_ZSTD_VERSION);
     }
     checkSize(sizeBytes, config);
     if (computeChecksum(buffer, index, sizeBytes)

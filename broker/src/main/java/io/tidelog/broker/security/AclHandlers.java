@@ -134,8 +134,8 @@ final class AclHandlers {
   /** The constructors of AclBinding have already refused the values that only filters may have. */
   private static AclBinding validateAcl(AclBinding acl) {
     ResourcePattern resource = acl.pattern();
-    if (resource.name().isEmpty()) {
-      throw new IllegalArgumentException("The resource name must not be empty");
+    if (resource.name().isEmpty() || acl.entry().host().isEmpty()) {
+      throw new IllegalArgumentException("The resource name and the host must not be empty");
     }
     if (resource.resourceType() == ResourceType.CLUSTER
         && !resource.name().equals(Resource.CLUSTER_NAME)) {

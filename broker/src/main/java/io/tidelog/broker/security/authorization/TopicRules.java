@@ -47,12 +47,14 @@ final class TopicRules {
     rules.put(
         ApiKeys.OFFSET_FOR_LEADER_EPOCH,
         call ->
-            call.filterItems(
-                OffsetForLeaderEpochRequestData.class,
-                OffsetForLeaderEpochRequestData::topics,
-                topic -> call.checkTopic(AclOperation.DESCRIBE, topic.topic()),
-                OffsetForLeaderEpochResponseData.class,
-                OffsetForLeaderEpochResponseData::topics));
+            call.isAllowedOnCluster(AclOperation.CLUSTER_ACTION)
+                ? call.callHandler()
+                : call.filterItems(
+                    OffsetForLeaderEpochRequestData.class,
+                    OffsetForLeaderEpochRequestData::topics,
+                    topic -> call.checkTopic(AclOperation.DESCRIBE, topic.topic()),
+                    OffsetForLeaderEpochResponseData.class,
+                    OffsetForLeaderEpochResponseData::topics));
     rules.put(
         ApiKeys.CREATE_PARTITIONS,
         call ->
