@@ -2,7 +2,8 @@
 FROM eclipse-temurin:25-jre
 COPY tidelog /opt/tidelog/tidelog
 COPY lib /opt/tidelog/lib
-RUN ln -s /opt/tidelog/tidelog /usr/local/bin/tidelog && install -d -o 10001 -g 10001 /var/lib/tidelog
+RUN ln -s /opt/tidelog/tidelog /usr/local/bin/tidelog && tidelog optimize \
+    && install -d -o 10001 -g 10001 /var/lib/tidelog
 USER 10001:10001
 WORKDIR /var/lib/tidelog
 # By default glibc keeps up to eight arenas per core, each with its own freed memory.

@@ -1,5 +1,7 @@
 package io.tidelog.cli;
 
+import io.tidelog.cli.node.OptimizeCommand;
+import picocli.CommandLine.Model.CommandSpec;
 import io.tidelog.bench.BenchException;
 import io.tidelog.bench.checker.CheckCommand;
 import io.tidelog.cli.admin.OperationException;
@@ -54,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ConsoleCommand.class,
       BenchCommand.class,
       DemoCommand.class,
+      OptimizeCommand.class,
       SettingsReference.class
     },
     exitCodeListHeading = "%nExit codes:%n",
@@ -74,19 +77,40 @@ public final class TidelogCommand {
 
   public static void main(String[] arguments) {
     System.getProperties().putIfAbsent(LOG_LEVEL_PROPERTY, "warn");
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments.length > 0 ? arguments[0] : "").execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
-    var commandLine = new CommandLine(new TidelogCommand());
-    for (Role role : List.of(Role.values()).reversed()) {
-      var nodeCommand = new CommandLine(new NodeCommand(role));
-      nodeCommand
-          .getCommandSpec()
-          .usageMessage()
-          .description("Runs one " + role.toString().replace('-', ' ') + " in the foreground.");
-      commandLine.addSubcommand(role.toString(), nodeCommand);
+  /** Builds only the command that {@code name} selects, if any: the whole tree takes 0.5 s of CPU. */
+  private static CommandLine createCommands(String name) {
+    var root = new CommandLine(CommandSpec.create().name("tidelog"));
+    for (Class<?> type : TidelogCommand.class.getAnnotation(Command.class).subcommands()) {
+      if (type.getAnnotation(Command.class).name().equals(name)) {
+        return root.addSubcommand(type);
+      }
     }
+    for (Role role : Role.values()) {
+      if (role.toString().equals(name)) {
+        return root.addSubcommand(name, createNodeCommand(role));
+      }
+    }
+    root = new CommandLine(new TidelogCommand());
+    for (Role role : List.of(Role.values()).reversed()) {
+      root.addSubcommand(role.toString(), createNodeCommand(role));
+    }
+    return root;
+  }
+
+  private static CommandLine createNodeCommand(Role role) {
+    var command = new CommandLine(new NodeCommand(role));
+    command
+        .getCommandSpec()
+        .usageMessage()
+        .description("Runs one " + role.toString().replace('-', ' ') + " in the foreground.");
+    return command;
+  }
+
+  private static CommandLine createCommandLine(String firstArgument) {
+    CommandLine commandLine = createCommands(firstArgument);
     addHelpOptions(commandLine);
     return commandLine
         .addSubcommand(new HelpCommand())

@@ -1,5 +1,11 @@
 package io.tidelog.cli.admin;
 
+import java.util.Optional;
+import java.util.stream.Collectors;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.controller.raft.RaftProtocol;
+import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
+import io.tidelog.controller.client.ControllerClientSettings;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.settings.Settings;
@@ -34,9 +40,11 @@ import java.util.function.Consumer;
  */
 public final class ClusterAdmin implements AutoCloseable {
   private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final long MEMBER_TIMEOUT_MS = 3000;
 
   private final EventLoopGroup group = Transport.createGroup("admin", 1);
   private final RpcControllerClient client;
+  private final Settings settings;
   private final Duration callTimeout;
   private ClusterView view = ClusterView.EMPTY;
 
@@ -46,6 +54,7 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** {@code callTimeout} limits how long each call waits for a controller leader's answer. */
   public ClusterAdmin(Settings settings, Duration callTimeout) {
+    this.settings = settings;
     this.callTimeout = callTimeout;
     client = new RpcControllerClient(settings, group.next());
   }
@@ -111,15 +120,55 @@ public final class ClusterAdmin implements AutoCloseable {
           }
           int remainingCount = activeIds.size() + listIds(brokers, Broker.Phase.DRAINING).size();
           reporter.report(
-              "Draining %d of %d brokers: %d partitions to move, %s to upload"
-                  .formatted(
-                      remainingCount,
-                      brokerIds.size(),
-                      brokers.stream().mapToInt(BrokerStatus::partitionCount).sum(),
-                      TextFormats.formatBytes(
-                          brokers.stream().mapToLong(BrokerStatus::unuploadedBytes).sum())));
+              "Draining %d of %d brokers: %s".formatted(remainingCount, brokerIds.size(), describeRemainingWork(brokers)));
           return remainingCount == 0;
         });
+  }
+
+  /** Returns the ids of the ACTIVE brokers, in ascending order. */
+  public List<Integer> listActiveBrokerIds() {
+    return listIds(describeCluster().brokers(), Broker.Phase.ACTIVE).stream().sorted().toList();
+  }
+
+  /** Drains a broker, and returns once it has registered again and accepts partitions. */
+  public void restartBroker(int brokerId, Duration timeout, Consumer<String> progress) {
+    long previousEpoch =
+        findBroker(brokerId)
+            .orElseThrow(() -> new OperationException("The cluster has no broker " + brokerId + "."))
+            .broker()
+            .brokerEpoch();
+    requestDrain(List.of(brokerId));
+    var reporter = new ProgressReporter(progress);
+    Polling.waitUntil(
+        "broker " + brokerId + " has drained and its process manager has started it again",
+        timeout,
+        () -> {
+          Optional<BrokerStatus> status = findBroker(brokerId);
+          reporter.report(
+              status
+                  .filter(current -> current.broker().phase() == Broker.Phase.DRAINING)
+                  .map(current -> "Draining: " + describeRemainingWork(List.of(current)))
+                  .orElse("Waiting for the new process"));
+          return status
+              .filter(current -> current.broker().brokerEpoch() > previousEpoch && current.hasOpenWal())
+              .isPresent();
+        });
+  }
+
+  /** Returns the status of each controller that answers, by node id. */
+  public Map<Integer, MemberStatus> describeControllers() {
+    try (var rpcClient = new RpcClient(group.next(), settings)) {
+      return settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES).stream()
+          .map(
+              address ->
+                  rpcClient
+                      .call(address, RaftProtocol.DESCRIBE_MEMBER, false, MEMBER_TIMEOUT_MS)
+                      .handle((status, _) -> Optional.ofNullable(status)))
+          .toList()
+          .stream()
+          .flatMap(call -> call.join().stream())
+          .collect(Collectors.toMap(MemberStatus::nodeId, status -> status, (first, _) -> first));
+    }
   }
 
   /** Assigns a partition to a broker, and returns its id at once. */
@@ -159,6 +208,19 @@ public final class ClusterAdmin implements AutoCloseable {
   public void close() {
     client.close();
     Transport.closeGroup(group);
+  }
+
+  private Optional<BrokerStatus> findBroker(int brokerId) {
+    return describeCluster().brokers().stream()
+        .filter(status -> status.broker().brokerId() == brokerId)
+        .findFirst();
+  }
+
+  private static String describeRemainingWork(List<BrokerStatus> brokers) {
+    return "%d partitions to move, %s to upload"
+        .formatted(
+            brokers.stream().mapToInt(BrokerStatus::partitionCount).sum(),
+            TextFormats.formatBytes(brokers.stream().mapToLong(BrokerStatus::unuploadedBytes).sum()));
   }
 
   private static List<Integer> listIds(List<BrokerStatus> brokers, Broker.Phase phase) {

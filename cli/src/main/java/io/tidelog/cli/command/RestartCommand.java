@@ -1,31 +1,68 @@
 package io.tidelog.cli.command;
 
+import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.NodeId;
+import io.tidelog.common.settings.ConfigurationException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Restarts a node of a local cluster. */
+/** Restarts nodes one at a time. */
 @Command(
     name = "restart",
-    description =
-        "Starts a node of the local cluster again. A running node is first stopped with SIGTERM, on which a broker drains.")
+    description = "Restarts nodes one at a time, or starts stopped ones. A broker drains first.",
+    footer =
+        "%nIn a remote cluster, only brokers can be restarted: each drains and exits, and its process manager must start it again.")
 public final class RestartCommand implements Runnable {
   @Parameters(index = "0", paramLabel = "ROLE", description = "One of ${COMPLETION-CANDIDATES}.")
   private Role role = Role.BROKER;
 
   @Parameters(
-      index = "1",
+      index = "1..*",
       paramLabel = "ID",
-      description = "The node's id, as `tidelog status` shows it.")
-  private int id;
+      description = "The nodes' ids, as `tidelog status` shows them.")
+  private List<Integer> ids = new ArrayList<>();
 
-  @Mixin private DirectoryOption directoryOption = new DirectoryOption();
+  @Option(names = "--all", description = "Restarts every node of the role: a rolling restart.")
+  private boolean all;
+
+  @Mixin private TargetOptions target = new TargetOptions();
+  @Mixin private TimeoutOption timeoutOption = new TimeoutOption();
 
   @Override
   public void run() {
-    directoryOption.openCluster().restart(role, id);
-    System.out.println(new NodeId(role, id) + " is ready.");
+    if (all != ids.isEmpty()) {
+      throw new ConfigurationException("Expected either the ids of " + role + "s or --all.");
+    }
+    LocalCluster cluster = target.findLocalCluster();
+    if (cluster != null) {
+      target.requireNoSettings();
+      restartNodes(
+          all ? cluster.getNodes(role).stream().map(node -> node.getId().id()).toList() : ids,
+          id -> cluster.restart(role, id));
+    } else if (role == Role.BROKER) {
+      try (var admin = new ClusterAdmin(target.loadSettings())) {
+        restartNodes(
+            all ? admin.listActiveBrokerIds() : ids,
+            id -> admin.restartBroker(id, timeoutOption.getTimeout(), System.err::println));
+      }
+    } else {
+      throw new ConfigurationException(
+          "A remote " + role + " can be restarted only by its process manager, with SIGTERM.");
+    }
+  }
+
+  private void restartNodes(List<Integer> nodeIds, IntConsumer restartNode) {
+    for (int id : nodeIds) {
+      System.err.println("Restarting " + new NodeId(role, id));
+      restartNode.accept(id);
+      System.out.println(new NodeId(role, id) + " is ready.");
+    }
   }
 }

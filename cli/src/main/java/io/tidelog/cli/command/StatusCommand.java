@@ -1,5 +1,6 @@
 package io.tidelog.cli.command;
 
+import io.tidelog.cli.config.Role;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidelog.cli.admin.TextFormats;
@@ -29,7 +30,7 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(
       names = "--check",
       description =
-          "Exits with code 1 unless every partition is available and every local node is running.")
+          "Exits with code 1 unless every partition is available, and every local node or remote controller is running.")
   private boolean check;
 
   @Mixin private TargetOptions target = new TargetOptions();
@@ -51,9 +52,10 @@ public final class StatusCommand implements Callable<Integer> {
     boolean isHealthy =
         report.cluster() != null
             && report.cluster().unavailablePartitionCount() == 0
-            && (cluster == null
-                || report.nodes().stream()
-                    .allMatch(node -> node.state() == StatusReport.State.RUNNING));
+            && report.listNodes(Role.BROKER).stream().anyMatch(node -> node.state() == StatusReport.State.RUNNING)
+            // The controller keeps listing a remote broker that has left the fleet.
+            && (cluster == null ? report.listNodes(Role.CONTROLLER) : report.nodes()).stream()
+                    .allMatch(node -> node.state() == StatusReport.State.RUNNING);
     return check && !isHealthy ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 

@@ -47,6 +47,14 @@ public final class TargetOptions {
     return new Settings(entries);
   }
 
+  /** Throws if settings were given, which a user may expect a local cluster's nodes to get. */
+  void requireNoSettings() {
+    if (settingsOptions.isSpecified()) {
+      throw new ConfigurationException(
+          "--config and --set describe a remote cluster here. `tidelog up --detach --set KEY=VALUE` changes the settings of a local one.");
+    }
+  }
+
   boolean hasSetting(Setting<?> setting) {
     return loadEntries().containsKey(setting.key());
   }

@@ -37,6 +37,11 @@ public final class SettingsOptions {
       description = "Sets one setting. May be repeated. `tidelog settings` lists them.")
   private Map<String, String> flags = new LinkedHashMap<>();
 
+  /** Returns whether the command line has --config or --set. */
+  public boolean isSpecified() {
+    return file != null || !flags.isEmpty();
+  }
+
   /** Returns the validated settings of a node or of a client of a remote cluster. */
   public Settings loadSettings() {
     return new Settings(loadEntries(System.getenv(), key -> key));

@@ -71,11 +71,6 @@ final class OverviewSampler {
       samples.add(TrafficSample.of(nowMs, MetricSamples.sumAll(rates.values())));
     }
     samples.removeIf(sample -> sample.timeMs() < nowMs - HISTORY_MS || sample.timeMs() > nowMs);
-    Map<Integer, Long> walCapacities =
-        status.wals().stream()
-            .map(ClusterStatus.WalStatus::wal)
-            .filter(wal -> wal.phase() == Wal.Phase.OPEN)
-            .collect(Collectors.toMap(Wal::holderBrokerId, Wal::capacityBytes));
     List<BrokerRow> rows =
         status.brokers().stream()
             .map(
@@ -83,7 +78,7 @@ final class OverviewSampler {
                     createRow(
                         broker,
                         rates.get(broker.broker().brokerId()),
-                        walCapacities.get(broker.broker().brokerId())))
+                        previousMetrics.get(broker.broker().brokerId())))
             .toList();
     var cost =
         samples.stream()
@@ -117,7 +112,9 @@ final class OverviewSampler {
   }
 
   private static BrokerRow createRow(
-      BrokerStatus status, @Nullable MetricSamples rates, @Nullable Long walCapacityBytes) {
+      BrokerStatus status, @Nullable MetricSamples rates, @Nullable MetricSamples metrics) {
+    // The data ring is smaller than the volume, whose size is all that the controller knows.
+    double walCapacityBytes = metrics == null ? 0 : metrics.getSum("tidelog_log_wal_capacity_bytes");
     return new BrokerRow(
         status.broker().brokerId(),
         StatusCollector.getState(status),
@@ -126,7 +123,7 @@ final class OverviewSampler {
         status.bytesInPerSecond(),
         status.bytesOutPerSecond(),
         rates == null ? null : TrafficSample.getLatencyMs(rates, 0.99),
-        walCapacityBytes == null ? null : (double) status.walUsedBytes() / walCapacityBytes,
+        walCapacityBytes == 0 ? null : status.walUsedBytes() / walCapacityBytes,
         status.unuploadedBytes());
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.cli.node;
 
+import io.tidelog.cli.local.StartupCache;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.common.settings.Settings;
@@ -20,18 +21,16 @@ public final class JvmOptions {
   private JvmOptions() {}
 
   public static List<String> forNode(Role role, Settings settings) {
-    List<String> options =
-        new ArrayList<>(
+    List<String> options = new ArrayList<>(StartupCache.SHARED_OPTIONS);
+    options.addAll(StartupCache.getOptions());
+    options.addAll(
             List.of(
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
                 // Thread counts that follow the core count waste CPU on these small heaps.
                 "-XX:ParallelGCThreads=2",
                 "-XX:ConcGCThreads=1",
                 "-XX:CICompilerCount=2",
-                "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The statistics file is memory-mapped, so a busy disk would stall safepoints.
                 "-XX:+PerfDisableSharedMem",

@@ -39,11 +39,18 @@ final class NodeProcess {
 
   /** Returns once the node has retired. The node is closed when the JVM shuts down. */
   void runUntilRetired() {
+    Node node = start();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
+    node.getRetirement().join();
+    LOGGER.info("Retired {} {}", role, settings.get(NodeSettings.NODE_ID));
+  }
+
+  /** Starts the node and its HTTP endpoints. */
+  Node start() {
     int nodeId = settings.get(NodeSettings.NODE_ID);
     var registry = new PrometheusRegistry();
     var endpoint = new HttpEndpoint(settings);
     Node node = startNode(registry);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
     ProcessMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
     JvmBufferPoolMetrics.builder().register(registry);
@@ -58,8 +65,7 @@ final class NodeProcess {
         nodeId,
         ProcessHandle.current().pid(),
         settings.get(ProcessSettings.HTTP_PORT));
-    node.getRetirement().join();
-    LOGGER.info("Retired {} {}", role, nodeId);
+    return node;
   }
 
   private Node startNode(PrometheusRegistry registry) {

@@ -1,5 +1,12 @@
 package io.tidelog.cli.status;
 
+import io.tidelog.broker.network.ListenerSettings;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import io.tidelog.common.Address;
+import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
+import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.config.ProcessSettings;
@@ -65,10 +72,11 @@ public final class StatusCollector {
         List.copyOf(collector.warnings));
   }
 
-  /** Reports the brokers that the controller knows. Throws if no controller leader answers. */
+  /** Reports the controllers and the brokers that they know. Throws if no controller leader answers. */
   public static StatusReport collectRemote(Settings settings, boolean includeObjectStore) {
     var collector = new StatusCollector();
     var usageFuture = collector.fetchIf(includeObjectStore, () -> fetchUsage(settings));
+    var controllersFuture = runAsync(() -> describeRemoteControllers(settings));
     ClusterStatus status = describeCluster(settings, REMOTE_TIMEOUT);
     List<NodeStatus> nodes =
         status.brokers().stream()
@@ -93,7 +101,7 @@ public final class StatusCollector {
     return new StatusReport(
         bootstrap,
         null,
-        nodes,
+        Stream.concat(controllersFuture.join().stream(), nodes.stream()).toList(),
         StatusReport.Totals.of(status),
         usageFuture.join().orElse(null),
         List.copyOf(collector.warnings));
@@ -107,6 +115,24 @@ public final class StatusCollector {
       case DRAINED -> State.STOPPED;
       case FENCED -> State.UNRESPONSIVE;
     };
+  }
+
+  private static List<NodeStatus> describeRemoteControllers(Settings settings) {
+    List<Address> addresses = settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES);
+    try (var admin = new ClusterAdmin(settings)) {
+      Map<Integer, MemberStatus> members = admin.describeControllers();
+      return IntStream.range(0, addresses.size())
+          .mapToObj(
+              id -> {
+                State state =
+                    Optional.ofNullable(members.get(id))
+                        .map(member -> member.caughtUp() ? State.RUNNING : State.STARTING)
+                        .orElse(State.UNRESPONSIVE);
+                return new NodeStatus(
+                    Role.CONTROLLER.toString(), id, null, state, addresses.get(id).toString(), null, null, null);
+              })
+          .toList();
+    }
   }
 
   private static NodeStatus describeLocalNode(
@@ -135,7 +161,7 @@ public final class StatusCollector {
             };
     Setting<Integer> portSetting =
         switch (role) {
-          case BROKER -> Setting.ofInt("kafka.port", null, 1, 65535, "");
+          case BROKER -> ListenerSettings.KAFKA_PORT;
           case OBJECT_SERVICE -> ObjectServiceSettings.PORT;
           case CONTROLLER, VOLUME_SERVICE -> NodeSettings.RPC_PORT;
         };

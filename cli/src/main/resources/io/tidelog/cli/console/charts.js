@@ -2,6 +2,7 @@ import {createElement, createSvgElement} from './dom.js';
 import {formatCount, formatDuration, formatTime} from './format.js';
 
 const MIN_WINDOW_MS = 60_000;
+const MAX_TIMELINE_WINDOW_MS = 3_600_000;
 /** Samples that are further apart are not joined: no page was open in between. */
 const MAX_SAMPLE_GAP_MS = 10_000;
 const AXIS_HEIGHT = 16;
@@ -37,10 +38,19 @@ function splitIntoRuns(samples, field) {
   return runs;
 }
 
-/** Draws the latest value and the history of each series, which has a `field`, a `label` and a `color`. */
-export function drawLineChart(container, {samples, timeMs}, series, format) {
+/** Returns the mean of `field` over the last `count` samples, or null if none has a value. */
+function computeMean(samples, field, count) {
+  const values = samples.slice(-count).map(sample => sample[field]).filter(value => value != null);
+  return values.length ? values.reduce((sum, value) => sum + value) / values.length : null;
+}
+
+/**
+ * Draws the history of each series, which has a `field`, a `label` and a `color`, below the mean of its last
+ * `meanSampleCount` samples. The scale reaches at least `minScale`.
+ */
+export function drawLineChart(container, {samples, timeMs}, series, {format, meanSampleCount = 1, minScale = 0}) {
   const [left, right, top, bottom] = [58, container.clientWidth, 8, 104];
-  const highest = Math.max(...series.flatMap(({field}) => samples.map(sample => sample[field] ?? 0)), 0);
+  const highest = Math.max(...series.flatMap(({field}) => samples.map(sample => sample[field] ?? 0)), minScale);
   const maximum = roundUpScale(highest || 1);
   const toY = value => bottom - (bottom - top) * value / maximum;
   const {toX, labels} = createTimeAxis(samples[0]?.timeMs ?? timeMs, timeMs, left, right, bottom + AXIS_HEIGHT - 2, 2);
@@ -52,14 +62,15 @@ export function drawLineChart(container, {samples, timeMs}, series, format) {
       createSvgElement('path', {class: `line ${color}`, d: line})];
   }));
   const legend = series.map(({field, label, color}) => createElement('div', {className: color},
-    createElement('span', {}, label), createElement('strong', {}, format(samples.at(-1)?.[field]))));
+    createElement('span', {}, label), createElement('strong', {}, format(computeMean(samples, field, meanSampleCount)))));
   container.replaceChildren(createElement('div', {className: 'legend'}, ...legend),
     createSvgElement('svg', {height: bottom + AXIS_HEIGHT, 'aria-hidden': true}, ...grid, ...labels, ...paths));
 }
 
 /** Draws each ownership change as a bar from its start to its end, in the row of its type. */
-export function drawTimeline(container, {events, timeMs}) {
-  const [left, right, rowHeight, minBarWidth, labelWidth] = [74, container.clientWidth, 32, 4, 50];
+export function drawTimeline(container, {events: allEvents, timeMs}) {
+  const events = allEvents.filter(event => event.startTimeMs + event.durationMs > timeMs - MAX_TIMELINE_WINDOW_MS);
+  const [left, right, rowHeight, minBarWidth, labelWidth] = [74, container.clientWidth, 37, 4, 50];
   const types = Object.keys(EVENT_LABELS);
   const bottom = types.length * rowHeight;
   const firstTimeMs = Math.min(...events.map(event => event.startTimeMs), timeMs);
@@ -80,4 +91,13 @@ export function drawTimeline(container, {events, timeMs}) {
     return shapes;
   });
   container.replaceChildren(createSvgElement('svg', {height: bottom + AXIS_HEIGHT, 'aria-hidden': true}, ...rows, ...labels));
+}
+
+/** Draws a column per broker, whose color is its state and whose height is its load. */
+export function drawFleet(container, brokers) {
+  container.replaceChildren(...brokers.map(({id, state, relativeLoad}) => {
+    const column = createElement('span', {className: state, title: `Broker ${id}: ${state}`});
+    column.style.setProperty('--fill', `${state === 'unresponsive' ? 100 : Math.round(100 * (relativeLoad || 0))}%`);
+    return column;
+  }));
 }

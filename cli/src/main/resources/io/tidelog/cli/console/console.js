@@ -2,13 +2,14 @@
 
 import {confirmDrain, confirmMove, initializeSession} from './actions.js';
 import {callApi} from './api.js';
-import {drawLineChart, drawTimeline, EVENT_LABELS} from './charts.js';
+import {drawFleet, drawLineChart, drawTimeline, EVENT_LABELS} from './charts.js';
 import {createBadge, createBar, createElement, getElement} from './dom.js';
 import * as format from './format.js';
 import {Table} from './table.js';
 
 const OVERVIEW_INTERVAL_MS = 1000;
 const OFFSETS_INTERVAL_MS = 3000;
+const VISIBLE_BROKER_ROW_COUNT = 10;
 const WAL_WARNING_FRACTION = 0.75;
 
 let brokers = [];
@@ -112,22 +113,27 @@ function renderOverview(overview) {
   const maxLoad = Math.max(...overview.brokers.map(getLoad));
   brokers = overview.brokers.map(broker =>
     ({...broker, loadShare: totalLoad ? getLoad(broker) / totalLoad : null, relativeLoad: getLoad(broker) / maxLoad}));
-  const runningCount = brokers.filter(({state}) => state === 'running').length;
+  const [runningCount, unresponsiveCount] = ['running', 'unresponsive'].map(name => brokers.filter(({state}) => state === name).length);
   if (totals.unavailablePartitionCount > 0) renderHealth(`${format.formatCount(totals.unavailablePartitionCount, 'partition')} unavailable`, 'red');
   else if (runningCount === 0) renderHealth('no broker', 'red');
+  else if (unresponsiveCount > 0) renderHealth(`${format.formatCount(unresponsiveCount, 'broker')} unresponsive`, 'amber');
   else if (totals.movingPartitionCount > 0) renderHealth(`moving ${format.formatCount(totals.movingPartitionCount, 'partition')}`, 'blue');
   else renderHealth('healthy', 'green');
   getElement('summary').textContent = [format.formatCount(runningCount, 'broker'), format.formatCount(totals.topicCount, 'topic'),
     format.formatCount(totals.partitionCount, 'partition'), `cluster ${totals.clusterId}`].join(' · ');
   getElement('cost').textContent = format.formatCostPerHour(overview.costUsdPerHour);
 
-  const drawChart = (id, formatValue, ...series) => drawLineChart(getElement(id), overview,
-    series.map(([field, label], index) => ({field, label, color: ['blue', 'green'][index]})), formatValue);
-  drawChart('throughput-chart', format.formatByteRate, ['bytesInPerSecond', 'in'], ['bytesOutPerSecond', 'out']);
-  drawChart('latency-chart', format.formatDuration, ['produceP99Ms', 'p99'], ['produceP50Ms', 'p50']);
-  drawChart('cache-chart', format.formatPercent, ['hotHitRatio', 'hot'], ['coldHitRatio', 'cold']);
-  drawChart('object-chart', format.formatRate, ['objectWritesPerSecond', 'PUT, LIST'], ['objectReadsPerSecond', 'GET']);
+  const drawChart = (id, options, ...series) => drawLineChart(getElement(id), overview,
+    series.map(([field, label], index) => ({field, label, color: ['blue', 'green'][index]})), options);
+  drawChart('throughput-chart', {format: format.formatByteRate}, ['bytesInPerSecond', 'in'], ['bytesOutPerSecond', 'out']);
+  drawChart('latency-chart', {format: format.formatDuration}, ['produceP99Ms', 'p99'], ['produceP50Ms', 'p50']);
+  drawChart('cache-chart', {format: format.formatPercent, minScale: 1}, ['hotHitRatio', 'hot'], ['coldHitRatio', 'cold']);
+  // Brokers upload in bursts, so most single samples are 0.
+  drawChart('object-chart', {format: format.formatRate, meanSampleCount: 60},
+    ['objectWritesPerSecond', 'PUT, LIST'], ['objectReadsPerSecond', 'GET']);
   drawTimeline(getElement('timeline'), overview);
+  getElement('fleet').hidden = brokers.length <= VISIBLE_BROKER_ROW_COUNT;
+  drawFleet(getElement('fleet'), brokers);
   brokerTable.setItems(brokers);
   eventTable.setItems(overview.events);
 }

@@ -40,10 +40,11 @@ class ConsolePageTest {
             "75 MB/s",
             "0.8%",
             "3.96 ms",
-            "25%",
+            "33.3%",
             "256 MiB",
             "Drain"),
         browser.getTexts("#brokers tbody tr:first-child td"));
+    assertEquals(FakeFleet.BROKER_COUNT, browser.getTexts("#fleet .running").size());
     int elementCount = browser.getTexts("*").size();
     assertTrue(elementCount < 10_000, "elementCount=" + elementCount);
     assertEquals(List.of(), browser.listErrors());
@@ -102,6 +103,15 @@ class ConsolePageTest {
     TestCluster.waitUntil("the move is requested", () -> !server.fleet.actions.isEmpty());
     assertEquals(List.of("move telemetry-0007 3 42"), server.fleet.actions);
     assertEquals(List.of(), browser.listErrors());
+  }
+
+  @Test
+  void namesAFailedBrokerThatIsScrolledOutOfView() throws IOException {
+    server.fleet.failedBrokerId = 97;
+    browser.openPage(server.getUrl());
+    browser.waitForText("#health", "1 broker unresponsive");
+    assertEquals(1, browser.getTexts("#fleet .unresponsive[title^='Broker 97:']").size());
+    browser.saveScreenshot("failure");
   }
 
   @Test

@@ -48,6 +48,7 @@ final class FakeFleet implements ConsoleBackend {
   final List<String> actions = new CopyOnWriteArrayList<>();
 
   volatile boolean hasLeader = true;
+  volatile int failedBrokerId = Broker.NO_BROKER;
 
   private final long startTimeMs = System.currentTimeMillis();
   private final ClusterView view = createView();
@@ -64,6 +65,7 @@ final class FakeFleet implements ConsoleBackend {
         0,
         BROKER_COUNT,
         view.brokers().values().stream()
+.map(broker -> broker.brokerId() == failedBrokerId ? createBroker(failedBrokerId, Broker.Phase.FENCED) : broker)
             .map(
                 broker ->
                     new BrokerStatus(
@@ -103,6 +105,7 @@ final class FakeFleet implements ConsoleBackend {
     MetricSamples samples =
         MetricSamples.parse(
             """
+            tidelog_log_wal_capacity_bytes 3221225472
             tidelog_produce_bytes_total %d
             tidelog_fetch_bytes_total %d
             tidelog_fetch_cold_bytes_total %d
@@ -161,14 +164,16 @@ final class FakeFleet implements ConsoleBackend {
     }
   }
 
+  private static Broker createBroker(int id, Broker.Phase phase) {
+    String host = "broker-" + id;
+    return new Broker(id, 1, host, new Address(host, 9092), new Address(host, 9093), phase);
+  }
+
   private static ClusterView createView() {
     List<Broker> brokers = new ArrayList<>();
     List<Wal> wals = new ArrayList<>();
     for (int id = 0; id < BROKER_COUNT; id++) {
-      String host = "broker-" + id;
-      brokers.add(
-          new Broker(
-              id, 1, host, new Address(host, 9092), new Address(host, 9093), Broker.Phase.ACTIVE));
+brokers.add(createBroker(id, Broker.Phase.ACTIVE));
       wals.add(
           new Wal(id, "volume-" + id, WAL_CAPACITY_BYTES, Wal.Phase.OPEN, id, id, Wal.UNKNOWN_END));
     }

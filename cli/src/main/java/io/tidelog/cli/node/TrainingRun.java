@@ -1,0 +1,56 @@
+package io.tidelog.cli.node;
+
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.http.NodeHttpClient;
+import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.local.ClusterDefinition;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.status.StatusCollector;
+import io.tidelog.common.settings.ConfigurationException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+
+/** Loads the classes that each role needs to become ready, by running all roles in this JVM. */
+final class TrainingRun {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int FIRST_BASE_PORT = 31_000;
+  private static final int LAST_BASE_PORT = 2000;
+  private static final int BASE_PORT_STEP = 200;
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "wal.capacity.bytes", "268435456",
+          "cache.hot.bytes", "67108864",
+          "volume.create.ms", "0",
+          "volume.attach.min.ms", "0",
+          "volume.attach.max.ms", "0",
+          "volume.attach.hangs.per.thousand", "0");
+
+  private TrainingRun() {}
+
+  /** Returns once every node is ready. The nodes run until the JVM exits. */
+  static void runCluster(Path directory) {
+    LocalCluster cluster = createCluster(directory);
+    for (LocalNode node : cluster.getNodes()) {
+      var _ = new NodeProcess(node.getId().role(), node.getSettings()).start();
+    }
+    for (LocalNode node : cluster.getNodes()) {
+      var client = new NodeHttpClient(node.getSettings(), node.getAddress(ProcessSettings.HTTP_PORT));
+      Polling.waitUntil(node + " is ready", TIMEOUT, () -> client.checkHealth() == NodeHttpClient.Health.READY);
+    }
+    var _ = StatusCollector.collectRemote(cluster.getClientSettings(), true);
+  }
+
+  private static LocalCluster createCluster(Path directory) {
+    for (int basePort = FIRST_BASE_PORT; ; basePort -= BASE_PORT_STEP) {
+      try {
+        return LocalCluster.create(directory, ClusterDefinition.of(basePort, 1, 3, SETTINGS));
+      } catch (ConfigurationException portInUse) {
+        if (basePort <= LAST_BASE_PORT) {
+          throw portInUse;
+        }
+      }
+    }
+  }
+}
