@@ -81,6 +81,9 @@
         <configuration>
           <!-- Most test classes start a cluster, so one class runs per five cores, and at least one. -->
           <forkCount>0.2C</forkCount>
+          <systemPropertyVariables>
+            <tidelog.version>${project.version}</tidelog.version>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

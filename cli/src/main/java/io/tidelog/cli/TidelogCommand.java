@@ -1,7 +1,5 @@
 package io.tidelog.cli;
 
-import io.tidelog.cli.node.OptimizeCommand;
-import picocli.CommandLine.Model.CommandSpec;
 import io.tidelog.bench.BenchException;
 import io.tidelog.bench.checker.CheckCommand;
 import io.tidelog.cli.admin.OperationException;
@@ -23,6 +21,7 @@ import io.tidelog.cli.failover.FailoverBenchCommand;
 import io.tidelog.cli.faults.FaultTestCommand;
 import io.tidelog.cli.history.HistoryCommands;
 import io.tidelog.cli.node.NodeCommand;
+import io.tidelog.cli.node.OptimizeCommand;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -31,6 +30,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -80,7 +80,9 @@ public final class TidelogCommand {
     System.exit(createCommandLine(arguments.length > 0 ? arguments[0] : "").execute(arguments));
   }
 
-  /** Builds only the command that {@code name} selects, if any: the whole tree takes 0.5 s of CPU. */
+  /**
+   * Builds only the command that {@code name} selects, if any: the whole tree takes 0.5 s of CPU.
+   */
   private static CommandLine createCommands(String name) {
     var root = new CommandLine(CommandSpec.create().name("tidelog"));
     for (Class<?> type : TidelogCommand.class.getAnnotation(Command.class).subcommands()) {

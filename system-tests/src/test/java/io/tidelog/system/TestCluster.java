@@ -12,6 +12,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
@@ -78,6 +80,15 @@ public final class TestCluster implements AutoCloseable {
 
   public static void waitUntil(String description, BooleanSupplier condition) {
     Polling.waitUntil(description, TIMEOUT, condition);
+  }
+
+  /** Returns the arguments of a {@code tidelog up} that creates the reserved cluster. */
+  public Object[] createUpArguments(Object... extraArguments) {
+    List<Object> arguments =
+        new ArrayList<>(List.of("up", "--dir", directory, "--port", getBasePort()));
+    FAST_SETTINGS.forEach((key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
+    arguments.addAll(List.of(extraArguments));
+    return arguments.toArray();
   }
 
   public LocalCluster getCluster() {

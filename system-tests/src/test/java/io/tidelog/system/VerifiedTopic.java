@@ -61,6 +61,14 @@ public final class VerifiedTopic {
     return acknowledgedValues.size();
   }
 
+  /** Waits until {@code recordCount} more records have been acknowledged. */
+  public void waitForAcknowledgements(int recordCount) {
+    int expectedCount = getAcknowledgedCount() + recordCount;
+    TestCluster.waitUntil(
+        recordCount + " more records are acknowledged",
+        () -> getAcknowledgedCount() >= expectedCount);
+  }
+
   /** Sends {@code recordCount} records of about 1 KiB, and waits for their results. */
   public void produceRecords(int recordCount) {
     try (var producer = createProducer()) {

@@ -1,15 +1,12 @@
 package io.tidelog.cli.admin;
 
-import java.util.Optional;
-import java.util.stream.Collectors;
-import io.tidelog.rpc.RpcClient;
-import io.tidelog.controller.raft.RaftProtocol;
-import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
-import io.tidelog.controller.client.ControllerClientSettings;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.client.RpcControllerClient;
+import io.tidelog.controller.raft.RaftProtocol;
+import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
@@ -24,15 +21,18 @@ import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Blocking administrative operations on a cluster's controllers. Thread-safe. Failures are
@@ -120,7 +120,8 @@ public final class ClusterAdmin implements AutoCloseable {
           }
           int remainingCount = activeIds.size() + listIds(brokers, Broker.Phase.DRAINING).size();
           reporter.report(
-              "Draining %d of %d brokers: %s".formatted(remainingCount, brokerIds.size(), describeRemainingWork(brokers)));
+              "Draining %d of %d brokers: %s"
+                  .formatted(remainingCount, brokerIds.size(), describeRemainingWork(brokers)));
           return remainingCount == 0;
         });
   }
@@ -134,7 +135,8 @@ public final class ClusterAdmin implements AutoCloseable {
   public void restartBroker(int brokerId, Duration timeout, Consumer<String> progress) {
     long previousEpoch =
         findBroker(brokerId)
-            .orElseThrow(() -> new OperationException("The cluster has no broker " + brokerId + "."))
+            .orElseThrow(
+                () -> new OperationException("The cluster has no broker " + brokerId + "."))
             .broker()
             .brokerEpoch();
     requestDrain(List.of(brokerId));
@@ -150,7 +152,8 @@ public final class ClusterAdmin implements AutoCloseable {
                   .map(current -> "Draining: " + describeRemainingWork(List.of(current)))
                   .orElse("Waiting for the new process"));
           return status
-              .filter(current -> current.broker().brokerEpoch() > previousEpoch && current.hasOpenWal())
+              .filter(
+                  current -> current.broker().brokerEpoch() > previousEpoch && current.hasOpenWal())
               .isPresent();
         });
   }
@@ -220,7 +223,8 @@ public final class ClusterAdmin implements AutoCloseable {
     return "%d partitions to move, %s to upload"
         .formatted(
             brokers.stream().mapToInt(BrokerStatus::partitionCount).sum(),
-            TextFormats.formatBytes(brokers.stream().mapToLong(BrokerStatus::unuploadedBytes).sum()));
+            TextFormats.formatBytes(
+                brokers.stream().mapToLong(BrokerStatus::unuploadedBytes).sum()));
   }
 
   private static List<Integer> listIds(List<BrokerStatus> brokers, Broker.Phase phase) {

@@ -13,7 +13,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "scale",
     description = "Starts brokers, or drains those with the highest ids, until the cluster has N.",
-    footer = "%nA remote cluster can only shrink. It grows when `tidelog broker` starts with a new node.id.")
+    footer =
+        "%nA remote cluster can only shrink. It grows when `tidelog broker` starts with a new node.id.")
 public final class ScaleCommand implements Runnable {
   @Parameters(paramLabel = "N", description = "The number of brokers.")
   private int brokerCount;
@@ -36,16 +37,22 @@ public final class ScaleCommand implements Runnable {
 
   private void shrinkRemoteCluster() {
     if (brokerCount < 1) {
-      throw new ConfigurationException("Invalid number of brokers " + brokerCount + ": expected at least 1.");
+      throw new ConfigurationException(
+          "Invalid number of brokers " + brokerCount + ": expected at least 1.");
     }
     try (var admin = new ClusterAdmin(target.loadSettings())) {
       List<Integer> brokerIds = admin.listActiveBrokerIds();
       if (brokerCount > brokerIds.size()) {
         throw new OperationException(
-            "The remote cluster has brokers " + brokerIds + ". To add one, run `tidelog broker` with a new node.id on its machine.");
+            "The remote cluster has brokers "
+                + brokerIds
+                + ". To add one, run `tidelog broker` with a new node.id on its machine.");
       }
       admin.drainBrokers(
-          brokerIds.subList(brokerCount, brokerIds.size()), timeoutOption.getTimeout(), System.err::println, () -> {});
+          brokerIds.subList(brokerCount, brokerIds.size()),
+          timeoutOption.getTimeout(),
+          System.err::println,
+          () -> {});
     }
   }
 }

@@ -1,9 +1,9 @@
 package io.tidelog.cli.command;
 
-import io.tidelog.cli.config.Role;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.status.StatusCollector;
 import io.tidelog.cli.status.StatusReport;
@@ -52,10 +52,11 @@ public final class StatusCommand implements Callable<Integer> {
     boolean isHealthy =
         report.cluster() != null
             && report.cluster().unavailablePartitionCount() == 0
-            && report.listNodes(Role.BROKER).stream().anyMatch(node -> node.state() == StatusReport.State.RUNNING)
+            && report.listNodes(Role.BROKER).stream()
+                .anyMatch(node -> node.state() == StatusReport.State.RUNNING)
             // The controller keeps listing a remote broker that has left the fleet.
-            && (cluster == null ? report.listNodes(Role.CONTROLLER) : report.nodes()).stream()
-                    .allMatch(node -> node.state() == StatusReport.State.RUNNING);
+            && (cluster == null ? report.listNodes(Role.CONTROLLER) : report.nodes())
+                .stream().allMatch(node -> node.state() == StatusReport.State.RUNNING);
     return check && !isHealthy ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 

@@ -5,14 +5,12 @@ import io.tidelog.cli.status.StatusCollector;
 import io.tidelog.cli.status.StatusReport;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
-import io.tidelog.metadata.model.Wal;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +112,8 @@ final class OverviewSampler {
   private static BrokerRow createRow(
       BrokerStatus status, @Nullable MetricSamples rates, @Nullable MetricSamples metrics) {
     // The data ring is smaller than the volume, whose size is all that the controller knows.
-    double walCapacityBytes = metrics == null ? 0 : metrics.getSum("tidelog_log_wal_capacity_bytes");
+    double walCapacityBytes =
+        metrics == null ? 0 : metrics.getSum("tidelog_log_wal_capacity_bytes");
     return new BrokerRow(
         status.broker().brokerId(),
         StatusCollector.getState(status),

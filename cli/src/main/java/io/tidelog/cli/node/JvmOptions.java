@@ -1,8 +1,8 @@
 package io.tidelog.cli.node;
 
-import io.tidelog.cli.local.StartupCache;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.StartupCache;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.storage.history.HistorySettings;
 import io.tidelog.storage.log.LogSettings;
@@ -24,18 +24,18 @@ public final class JvmOptions {
     List<String> options = new ArrayList<>(StartupCache.SHARED_OPTIONS);
     options.addAll(StartupCache.getOptions());
     options.addAll(
-            List.of(
-                "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=10",
-                // Thread counts that follow the core count waste CPU on these small heaps.
-                "-XX:ParallelGCThreads=2",
-                "-XX:ConcGCThreads=1",
-                "-XX:CICompilerCount=2",
-                "-XX:+ExitOnOutOfMemoryError",
-                // The statistics file is memory-mapped, so a busy disk would stall safepoints.
-                "-XX:+PerfDisableSharedMem",
-                "-Dio.netty.leakDetection.level=disabled",
-                "-Xms96m"));
+        List.of(
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=10",
+            // Thread counts that follow the core count waste CPU on these small heaps.
+            "-XX:ParallelGCThreads=2",
+            "-XX:ConcGCThreads=1",
+            "-XX:CICompilerCount=2",
+            "-XX:+ExitOnOutOfMemoryError",
+            // The statistics file is memory-mapped, so a busy disk would stall safepoints.
+            "-XX:+PerfDisableSharedMem",
+            "-Dio.netty.leakDetection.level=disabled",
+            "-Xms96m"));
     options.addAll(
         switch (role) {
           case BROKER ->

@@ -19,8 +19,10 @@ import picocli.CommandLine.Option;
 /** Creates the {@link StartupCache} from a {@link TrainingRun} in a second JVM. */
 @Command(
     name = "optimize",
-    description = "Caches loaded classes beside tidelog.jar, so that nodes and commands start faster.",
-    footer = "%nIt briefly runs a cluster on free ports of 127.0.0.1. Repeat it after updating the JDK.")
+    description =
+        "Caches loaded classes beside tidelog.jar, so that nodes and commands start faster.",
+    footer =
+        "%nIt briefly runs a cluster on free ports of 127.0.0.1. Repeat it after updating the JDK.")
 public final class OptimizeCommand implements Callable<Integer> {
   @Option(names = "--train", hidden = true)
   private @Nullable Path trainingDirectory;
@@ -57,6 +59,7 @@ public final class OptimizeCommand implements Callable<Integer> {
     options.addAll(
         List.of(
             "-XX:AOTCacheOutput=" + output,
+            "-Xlog:aot=error",
             "-XX:+UseG1GC",
             "-XX:TieredStopAtLevel=1",
             // Profiles of an idle cluster would mislead the compiler under load.

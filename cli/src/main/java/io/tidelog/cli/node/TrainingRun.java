@@ -1,8 +1,8 @@
 package io.tidelog.cli.node;
 
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
@@ -36,8 +36,10 @@ final class TrainingRun {
       var _ = new NodeProcess(node.getId().role(), node.getSettings()).start();
     }
     for (LocalNode node : cluster.getNodes()) {
-      var client = new NodeHttpClient(node.getSettings(), node.getAddress(ProcessSettings.HTTP_PORT));
-      Polling.waitUntil(node + " is ready", TIMEOUT, () -> client.checkHealth() == NodeHttpClient.Health.READY);
+      var client =
+          new NodeHttpClient(node.getSettings(), node.getAddress(ProcessSettings.HTTP_PORT));
+      Polling.waitUntil(
+          node + " is ready", TIMEOUT, () -> client.checkHealth() == NodeHttpClient.Health.READY);
     }
     var _ = StatusCollector.collectRemote(cluster.getClientSettings(), true);
   }
@@ -45,7 +47,10 @@ final class TrainingRun {
   private static LocalCluster createCluster(Path directory) {
     for (int basePort = FIRST_BASE_PORT; ; basePort -= BASE_PORT_STEP) {
       try {
-        return LocalCluster.create(directory, ClusterDefinition.of(basePort, 1, 3, SETTINGS));
+        return LocalCluster.create(
+            directory,
+            ClusterDefinition.of(basePort, 1, 3, SETTINGS)
+                .withSettings(Map.of("volume.lock.directory", directory.toString())));
       } catch (ConfigurationException portInUse) {
         if (basePort <= LAST_BASE_PORT) {
           throw portInUse;

@@ -1,12 +1,6 @@
 package io.tidelog.cli.status;
 
 import io.tidelog.broker.network.ListenerSettings;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import io.tidelog.common.Address;
-import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
-import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.config.ProcessSettings;
@@ -16,9 +10,12 @@ import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.status.StatusReport.NodeStatus;
 import io.tidelog.cli.status.StatusReport.State;
+import io.tidelog.common.Address;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerClientSettings;
+import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.emulator.object.ObjectServiceAdmin;
 import io.tidelog.emulator.object.ObjectServiceSettings;
 import io.tidelog.emulator.object.ObjectUsage;
@@ -27,12 +24,15 @@ import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Builds one status report. Its requests run in parallel, so nodes that hang cost one timeout in
@@ -72,7 +72,9 @@ public final class StatusCollector {
         List.copyOf(collector.warnings));
   }
 
-  /** Reports the controllers and the brokers that they know. Throws if no controller leader answers. */
+  /**
+   * Reports the controllers and the brokers that they know. Throws if no controller leader answers.
+   */
   public static StatusReport collectRemote(Settings settings, boolean includeObjectStore) {
     var collector = new StatusCollector();
     var usageFuture = collector.fetchIf(includeObjectStore, () -> fetchUsage(settings));
@@ -129,7 +131,14 @@ public final class StatusCollector {
                         .map(member -> member.caughtUp() ? State.RUNNING : State.STARTING)
                         .orElse(State.UNRESPONSIVE);
                 return new NodeStatus(
-                    Role.CONTROLLER.toString(), id, null, state, addresses.get(id).toString(), null, null, null);
+                    Role.CONTROLLER.toString(),
+                    id,
+                    null,
+                    state,
+                    addresses.get(id).toString(),
+                    null,
+                    null,
+                    null);
               })
           .toList();
     }

@@ -65,7 +65,11 @@ final class FakeFleet implements ConsoleBackend {
         0,
         BROKER_COUNT,
         view.brokers().values().stream()
-.map(broker -> broker.brokerId() == failedBrokerId ? createBroker(failedBrokerId, Broker.Phase.FENCED) : broker)
+            .map(
+                broker ->
+                    broker.brokerId() == failedBrokerId
+                        ? createBroker(failedBrokerId, Broker.Phase.FENCED)
+                        : broker)
             .map(
                 broker ->
                     new BrokerStatus(
@@ -173,7 +177,7 @@ final class FakeFleet implements ConsoleBackend {
     List<Broker> brokers = new ArrayList<>();
     List<Wal> wals = new ArrayList<>();
     for (int id = 0; id < BROKER_COUNT; id++) {
-brokers.add(createBroker(id, Broker.Phase.ACTIVE));
+      brokers.add(createBroker(id, Broker.Phase.ACTIVE));
       wals.add(
           new Wal(id, "volume-" + id, WAL_CAPACITY_BYTES, Wal.Phase.OPEN, id, id, Wal.UNKNOWN_END));
     }

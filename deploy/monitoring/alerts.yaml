@@ -1,0 +1,96 @@
+# Prometheus alert rules. They assume one cluster; for several, add its label to each aggregation.
+groups:
+  - name: tidelog
+    rules:
+      - alert: TidelogNoControllerLeader
+        expr: (max(tidelog_controller_leader) or vector(0)) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller is the leader.
+          description: Brokers serve until their WALs fill, but nothing is taken over or committed. Restore a majority of the controllers.
+      - alert: TidelogPartitionsUnavailable
+        expr: max(tidelog_controller_unavailable_partitions) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions have no owner."
+          description: A takeover is not finishing. Read the controller leader's log, and check the volume service.
+      - alert: TidelogWalNearlyFull
+        expr: tidelog_log_wal_used_bytes / (tidelog_log_wal_capacity_bytes > 0) > 0.75
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The WAL of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+          description: Producers block when it is full. Check the object store and the controllers, which uploads need.
+      - alert: TidelogWalCorrupt
+        expr: increase(tidelog_log_events_total{event="wal_corrupt"}[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found a corrupt WAL."
+          description: Its partitions stay unavailable. The broker's log names the WAL; see docs/failover.md.
+      - alert: TidelogObjectCorrupt
+        expr: increase(tidelog_history_corrupt_blocks_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} read a corrupt or missing object."
+          description: Run `tidelog history verify --read-data`.
+      - alert: TidelogNodeDown
+        expr: up{job="tidelog"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} at {{ $labels.instance }} does not answer."
+          description: Start it again, or remove the target if the node has retired.
+      - alert: TidelogControllerAwaitsPeers
+        expr: tidelog_controller_awaited_peers > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The controller at {{ $labels.instance }} waits for its peers."
+          description: It does not vote until then. `tidelog quorum status` names them.
+      - alert: TidelogUploadsFailing
+        expr: increase(tidelog_log_events_total{event="flush_failed"}[5m]) > 0 unless ignoring(event) increase(tidelog_log_events_total{event="flush_committed"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has failed to upload for 5 minutes."
+          description: Its WAL is filling. Check the object store and its credentials.
+      - alert: TidelogWalWithoutStandby
+        expr: max(tidelog_controller_wals_without_standby) > 0 and max(tidelog_controller_active_brokers) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} WALs have no standby."
+          description: Their takeover would wait for a volume attachment. Check the volume service.
+      - alert: TidelogBrokersFencedRepeatedly
+        expr: sum(increase(tidelog_controller_fenced_brokers_total[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Brokers were declared failed {{ $value | humanize }} times in 15 minutes."
+          description: Look for crashes, CPU starvation and packet loss.
+      - alert: TidelogWalStalls
+        expr: increase(tidelog_log_events_total{event=~"wal_stalled|wal_failed"}[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} retired a WAL ({{ $labels.event }})."
+          description: Its partitions were handed off. Check the volume service.
+      - alert: TidelogProduceLatencyHigh
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(tidelog_produce_latency_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Produce p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+          description: Check the broker's CPU and the volume's latency.
+      - alert: TidelogFleetTooSmall
+        expr: max(tidelog_controller_desired_brokers) > max(tidelog_controller_active_brokers)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster needs {{ $value }} brokers, and has fewer."
+          description: Add brokers, check the autoscaler, or lower autoscale.min.brokers.
+      - alert: TidelogMaintenanceFailing
+        expr: sum(increase(tidelog_history_jobs_total{result="failed"}[30m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: Compaction, index or retention jobs are failing.
+          description: The controllers' state and the bucket grow meanwhile. Read the brokers' logs.

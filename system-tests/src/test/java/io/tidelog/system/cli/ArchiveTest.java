@@ -1,0 +1,73 @@
+package io.tidelog.system.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.system.CommandRun;
+import io.tidelog.system.Programs;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.VerifiedTopic;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The archive, unpacked outside the checkout, with a PATH that has neither Maven nor Java. */
+class ArchiveTest {
+  private static final String VERSION = System.getProperty("tidelog.version");
+
+  @TempDir private Path directory;
+
+  @Test
+  void runsAClusterThatSurvivesABrokerFailure() throws IOException {
+    Path archive = Path.of("../cli/target/tidelog-" + VERSION + ".tar.gz");
+    Programs.requirePrecondition(
+        Files.exists(archive), archive + " is built by `./tidelog archive`");
+    Path installation = Files.createDirectory(directory.resolve("with space"));
+    CommandRun.start(
+            new ProcessBuilder("tar", "-xf", archive.toString(), "-C", installation.toString()))
+        .assertExitCode(0);
+    Path programs = Files.createDirectory(directory.resolve("bin"));
+    for (String name : List.of("bash", "sh", "dirname", "readlink", "grep", "setsid")) {
+      Files.createSymbolicLink(programs.resolve(name), Programs.requireProgram(name));
+    }
+    Files.createSymbolicLink(
+        programs.resolve("tidelog"), installation.resolve("tidelog-" + VERSION + "/tidelog"));
+    assertEquals("tidelog " + VERSION + "\n", runLauncher(0, "--version").getOutput());
+    runLauncher(0, "optimize");
+    runLauncher(2, "broker", "--set", "node.id=0").assertErrorContains("is required");
+
+    try (TestCluster reservation = TestCluster.reserve()) {
+      runLauncher(0, reservation.createUpArguments("--detach", "--brokers", 2, "--controllers", 1));
+      LocalNode broker = reservation.getBroker(0);
+      assertTrue(
+          Files.readString(Path.of("/proc/" + broker.getPid() + "/maps")).contains("tidelog.aot"));
+      var topic = new VerifiedTopic(reservation.getBootstrap(), "telemetry", 8);
+      try (var _ = topic.startLoad(Duration.ofMillis(1))) {
+        topic.waitForAcknowledgements(500);
+        broker.kill();
+        topic.waitForAcknowledgements(500);
+      }
+      topic.verifyRecords();
+      runLauncher(0, "down", "--dir", reservation.getDirectory());
+      assertFalse(reservation.getCluster().getNodes().stream().anyMatch(LocalNode::isRunning));
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private CommandRun runLauncher(int expectedExitCode, Object... arguments) {
+    List<String> command = new ArrayList<>(List.of(directory.resolve("bin/tidelog").toString()));
+    List.of(arguments).forEach(argument -> command.add(argument.toString()));
+    var builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder.environment().put("PATH", directory.resolve("bin").toString());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return CommandRun.start(builder).assertExitCode(expectedExitCode);
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidelog.system.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.system.CommandRun;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.VerifiedTopic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Operates a cluster with only the controllers' addresses and the secret. */
+class RemoteClusterTest {
+  @AutoClose private final TestCluster cluster = TestCluster.start(3, Map.of());
+  private final Map<String, String> entries = cluster.getCluster().getClientEntries();
+
+  @Test
+  void movesRestartsAndShrinksUnderLoad() throws IOException {
+    var topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 6);
+    try (CommandRun unauthenticated =
+            CommandRun.start(
+                Map.of("TIDELOG_CLUSTER_SECRET", "incorrect"),
+                "status",
+                "--controllers",
+                entries.get("controller.addresses"));
+        var _ = topic.startLoad(Duration.ofMillis(2))) {
+      JsonNode status =
+          new ObjectMapper().readTree(runCommand(0, "status", "--check", "--json").getOutput());
+      assertEquals(
+          List.of("controller", "broker", "broker", "broker"), status.findValuesAsText("role"));
+      assertEquals(6, status.at("/cluster/partitionCount").asInt());
+
+      runCommand(0, "move", "telemetry", 0, 1);
+      runCommand(1, "drain", 99).assertErrorContains("99");
+      runCommand(1, "scale", 4).assertErrorContains("new node.id");
+      runCommand(2, "restart", "controller", 0).assertErrorContains("process manager");
+      restartBrokerAsItsProcessManager(1);
+      runCommand(0, "scale", 2);
+      waitUntilExited(cluster.getBroker(2));
+      runCommand(0, "drain", 0);
+      waitUntilExited(cluster.getBroker(0));
+      runCommand(1, "drain", 1);
+      topic.waitForAcknowledgements(100);
+      unauthenticated.assertExitCode(1).assertErrorContains("cluster.secret");
+    }
+    topic.verifyRecords();
+  }
+
+  private void restartBrokerAsItsProcessManager(int brokerId) {
+    LocalNode broker = cluster.getBroker(brokerId);
+    Long previousPid = broker.getPid();
+    try (CommandRun restart = startCommand("restart", "broker", brokerId)) {
+      waitUntilExited(broker);
+      assertEquals("", restart.getOutput());
+      broker.start();
+      assertEquals(broker + " is ready.\n", restart.assertExitCode(0).getOutput());
+      assertNotEquals(previousPid, broker.getPid());
+    }
+  }
+
+  private static void waitUntilExited(LocalNode node) {
+    TestCluster.waitUntil(node + " exits", () -> !node.isRunning());
+  }
+
+  @CanIgnoreReturnValue
+  private CommandRun runCommand(int expectedExitCode, Object... arguments) {
+    return startCommand(arguments).assertExitCode(expectedExitCode);
+  }
+
+  private CommandRun startCommand(Object... arguments) {
+    return CommandRun.start(
+        Map.of(
+            "TIDELOG_CLUSTER_SECRET", entries.get("cluster.secret"),
+            "TIDELOG_CONTROLLER_ADDRESSES", entries.get("controller.addresses")),
+        arguments);
+  }
+}

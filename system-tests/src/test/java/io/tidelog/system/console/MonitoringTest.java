@@ -1,0 +1,185 @@
+package io.tidelog.system.console;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.system.CommandRun;
+import io.tidelog.system.Programs;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.VerifiedTopic;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The console, the alert rules and the dashboard against a running cluster. */
+class MonitoringTest {
+  private static final Path DIRECTORY = Path.of("../deploy/monitoring");
+  private static final Path DASHBOARD = DIRECTORY.resolve("grafana-dashboard.json");
+  private static final Pattern METRIC_NAME = Pattern.compile("\\b(tidelog|process|jvm)_\\w+");
+  private static final Pattern EVENT_SELECTOR = Pattern.compile("event=~?\"([^\"]+)\"");
+
+  @AutoClose private static TestCluster cluster;
+  private static VerifiedTopic topic;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        TestCluster.start(3, Map.of("flush.interval.ms", "500", "history.poll.interval.ms", "200"));
+    topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 6);
+  }
+
+  @Test
+  void theConsoleShowsTrafficAndLagAndOperatesTheCluster() throws Exception {
+    try (var browser = new Browser()) {
+      browser.openPage(
+          CommandRun.runCommand(0, "console", "--dir", cluster.getDirectory()).getOutput().strip());
+      createLag("lagging", 100, 60);
+      browser.waitForTexts("#groups td", List.of(FakeFleet.MARKUP_GROUP, "1", "40", "40")::equals);
+      try (var _ = topic.startLoad(Duration.ofMillis(1))) {
+        browser.waitForText("#throughput-chart strong", "kB/s");
+        browser.waitForText("#latency-chart strong", "ms");
+        browser.waitForTexts("#object-chart strong", texts -> !texts.getFirst().equals("0/s"));
+
+        browser.clickElement("#brokers tbody tr:nth-child(3) button");
+        browser.clickElement("#action-submit");
+        browser.waitForText("#events .badge", "drain");
+        TestCluster.waitUntil("broker 2 exits", () -> !cluster.getBroker(2).isRunning());
+
+        browser.typeText("#topic-filter", "lagging");
+        browser.waitForTexts("#topics td.name", List.of("lagging")::equals);
+        browser.clickElement("#topics td button");
+        browser.waitForText("#summary", "2 brokers");
+        browser.clickElement("#partitions td button");
+        String target = browser.getTexts("#target option").getFirst().split(" ", -1)[1];
+        browser.clickElement("#action-submit");
+        browser.waitForTexts("#partitions td", List.of("0", target, "0", "100", "Move")::equals);
+      }
+      assertEquals(List.of(), browser.listErrors());
+    }
+    topic.verifyRecords();
+  }
+
+  @Test
+  void rulesAndDashboardNameOnlyExportedMetrics() throws Exception {
+    // A metric with labels is exported only after its first event.
+    topic.produceRecords(100);
+    try (var admin = cluster.createClusterAdmin()) {
+      admin.movePartition("telemetry", 0, 0, TestCluster.TIMEOUT);
+      admin.movePartition("telemetry", 0, 1, TestCluster.TIMEOUT);
+    }
+    sendOversizedRecord();
+    String text =
+        Files.readString(DIRECTORY.resolve("alerts.yaml"))
+            + Files.readString(DASHBOARD)
+            + Files.readString(Path.of("../deploy/kubernetes/autoscaler.yaml"))
+            + Files.readString(Path.of("../docs/operations.md"));
+    Set<String> missingNames = new TreeSet<>();
+    METRIC_NAME.matcher(text).results().forEach(match -> missingNames.add(match.group()));
+    EVENT_SELECTOR
+        .matcher(text)
+        .results()
+        .flatMap(match -> Pattern.compile("\\|").splitAsStream(match.group(1)))
+        .forEach(event -> missingNames.add("tidelog_log_events_total{event=\"" + event + "\"}"));
+    assertTrue(missingNames.size() > 25, missingNames::toString);
+    Polling.pollUntil(
+        TestCluster.TIMEOUT,
+        () -> {
+          MetricSamples samples = scrapeNodes();
+          missingNames.removeIf(name -> !samples.getSeries(name).isEmpty());
+          return missingNames.isEmpty();
+        });
+    assertEquals(Set.of(), missingNames);
+  }
+
+  @Test
+  void prometheusAcceptsTheRulesAndTheDashboardsQueries(@TempDir Path directory)
+      throws IOException {
+    runPromtool("check", "config", DIRECTORY.resolve("prometheus.yaml"));
+    runPromtool("test", "rules", DIRECTORY.resolve("alerts-test.yaml"));
+    var json = new ObjectMapper();
+    List<Map<String, String>> rules = new ArrayList<>();
+    for (String query : json.readTree(DASHBOARD.toFile()).findValuesAsText("expr")) {
+      rules.add(
+          Map.of(
+              "record", "query" + rules.size(), "expr", query.replace("$__rate_interval", "1m")));
+    }
+    Path file = directory.resolve("queries.json");
+    json.writeValue(
+        file.toFile(), Map.of("groups", List.of(Map.of("name", "dashboard", "rules", rules))));
+    runPromtool("check", "rules", file);
+  }
+
+  private static void runPromtool(String command, String subcommand, Path file) {
+    CommandRun.start(
+            new ProcessBuilder(
+                Programs.requireProgram("promtool").toString(),
+                command,
+                subcommand,
+                file.toString()))
+        .assertExitCode(0);
+  }
+
+  private static void createLag(String topicName, int recordCount, long committedOffset)
+      throws Exception {
+    new VerifiedTopic(cluster.getBootstrap(), topicName, 1).produceRecords(recordCount);
+    try (Admin admin = cluster.createKafkaAdmin()) {
+      admin
+          .alterConsumerGroupOffsets(
+              FakeFleet.MARKUP_GROUP,
+              Map.of(new TopicPartition(topicName, 0), new OffsetAndMetadata(committedOffset)))
+          .all()
+          .get();
+    }
+  }
+
+  private static void sendOversizedRecord() {
+    try (var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of(
+                "bootstrap.servers", cluster.getBootstrap(), "max.request.size", 4 << 20),
+            new StringSerializer(),
+            new StringSerializer())) {
+      assertThrows(
+          ExecutionException.class,
+          producer.send(new ProducerRecord<>("telemetry", "x".repeat(2 << 20)))::get);
+    }
+  }
+
+  private static MetricSamples scrapeNodes() {
+    List<MetricSamples> scrapes = new ArrayList<>();
+    for (LocalNode node : cluster.getCluster().getNodes()) {
+      try {
+        if (node.isRunning()) {
+          scrapes.add(node.scrapeMetrics());
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return MetricSamples.sumAll(scrapes);
+  }
+}
