@@ -95,7 +95,7 @@ for scenario in ${scenarios//,/ }; do
     throttled) run_load_and_replay $((gigabytes * 1000 / (3 * FLEET_RATE))) --rate $((3 * FLEET_RATE)) ;;
     unthrottled) run_load_and_replay $((gigabytes * 1000 / 250)) ;;
     partition)
-      fill_topics busy --shape bulk --partitions 1
+      fill_topics busy --shape bulk --partitions 1 --producers 4
       first_timestamp=$(kcat -b "127.0.0.1:$port" -C -t busy-0000 -p 0 -c 1 -q -f %T -o beginning)
       empty_caches
       measure_seeks "$first_timestamp"

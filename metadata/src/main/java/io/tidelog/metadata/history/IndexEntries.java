@@ -22,6 +22,11 @@ public final class IndexEntries {
     return lowIndex;
   }
 
+  /** Returns a view of the entries whose endOffset exceeds {@code offset}. */
+  public static <E extends IndexEntry> List<E> listEndingAfter(List<E> entries, long offset) {
+    return entries.subList(findFirstEndingAfter(entries, offset), entries.size());
+  }
+
   public static long sumDataSizeBytes(Collection<? extends IndexEntry> entries) {
     long sizeBytes = 0;
     for (IndexEntry entry : entries) {

@@ -77,7 +77,7 @@ public final class PartitionCleaner {
   public CompletableFuture<Result> clean(RetentionPolicy policy, CleanerState state, long timeMs) {
     long cleanOffset = Math.max(state.cleanOffset(), extents.getFirst().startOffset());
     long limitOffset = cleanOffset;
-    for (Extent extent : listExtentsAfter(extents, cleanOffset)) {
+    for (Extent extent : IndexEntries.listEndingAfter(extents, cleanOffset)) {
       if (policy.minCompactionLagMs() > 0
           && timeMs - extent.maxTimestamp() < policy.minCompactionLagMs()) {
         break;
@@ -144,7 +144,7 @@ public final class PartitionCleaner {
   private CompletableFuture<Long> mapKeys(OffsetMap offsets, long startOffset, long limitOffset) {
     var scanner = new KeyScanner(offsets, aborted, startOffset, limitOffset);
     return visitBatches(
-            listExtentsAfter(extents, startOffset),
+            IndexEntries.listEndingAfter(extents, startOffset),
             scanner::needsMoreBatches,
             (batches, index) -> scanner.scanBatch(RecordBatches.wrapBatch(batches, index)))
         .thenCompose(
@@ -234,7 +234,7 @@ public final class PartitionCleaner {
 
   private static Result createResult(
       List<Extent> extents, List<Extent> releasedExtents, long cleanOffset, long deleteHorizonMs) {
-    List<Extent> dirty = listExtentsAfter(extents, cleanOffset);
+    List<Extent> dirty = IndexEntries.listEndingAfter(extents, cleanOffset);
     return new Result(
         extents,
         releasedExtents,
@@ -243,9 +243,5 @@ public final class PartitionCleaner {
             IndexEntries.sumDataSizeBytes(dirty),
             dirty.isEmpty() ? 0 : dirty.getFirst().maxTimestamp(),
             deleteHorizonMs));
-  }
-
-  private static List<Extent> listExtentsAfter(List<Extent> extents, long offset) {
-    return extents.subList(IndexEntries.findFirstEndingAfter(extents, offset), extents.size());
   }
 }

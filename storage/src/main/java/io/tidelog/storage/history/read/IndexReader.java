@@ -9,6 +9,7 @@ import io.tidelog.metadata.history.IndexEntries;
 import io.tidelog.metadata.history.IndexEntry;
 import io.tidelog.metadata.history.IndexRoot;
 import io.tidelog.metadata.history.PageReference;
+import io.tidelog.metadata.history.PartitionHistory;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.storage.history.AsyncLoops;
@@ -33,6 +34,14 @@ final class IndexReader {
   private final HistoryMetrics metrics;
   private final IndexCache indexes;
   private final BlockCache pages;
+  private final DecodedEntryCache<BlockLocation, IndexEntry> rootPages =
+      new DecodedEntryCache<>(IndexCodec::decodeEntries);
+  private final DecodedEntryCache<BlockLocation, Extent> leafPages =
+      new DecodedEntryCache<>(IndexCodec::decodeExtents);
+
+  /** A history equals only one that has the same array instance. */
+  private final DecodedEntryCache<PartitionHistory, Extent> recentExtents =
+      new DecodedEntryCache<>(IndexCodec::decodeExtents);
 
   IndexReader(HistoryMetrics metrics, IndexCache indexes, BlockCache pages) {
     this.metrics = metrics;
@@ -58,25 +67,31 @@ final class IndexReader {
 
   /** Returns the root's entries and the recent extents that end after {@code offset}. */
   CompletableFuture<List<IndexEntry>> listEntries(PartitionIndex index, long offset) {
-    List<Extent> recent = index.history().decodeRecentExtents();
     IndexRoot root = index.history().root();
-    CompletableFuture<List<IndexEntry>> rootEntries =
-        root == null || (!recent.isEmpty() && recent.getFirst().startOffset() <= offset)
-            ? CompletableFuture.completedFuture(new ArrayList<>())
-            : readPage(root.location()).thenApply(IndexCodec::decodeEntries);
-    return rootEntries.thenApply(
-        entries -> {
-          entries.addAll(recent);
-          return entries.subList(
-              IndexEntries.findFirstEndingAfter(entries, offset), entries.size());
-        });
+    return recentExtents
+        .getEntries(
+            index.history(), history -> CompletableFuture.completedFuture(history.recentExtents()))
+        .thenCompose(
+            recent -> {
+              CompletableFuture<List<IndexEntry>> rootEntries =
+                  root == null || (!recent.isEmpty() && recent.getFirst().startOffset() <= offset)
+                      ? CompletableFuture.completedFuture(List.of())
+                      : rootPages.getEntries(root.location(), this::readPage);
+              return rootEntries.thenApply(
+                  indexed -> {
+                    List<IndexEntry> entries =
+                        new ArrayList<>(IndexEntries.listEndingAfter(indexed, offset));
+                    entries.addAll(IndexEntries.listEndingAfter(recent, offset));
+                    return entries;
+                  });
+            });
   }
 
   /** Returns the extents of an entry. */
   CompletableFuture<List<Extent>> listExtents(IndexEntry entry) {
     return switch (entry) {
       case Extent extent -> CompletableFuture.completedFuture(List.of(extent));
-      case PageReference page -> readPage(page.location()).thenApply(IndexCodec::decodeExtents);
+      case PageReference page -> leafPages.getEntries(page.location(), this::readPage);
     };
   }
 
@@ -96,10 +111,7 @@ final class IndexReader {
             .thenCompose(
                 extents -> {
                   List<IndexEntry> expanded = new ArrayList<>(entries.subList(0, pageIndex));
-                  expanded.addAll(
-                      extents.subList(
-                          IndexEntries.findFirstEndingAfter(extents, range.startOffset()),
-                          extents.size()));
+                  expanded.addAll(IndexEntries.listEndingAfter(extents, range.startOffset()));
                   expanded.addAll(entries.subList(pageIndex + 1, entries.size()));
                   return expandEntries(expanded, range, maxCount);
                 });

@@ -60,8 +60,7 @@ final class ReadAhead {
         new Position(range.partitionId(), nextOffset), new Reader(windowExtentCount, timeNs));
     if (windowExtentCount > 0) {
       var remaining = new OffsetRange(range.partitionId(), nextOffset, range.endOffset());
-      List<IndexEntry> following =
-          entries.subList(IndexEntries.findFirstEndingAfter(entries, nextOffset), entries.size());
+      List<IndexEntry> following = IndexEntries.listEndingAfter(entries, nextOffset);
       // A failure is reported by the read that needs the same page.
       scheduler.onCompletion(
           indexReader.expandEntries(following, remaining, windowExtentCount),
