@@ -7,6 +7,7 @@ import io.tidelog.storage.api.AppendResult;
 import io.tidelog.storage.api.KeyedRecord;
 import io.tidelog.storage.api.ProducerDescription;
 import io.tidelog.storage.api.RecordBatches;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
@@ -25,12 +26,19 @@ public final class PartitionState {
       TransactionIndex.Snapshot transactions,
       KeyedRecords.@Nullable Snapshot keyedRecords) {}
 
+  /** What undoes a marker in the producer table. */
+  private record UnconfirmedMarker(long offset, long producerId, int[] previousEntry) {}
+
   private static final RecordCodec<Snapshot> CODEC = RecordCodec.of(Snapshot.class);
   private static final int FIXED_SIZE_BYTES = 64;
 
   private final TransactionIndex transactions;
   private ProducerTable producers;
   private @Nullable KeyedRecords keyedRecords;
+
+  /** In offset order, and null instead of empty. */
+  private @Nullable ArrayDeque<UnconfirmedMarker> unconfirmedMarkers;
+
   private long endOffset;
   private long highWatermark;
 
@@ -153,7 +161,11 @@ public final class PartitionState {
     short epoch = RecordBatches.getProducerEpoch(buffer, index);
     if (RecordBatches.isControl(buffer, index)) {
       RecordBatch marker = RecordBatches.wrapBatch(buffer, index);
-      producers.recordMarker(producerId, epoch, getCoordinatorEpoch(marker));
+      int[] previousEntry = producers.recordMarker(producerId, epoch, getCoordinatorEpoch(marker));
+      if (unconfirmedMarkers == null) {
+        unconfirmedMarkers = new ArrayDeque<>(1);
+      }
+      unconfirmedMarkers.add(new UnconfirmedMarker(baseOffset, producerId, previousEntry));
       transactions.recordMarker(producerId, baseOffset, RecordBatches.isAbortMarker(marker));
       return;
     }
@@ -168,6 +180,12 @@ public final class PartitionState {
   public void confirm(long confirmedOffset) {
     highWatermark = confirmedOffset;
     transactions.confirm(confirmedOffset);
+    while (unconfirmedMarkers != null && unconfirmedMarkers.getFirst().offset() < confirmedOffset) {
+      unconfirmedMarkers.removeFirst();
+      if (unconfirmedMarkers.isEmpty()) {
+        unconfirmedMarkers = null;
+      }
+    }
     if (keyedRecords != null) {
       keyedRecords.confirm(confirmedOffset);
     }
@@ -177,6 +195,13 @@ public final class PartitionState {
   public void truncateUnconfirmed() {
     if (endOffset > highWatermark) {
       endOffset = highWatermark;
+      // A marker's epochs would make the next owner ignore its repetition.
+      if (unconfirmedMarkers != null) {
+        unconfirmedMarkers
+            .reversed()
+            .forEach(marker -> producers.undoMarker(marker.producerId(), marker.previousEntry()));
+        unconfirmedMarkers = null;
+      }
       producers.truncate(highWatermark);
       transactions.truncate(highWatermark);
       if (keyedRecords != null) {

@@ -162,9 +162,21 @@ final class ProducerTable {
     entries[entry + LAST_SEQUENCE] = addToSequence(baseSequence, offsetCount - 1);
   }
 
-  void recordMarker(long producerId, short epoch, int coordinatorEpoch) {
-    int entry = updateEntry(producerId, epoch);
-    entries[entry + COORDINATOR_EPOCH] = coordinatorEpoch;
+  /** Returns the producer's previous entry, with which {@link #undoMarker} reverts the change. */
+  int[] recordMarker(long producerId, short epoch, int coordinatorEpoch) {
+    int existing = findEntry(producerId);
+    int entry = existing == NO_ENTRY ? updateEntry(producerId, epoch) : existing;
+    int[] previous = Arrays.copyOfRange(entries, entry, entry + ENTRY_LENGTH);
+    entries[updateEntry(producerId, epoch) + COORDINATOR_EPOCH] = coordinatorEpoch;
+    return previous;
+  }
+
+  /** Also forgets the producer's batches after the marker. */
+  void undoMarker(long producerId, int[] previousEntry) {
+    int entry = findEntry(producerId);
+    if (entry != NO_ENTRY) {
+      System.arraycopy(previousEntry, 0, entries, entry, ENTRY_LENGTH);
+    }
   }
 
   /** Forgets the batches from {@code endOffset}, so that their retries are appended. */
