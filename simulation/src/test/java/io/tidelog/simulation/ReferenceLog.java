@@ -48,6 +48,10 @@ final class ReferenceLog {
     return partitionId;
   }
 
+  int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
   long getEndOffset() {
     return endOffset;
   }

@@ -44,7 +44,7 @@ final class SimulatedReader {
     }
   }
 
-  /** Reads from logStartOffset to the current end, with retries. No broker may fail meanwhile. */
+  /** Reads from logStartOffset to the current end, with retries. */
   CompletableFuture<Void> readWholeLog() {
     var done = new CompletableFuture<Void>();
     readFrom(0, reference.getEndOffset(), done);
@@ -70,13 +70,20 @@ final class SimulatedReader {
     if (partition == null || partition.getHighWatermark() < endOffset) {
       retry.run();
     } else {
+      // A drain that was still on its way to the controller ends the process.
+      var response = new CompletableFuture<Long>();
+      broker.getProcess().getIncomingCalls().add(response);
       readBatches(
           broker,
           partition,
           startOffset,
           1 << 20,
-          nextOffset -> readFrom(nextOffset, endOffset, done),
-          retry);
+          response::complete,
+          () -> response.cancel(false));
+      cluster
+          .getClientProcess()
+          .onCompletion(
+              response, nextOffset -> readFrom(nextOffset, endOffset, done), _ -> retry.run());
     }
   }
 
@@ -89,7 +96,7 @@ final class SimulatedReader {
     long highWatermark = partition.getHighWatermark();
     int choice = random.nextInt(8);
     if (choice < 3 || startOffset == highWatermark) {
-      listEndOffset(broker, highWatermark);
+      listEndOffset(broker, partition);
     } else if (choice == 3 && !reference.getTopic().isInternal()) {
       searchTimestamp(broker, partition);
     } else {
@@ -100,7 +107,9 @@ final class SimulatedReader {
     }
   }
 
-  private void listEndOffset(SimulatedBroker broker, long highWatermark) {
+  private void listEndOffset(SimulatedBroker broker, LeaderPartition partition) {
+    long highWatermark = partition.getHighWatermark();
+    boolean replaced = partition.getLeaderEpoch() < reference.getLeaderEpoch();
     long finalEndOffset = reference.getEndOffset();
     broker
         .getProcess()
@@ -111,10 +120,11 @@ final class SimulatedReader {
                   .getTrace()
                   .countPath(confirmed ? "read.end_offset" : "read.end_offset_refused");
               checkInvariant(
-                  !confirmed || highWatermark >= finalEndOffset,
+                  !confirmed || (!replaced && highWatermark >= finalEndOffset),
                   "no stale read",
-                  "%s reported highWatermark=%d after reaching %d",
+                  "%s reported, in leaderEpoch=%d, highWatermark=%d after reaching %d",
                   reference,
+                  partition.getLeaderEpoch(),
                   highWatermark,
                   finalEndOffset);
             },

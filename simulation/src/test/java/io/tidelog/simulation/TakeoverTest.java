@@ -1,6 +1,7 @@
 package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -88,6 +89,36 @@ class TakeoverTest {
     scenario.runUntil(scenario::isEveryPartitionServed);
     assertNotEquals(wal.walEpoch(), scenario.getPartition().walEpoch());
     FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
+  }
+
+  /** Detaching the recoverer first left the volume without a reservation. */
+  @Test
+  void keepsAPausedWriterFencedUntilItsHostIsDetached() {
+    for (int delayMs = 0; delayMs < 3_000; delayMs += 50) {
+      var scenario =
+          new Scenario(
+              3,
+              1,
+              MIB,
+              Map.of(
+                  "volume.detach.unregisters",
+                  "true",
+                  "volume.attach.max.ms",
+                  String.valueOf(1_000 + delayMs)));
+      SimulatedCluster cluster = scenario.cluster;
+      SimulatedBroker writer = cluster.getBroker(0);
+      cluster.getNetwork().blockLink(SimulatedController.NODE_NAME, SimulatedBroker.getNodeName(0));
+      writer.getProcess().setPaused(true);
+      scenario.runUntilApplied(SupervisorCommand.RemoveWal.class);
+      cluster.getScheduler().runFor(delayMs);
+
+      writer.getProcess().setPaused(false);
+      assertFalse(
+          cluster
+              .getScheduler()
+              .await(writer.getLog().awaitTicket(writer.getLog().requestTicket())),
+          "delayMs=" + delayMs);
+    }
   }
 
   /** Returns the bytes read from the data ring until the partition takes appends again. */

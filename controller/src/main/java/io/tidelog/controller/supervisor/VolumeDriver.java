@@ -103,7 +103,10 @@ final class VolumeDriver {
     for (Map.Entry<String, Attachment> attachment : volume.attachments().entrySet()) {
       var key = new CallKey(volumeNumber, attachment.getKey());
       if (released || attachment.getValue() == Attachment.DETACHING) {
-        calls.add(new Call(Priority.CLEANUP, volume, key));
+        if (attachment.getKey().equals(volume.writerHostId())
+            || !context.getFleet().mayHaveFencedWriter(volume)) {
+          calls.add(new Call(Priority.CLEANUP, volume, key));
+        }
       } else if (attachment.getValue() == Attachment.ATTACHING) {
         calls.add(
             new Call(

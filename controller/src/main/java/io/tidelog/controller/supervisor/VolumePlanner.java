@@ -105,6 +105,17 @@ final class VolumePlanner {
     if (context.isPending(key)) {
       return;
     }
+    String writerHostId = volume.writerHostId();
+    if (volume.attachments().containsValue(Attachment.DETACHING)
+        && volume.isAttached(writerHostId)
+        && !writerHostId.equals(holderHostId)
+        && context.getFleet().mayHaveFencedWriter(volume)) {
+      context.submitCommand(
+          key,
+          new UpdateAttachment(
+              volume.volumeNumber(), writerHostId, Attachment.ATTACHED, Attachment.DETACHING));
+      return;
+    }
     int requiredCount =
         Math.min(
             standbyCount, activeHostIds.size() - (activeHostIds.contains(holderHostId) ? 1 : 0));

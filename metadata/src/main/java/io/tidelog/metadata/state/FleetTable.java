@@ -127,6 +127,22 @@ public final class FleetTable {
         .orElse(null);
   }
 
+  /**
+   * Returns whether only a reservation may be keeping a former writer off the volume. A cloud may
+   * drop the reservation with its holder's attachment, so the writer's host is detached first.
+   */
+  public boolean mayHaveFencedWriter(Volume volume) {
+    Volume.Attachment attachment = volume.attachments().get(volume.writerHostId());
+    return attachment != null
+        && attachment != Volume.Attachment.ATTACHING
+        && (volume.phase() == Volume.Phase.RELEASED
+            || wals.values().stream()
+                .anyMatch(
+                    wal ->
+                        wal.phase() == Wal.Phase.REVOKED
+                            && wal.volumeId().equals(volume.volumeId())));
+  }
+
   boolean hasVolumeId(String volumeId) {
     return volumesById.containsKey(volumeId);
   }
@@ -165,6 +181,11 @@ public final class FleetTable {
 
   void setClusterId(String newClusterId) {
     clusterId = newClusterId;
+  }
+
+  void skipIds(long count) {
+    lastEpoch += count;
+    nextProducerId += count;
   }
 
   long allocateEpoch() {

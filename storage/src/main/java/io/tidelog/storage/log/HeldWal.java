@@ -271,7 +271,8 @@ final class HeldWal implements WalOpener.Listener, HandoffSender.Source {
             context,
             reservedVolume,
             layout.dataRing(),
-            appender.getCommitter()::getConfirmedPosition);
+            appender.getCommitter()::getConfirmedPosition,
+            appender.getCommitter()::getFramePosition);
     writable = true;
     readyVersion = 0;
     context.submitUntilDecided(new BrokerCommand.OpenWal(wal.walEpoch()), () -> writable, _ -> {});
@@ -291,7 +292,12 @@ final class HeldWal implements WalOpener.Listener, HandoffSender.Source {
     result.tails().forEach(tails::addTail);
     long endPosition = result.endPosition();
     segmentLoader =
-        new SegmentLoader(context, reservedVolume, WalLayout.of(wal).dataRing(), () -> endPosition);
+        new SegmentLoader(
+            context,
+            reservedVolume,
+            WalLayout.of(wal).dataRing(),
+            () -> endPosition,
+            () -> endPosition);
     // The writer released tails on views of up to this version.
     readyVersion = commitVersion;
     owner.onReady();

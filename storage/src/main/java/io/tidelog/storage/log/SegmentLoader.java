@@ -4,6 +4,7 @@ import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.storage.wal.CorruptWalException;
 import io.tidelog.storage.wal.Ring;
 import io.tidelog.storage.wal.RingReader;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -37,13 +38,20 @@ final class SegmentLoader {
   private final Ring ring;
   private final RingReader reader;
   private final LongSupplier getEndPosition;
+  private final LongSupplier getWritePosition;
   private final LinkedHashMap<Long, LoadedSegment> cachedSegments = new LinkedHashMap<>();
   private final TreeMap<Long, CompletableFuture<LoadedSegment>> readerLoads = new TreeMap<>();
   private final TreeMap<Long, CompletableFuture<LoadedSegment>> uploadLoads = new TreeMap<>();
   private boolean loading;
   private boolean uploadIsNext;
 
-  SegmentLoader(LogContext context, BlockVolume volume, Ring ring, LongSupplier getEndPosition) {
+  SegmentLoader(
+      LogContext context,
+      BlockVolume volume,
+      Ring ring,
+      LongSupplier getEndPosition,
+      LongSupplier getWritePosition) {
+    this.getWritePosition = getWritePosition;
     this.context = context;
     this.ring = ring;
     this.reader = new RingReader(volume, ring, context.dependencies.worker(), READ_PARALLELISM);
@@ -107,7 +115,15 @@ final class SegmentLoader {
           }
           finishLoad(number, load -> load.complete(segment));
         },
-        error -> finishLoad(number, load -> load.completeExceptionally(error)));
+        error ->
+            finishLoad(number, load -> load.completeExceptionally(explainFailure(number, error))));
+  }
+
+  /** A load does not hold back trimming, so the ring can wrap over a segment that is being read. */
+  private Throwable explainFailure(long number, Throwable error) {
+    return ring.getSegmentNumber(getWritePosition.getAsLong()) - number >= ring.segmentCount()
+        ? new IOException("segmentNumber=" + number + " was trimmed while it was being read")
+        : error;
   }
 
   private void finishLoad(long number, Consumer<CompletableFuture<LoadedSegment>> complete) {
