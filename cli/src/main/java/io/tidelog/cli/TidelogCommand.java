@@ -22,6 +22,7 @@ import io.tidelog.cli.faults.FaultTestCommand;
 import io.tidelog.cli.history.HistoryCommands;
 import io.tidelog.cli.node.NodeCommand;
 import io.tidelog.cli.node.OptimizeCommand;
+import io.tidelog.cli.quorum.QuorumCommands;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -49,6 +50,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       AbandonWalCommand.class,
       RestartCommand.class,
       HistoryCommands.class,
+      QuorumCommands.class,
       FaultCommand.class,
       FaultTestCommand.class,
       FailoverBenchCommand.class,

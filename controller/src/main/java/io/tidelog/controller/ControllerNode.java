@@ -1,11 +1,15 @@
 package io.tidelog.controller;
 
 import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cloud.object.S3ObjectStore;
 import io.tidelog.cloud.volume.RemoteVolumeManager;
 import io.tidelog.common.Node;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.controller.backup.BackupWriter;
 import io.tidelog.controller.client.BrokerProbes;
 import io.tidelog.controller.client.ControllerProtocol;
 import io.tidelog.controller.raft.RaftMember;
@@ -40,7 +44,7 @@ public final class ControllerNode implements Node {
       var client = new RpcClient(networkGroup.next(), settings);
       var service =
           new ControllerService(
-              stateGroup.next(), createSupervisorFactory(settings, client, registry));
+              stateGroup.next(), createLeadershipFactory(settings, client, registry));
       member =
           new RaftMember(
               settings, networkGroup.next(), server, service, service::onLeaderTermChanged);
@@ -90,7 +94,7 @@ public final class ControllerNode implements Node {
     return group;
   }
 
-  private static ControllerService.SupervisorFactory createSupervisorFactory(
+  private ControllerService.LeadershipFactory createLeadershipFactory(
       Settings settings, RpcClient client, PrometheusRegistry registry) {
     var volumes = new RemoteVolumeManager(settings, client);
     var provisioner = Provisioner.fromSettings(settings);
@@ -98,8 +102,35 @@ public final class ControllerNode implements Node {
     BrokerProber prober =
         (standby, suspect) ->
             client.call(standby.rpcAddress(), ControllerProtocol.PROBE, suspect, PROBE_TIMEOUT_MS);
+    int backupIntervalMs = settings.get(ControllerSettings.BACKUP_INTERVAL_MS);
+    BackupStore backupStore = backupIntervalMs == 0 ? null : createBackupStore(settings);
+    Gauge backupTime =
+        Gauge.builder()
+            .name("tidelog_controller_backup_timestamp_seconds")
+            .help("The last time at which this controller led and its backup equalled its state")
+            .withoutExemplars()
+            .register(registry);
     return (scheduler, state, submit) ->
-        new Supervisor(settings, scheduler, state, submit, volumes, prober, provisioner, metrics);
+        new Leadership(
+            scheduler,
+            state,
+            new Supervisor(
+                settings, scheduler, state, submit, volumes, prober, provisioner, metrics),
+            backupStore == null
+                ? null
+                : new BackupWriter(
+                    scheduler,
+                    state,
+                    backupStore,
+                    backupIntervalMs,
+                    timeMs -> backupTime.set(timeMs / 1000.0)));
+  }
+
+  private BackupStore createBackupStore(Settings settings) {
+    var objects = new S3ObjectStore(settings, "backup", 1);
+    closeActions.push(objects::close);
+    return new BackupStore(
+        objects, task -> Thread.ofPlatform().name("backup-compression").daemon().start(task));
   }
 
   private void registerGauge(

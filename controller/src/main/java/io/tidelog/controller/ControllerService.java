@@ -11,7 +11,6 @@ import io.tidelog.controller.client.ControllerProtocol.QueryRequest;
 import io.tidelog.controller.client.ControllerProtocol.QueryResponse;
 import io.tidelog.controller.raft.RaftMember;
 import io.tidelog.controller.raft.ReplicatedState;
-import io.tidelog.controller.supervisor.Supervisor;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.Query;
@@ -36,9 +35,9 @@ import org.slf4j.LoggerFactory;
  * event loop never takes it, so a snapshot or a large update delays no Raft heartbeat.
  */
 final class ControllerService implements ReplicatedState, AutoCloseable {
-  /** Creates the supervisor of one term. */
-  interface SupervisorFactory {
-    Supervisor createSupervisor(
+  /** Starts the work of one term as the leader. */
+  interface LeadershipFactory {
+    Leadership createLeadership(
         Scheduler scheduler,
         ClusterState state,
         Function<Command, CompletableFuture<CommandResult>> submit);
@@ -53,13 +52,13 @@ final class ControllerService implements ReplicatedState, AutoCloseable {
   private final LeaderTermPolls leaderTermPolls = new LeaderTermPolls();
   private final Map<Integer, BrokerConnection> connectionsByBrokerId = new HashMap<>();
   private final Scheduler scheduler;
-  private final SupervisorFactory supervisorFactory;
+  private final LeadershipFactory leadershipFactory;
   private @Nullable RaftMember member;
   private @Nullable Leadership leadership;
 
-  ControllerService(EventLoop stateLoop, SupervisorFactory supervisorFactory) {
+  ControllerService(EventLoop stateLoop, LeadershipFactory leadershipFactory) {
     scheduler = new EventLoopScheduler(stateLoop, lock);
-    this.supervisorFactory = supervisorFactory;
+    this.leadershipFactory = leadershipFactory;
   }
 
   /** Adds the handlers of {@link ControllerProtocol}. */
@@ -132,11 +131,7 @@ final class ControllerService implements ReplicatedState, AutoCloseable {
     endLeadership();
     if (term != NOT_LEADER) {
       LOG.info("This controller is the leader in term={}", term);
-      leadership =
-          new Leadership(
-              scheduler,
-              state,
-              supervisorFactory.createSupervisor(scheduler, state, member::submitCommand));
+      leadership = leadershipFactory.createLeadership(scheduler, state, member::submitCommand);
       leaderTermPolls.setLeaderTerm(term);
     }
   }

@@ -19,5 +19,13 @@ public final class ControllerSettings {
           1_000_000,
           "The number of log entries between a controller's snapshots. Half as many are kept behind a snapshot.");
 
+  public static final Setting<Integer> BACKUP_INTERVAL_MS =
+      Setting.ofInt(
+          "controller.backup.interval.ms",
+          60_000,
+          0,
+          86_400_000,
+          "The time between the leader's backups of its state to the object store. An object is deleted only once the latest backup does not need it. 0 disables backups.");
+
   private ControllerSettings() {}
 }

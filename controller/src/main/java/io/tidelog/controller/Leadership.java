@@ -3,12 +3,14 @@ package io.tidelog.controller;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Scheduler;
+import io.tidelog.controller.backup.BackupWriter;
 import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
 import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.controller.supervisor.Supervisor;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a controller does during one term as the leader: it runs the supervisor and answers the
@@ -31,11 +34,17 @@ public final class Leadership implements AutoCloseable {
   private final Scheduler scheduler;
   private final ClusterState state;
   private final Supervisor supervisor;
+  private final @Nullable BackupWriter backups;
   private final Map<Long, PendingPoll> pollsByNumber = new LinkedHashMap<>();
   private long nextPollNumber;
   private boolean pollCheckScheduled;
 
-  public Leadership(Scheduler scheduler, ClusterState state, Supervisor supervisor) {
+  public Leadership(
+      Scheduler scheduler,
+      ClusterState state,
+      Supervisor supervisor,
+      @Nullable BackupWriter backups) {
+    this.backups = backups;
     this.scheduler = scheduler;
     this.state = state;
     this.supervisor = supervisor;
@@ -60,7 +69,9 @@ public final class Leadership implements AutoCloseable {
 
   /** The result is linearizable only if the caller has confirmed the leadership. */
   public <R> R query(Query<R> query) {
-    return supervisor.query(query);
+    return backups != null && query instanceof HistoryQuery.FindJob request
+        ? query.getResultType().cast(backups.findJob(request))
+        : supervisor.query(query);
   }
 
   /** Fails if this leader is behind the broker, which shows that it has been replaced. */
@@ -87,6 +98,9 @@ public final class Leadership implements AutoCloseable {
   @Override
   public void close() {
     supervisor.close();
+    if (backups != null) {
+      backups.close();
+    }
     List<PendingPoll> polls = List.copyOf(pollsByNumber.values());
     pollsByNumber.clear();
     for (PendingPoll poll : polls) {

@@ -14,13 +14,18 @@ import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.controller.client.RpcControllerClient;
+import io.tidelog.controller.raft.RaftDirectory;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.rpc.Transport;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -89,6 +94,55 @@ class ControllerNodeTest {
     }
   }
 
+  /** The procedure of docs/operations.md for a controller whose successor has another address. */
+  @Test
+  void replacesAControllerWithAnEmptyOneAtAnotherAddress() throws IOException {
+    List<Address> allAddresses = QuorumFixtures.createAddresses(4);
+    addresses = allAddresses.subList(0, 3);
+    IntStream.range(0, 3).forEach(this::startNode);
+    waitUntil(() -> nodes.values().stream().allMatch(ControllerNode::isReady));
+    long producerId = allocateProducerId();
+    nodes.remove(2).close();
+    Files.move(directory.resolve("controller-2"), directory.resolve("lost"));
+
+    addresses = List.of(allAddresses.get(0), allAddresses.get(1), allAddresses.get(3));
+    startNode(2);
+    for (int nodeId : List.of(0, 1)) {
+      nodes.remove(nodeId).close();
+      startNode(nodeId);
+      waitUntil(nodes.get(nodeId)::isReady);
+    }
+    waitUntil(() -> nodes.values().stream().allMatch(ControllerNode::isReady));
+    nodes.remove(0).close();
+    assertTrue(allocateProducerId() > producerId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void continuesFromASnapshotInOneControllersDirectory(int controllerCount) throws IOException {
+    var state = new ClusterState();
+    state.apply(1L << 40, new BrokerCommand.AllocateProducerIds(1_000));
+    var snapshot = new ByteArrayOutputStream();
+    state.writeSnapshot(snapshot);
+    int restoredId = controllerCount - 1;
+    RaftDirectory.createFromSnapshot(
+        directory.resolve("controller-" + restoredId), state.getVersion(), snapshot.toByteArray());
+
+    addresses = QuorumFixtures.createAddresses(controllerCount);
+    IntStream.range(0, controllerCount).forEach(this::startNode);
+    long producerId = allocateProducerId();
+    assertTrue(producerId >= 1_000, "producerId=" + producerId);
+    waitUntil(() -> nodes.values().stream().allMatch(ControllerNode::isReady));
+    nodes.remove(restoredId).close();
+    if (controllerCount == 1) {
+      startNode(restoredId);
+    }
+    assertTrue(allocateProducerId() > producerId);
+    nodes.values().forEach(ControllerNode::close);
+    IntStream.range(0, controllerCount).forEach(this::startNode);
+    assertTrue(allocateProducerId() > producerId + 1);
+  }
+
   @Test
   void servesNoClientWithAnotherSecret() {
     addresses = QuorumFixtures.createAddresses(1);
@@ -116,6 +170,12 @@ class ControllerNodeTest {
     assertTrue(error.getMessage().contains("node.id=1"), error.getMessage());
   }
 
+  private long allocateProducerId() {
+    try (var client = new RpcControllerClient(createSettings(0, Map.of()), group.next())) {
+      return awaitResult(client.submit(new BrokerCommand.AllocateProducerIds(1))).value();
+    }
+  }
+
   private void startNode(int nodeId) {
     nodes.put(
         nodeId, ControllerNode.start(createSettings(nodeId, Map.of()), new PrometheusRegistry()));
@@ -126,6 +186,7 @@ class ControllerNodeTest {
         QuorumFixtures.createSettings(addresses, nodeId, directory.resolve("controller-" + nodeId));
     // No broker registers, so no volume is needed; the controller refuses the audit's calls.
     settings.put("volume.service.addresses", addresses.getFirst().toString());
+    settings.put("controller.backup.interval.ms", "0");
     settings.putAll(overrides);
     return new Settings(settings);
   }

@@ -3,21 +3,31 @@ package io.tidelog.simulation;
 import static io.tidelog.simulation.Violation.checkInvariant;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.ControllerClient;
+import io.tidelog.metadata.protocol.Query;
+import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.metadata.state.FleetTable;
 import io.tidelog.storage.history.HistoryContext;
 import io.tidelog.storage.history.HistoryMetrics;
 import io.tidelog.storage.history.inspect.BucketVerifier;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What a cluster must reach once no fault is active. */
 final class FinalChecks {
   private FinalChecks() {}
 
-  /** Checks progress, the whole log and the bucket. Stops the brokers. */
+  /** Checks progress, the whole log and the bucket. Stops the nodes. */
   static void checkCluster(SimulatedCluster cluster, Workload workload) {
     workload.finishProducers();
     cluster.runUntil("one open WAL per broker and no other", () -> isFleetSettled(cluster));
@@ -28,7 +38,8 @@ final class FinalChecks {
             cluster.getBrokers().stream()
                 .allMatch(broker -> broker.getLog().getStatistics().unuploadedBytes() == 0));
     workload.readAllPartitions();
-    verifyBucket(cluster);
+    stopNodes(cluster);
+    verifyBucket(cluster, cluster.getState());
   }
 
   private static boolean isFleetSettled(SimulatedCluster cluster) {
@@ -40,15 +51,15 @@ final class FinalChecks {
         && fleet.getVolumes().stream().noneMatch(volume -> volume.phase() == Volume.Phase.RELEASED);
   }
 
-  private static void verifyBucket(SimulatedCluster cluster) {
-    ClusterView view = cluster.getBroker(0).getView();
-    cluster.getBrokers().forEach(broker -> broker.killProcess(false));
+  /** Checks that the bucket has every object of {@code state}, with the content that it records. */
+  static void verifyBucket(SimulatedCluster cluster, ClusterState state) {
+    ClusterView view = ClusterView.EMPTY.applyUpdate(state.getUpdate(Broker.NO_BROKER, 0));
     var context =
         new HistoryContext(
             cluster.getSettings(),
             cluster.getClientProcess(),
             cluster.getClientProcess(),
-            cluster.getOperator(),
+            new ReadOnlyController(state),
             () -> view,
             HistoryMetrics.register(new PrometheusRegistry()),
             new AtomicLong());
@@ -58,5 +69,39 @@ final class FinalChecks {
             .getScheduler()
             .await(new BucketVerifier(context, cluster.getObjects(), true).verify());
     checkInvariant(report.problemCount() == 0, "bucket", "%s", report);
+  }
+
+  /** Returns the state that a restore from the bucket would start from. */
+  static ClusterState restoreBackup(SimulatedCluster cluster) {
+    var store = new BackupStore(cluster.getObjects(), Runnable::run);
+    BackupStore.Entry latest = cluster.getScheduler().await(store.listBackups()).getLast();
+    var state = new ClusterState();
+    try {
+      state.loadBackup(
+          new ByteArrayInputStream(
+              cluster.getScheduler().await(store.readBackup(latest)).snapshot()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return state;
+  }
+
+  /** Kills the brokers and the controller, and lets their last requests reach the object store. */
+  static void stopNodes(SimulatedCluster cluster) {
+    cluster.getBrokers().forEach(broker -> broker.killProcess(false));
+    cluster.getController().deposeLeader(0);
+    cluster.getScheduler().runFor(6_000);
+  }
+
+  private record ReadOnlyController(ClusterState state) implements ControllerClient {
+    @Override
+    public CompletableFuture<CommandResult> submit(Command command) {
+      throw new UnsupportedOperationException("A verification submitted " + command);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> query(Query<R> query) {
+      return CompletableFuture.completedFuture(state.query(query));
+    }
   }
 }

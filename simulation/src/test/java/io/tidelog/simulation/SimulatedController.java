@@ -1,9 +1,13 @@
 package io.tidelog.simulation;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.controller.ControllerSettings;
 import io.tidelog.controller.Leadership;
+import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.controller.backup.BackupWriter;
 import io.tidelog.controller.supervisor.Provisioner;
 import io.tidelog.controller.supervisor.Supervisor;
 import io.tidelog.controller.supervisor.SupervisorMetrics;
@@ -76,7 +80,18 @@ final class SimulatedController {
             (standby, suspect) -> probeBroker(leader, standby, suspect),
             Provisioner.NONE,
             metrics);
-    leadership = new Leadership(leader, state, supervisor);
+    leadership =
+        new Leadership(
+            leader,
+            state,
+            supervisor,
+            new BackupWriter(
+                leader,
+                state,
+                new BackupStore(
+                    leader.bindService(ObjectStore.class, cluster.getObjects()), leader),
+                cluster.getSettings().get(ControllerSettings.BACKUP_INTERVAL_MS),
+                _ -> {}));
   }
 
   /**

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * The controller's record of which objects are part of the log. Deterministic, and confined to the
@@ -50,6 +51,12 @@ public final class HistoryState {
     indexes = new IndexTable(host, snapshot);
     objects = new ObjectRegistry(snapshot.objects());
     planner = new JobPlanner(host, indexes, objects);
+  }
+
+  public Set<ObjectId> getDeadObjectIds() {
+    return objects.getDeadObjects().stream()
+        .map(HistorySnapshot.DeadObject::objectId)
+        .collect(Collectors.toSet());
   }
 
   public HistorySnapshot createSnapshot() {

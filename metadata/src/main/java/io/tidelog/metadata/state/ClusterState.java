@@ -2,6 +2,7 @@ package io.tidelog.metadata.state;
 
 import static io.tidelog.common.Invariants.checkState;
 
+import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Partition;
@@ -150,6 +151,17 @@ public final class ClusterState {
   /** Replaces all state, or changes nothing if the snapshot cannot be read. */
   public void loadSnapshot(InputStream stream) throws IOException {
     tables = Snapshots.readTables(stream);
+  }
+
+  /** Loads a snapshot that the cluster may have moved past: it keeps only what is in objects. */
+  public void loadBackup(InputStream stream) throws IOException {
+    loadSnapshot(stream);
+    RestoreTransition.applyRestore(tables);
+  }
+
+  /** Returns the objects that this version no longer refers to and that await their deletion. */
+  public Set<ObjectId> getDeadObjectIds() {
+    return tables.history.getDeadObjectIds();
   }
 
   private long applyBrokerCommand(BrokerCommand command) {

@@ -123,6 +123,10 @@ public final class PartitionTable {
     }
   }
 
+  void skipLeaderEpochs(int count) {
+    rows.replaceAll((_, row) -> new Row(row.partition(), row.lastLeaderEpoch() + count));
+  }
+
   void removePartition(long partitionId) {
     updateIndex(partitionId, getIndexKeys(rows.remove(partitionId).partition()), List.of());
     pinnedBrokerIds.remove(partitionId);

@@ -1,0 +1,63 @@
+package io.tidelog.cli.quorum;
+
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.command.TargetOptions;
+import io.tidelog.cli.quorum.QuorumClient.Member;
+import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Lets two controllers form a quorum although one has restarted while the third is down. */
+@Command(
+    name = "open-gate",
+    description = {
+      "Lets restarted controllers vote without the report of one that is down.",
+      "Safe only if their disks are neither replaced nor rolled back."
+    })
+final class OpenGateCommand implements Runnable {
+  @Option(names = "--confirm", description = "Opens the gates. Without it, they are only listed.")
+  private boolean confirmed;
+
+  @Mixin private TargetOptions target = new TargetOptions();
+
+  @Override
+  public void run() {
+    try (var client = new QuorumClient(target.loadSettings())) {
+      List<MemberStatus> running =
+          client.describeMembers().stream().map(Member::status).filter(Objects::nonNull).toList();
+      List<Integer> waitingIds =
+          running.stream()
+              .filter(status -> !status.awaitedPeerIds().isEmpty())
+              .map(MemberStatus::nodeId)
+              .toList();
+      if (running.size() < 2) {
+        throw new OperationException(
+            "A quorum needs 2 running controllers, but %d answered.".formatted(running.size()));
+      }
+      if (waitingIds.isEmpty()) {
+        System.out.println("No recovery gate is closed.");
+      } else if (confirmed) {
+        waitingIds.forEach(nodeId -> openGate(client, nodeId));
+      } else {
+        System.out.printf(
+            "The gates of controllers %s are closed. If one of them has an empty or an older disk, opening can lose committed state.%nNothing was changed. Add --confirm to open them.%n",
+            waitingIds);
+      }
+    }
+  }
+
+  private static void openGate(QuorumClient client, int nodeId) {
+    Member member = client.openGate(nodeId);
+    MemberStatus status = member.status();
+    if (status == null || !status.awaitedPeerIds().isEmpty()) {
+      throw new OperationException(
+          "Cannot open the gate of controller %d: %s"
+              .formatted(
+                  nodeId, status == null ? member.error() : "it reaches no other controller"));
+    }
+    System.out.println("Opened the gate of controller " + nodeId + ".");
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidelog.cli.quorum;
+
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerClientSettings;
+import io.tidelog.controller.raft.RaftProtocol;
+import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.Transport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Calls each controller directly. */
+final class QuorumClient implements AutoCloseable {
+  /** A controller's status, or the reason why it gave none. */
+  record Member(int nodeId, Address address, @Nullable MemberStatus status, String error) {}
+
+  private static final long CALL_TIMEOUT_MS = 3_000;
+
+  private final List<Address> addresses;
+  private final EventLoopGroup group;
+  private final RpcClient client;
+
+  QuorumClient(Settings settings) {
+    addresses = settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES);
+    group = Transport.createGroup("quorum", 1);
+    client = new RpcClient(group.next(), settings);
+  }
+
+  List<Member> describeMembers() {
+    List<CompletableFuture<Member>> calls =
+        IntStream.range(0, addresses.size()).mapToObj(id -> callMember(id, false)).toList();
+    return calls.stream().map(CompletableFuture::join).toList();
+  }
+
+  Member openGate(int nodeId) {
+    return callMember(nodeId, true).join();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    Transport.closeGroup(group);
+  }
+
+  private CompletableFuture<Member> callMember(int nodeId, boolean opensGate) {
+    Address address = addresses.get(nodeId);
+    return client
+        .call(address, RaftProtocol.DESCRIBE_MEMBER, opensGate, CALL_TIMEOUT_MS)
+        .handle(
+            (status, error) ->
+                new Member(
+                    nodeId,
+                    address,
+                    status,
+                    error == null ? "" : String.valueOf(error.getMessage())));
+  }
+}

@@ -1,0 +1,124 @@
+package io.tidelog.controller.backup;
+
+import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.history.MaintenanceJob;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
+import io.tidelog.metadata.protocol.HistoryQuery.FoundJob;
+import io.tidelog.metadata.state.ClusterState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Backs up the state during one term as the leader, and keeps the latest backup restorable: an
+ * object may be deleted only once it is dead in a stored backup. Confined to the state's scheduler.
+ */
+public final class BackupWriter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupWriter.class);
+  private static final long CHECK_INTERVAL_MS = 1_000;
+  private static final long RETRY_DELAY_MS = 10_000;
+
+  private final Scheduler scheduler;
+  private final ClusterState state;
+  private final BackupStore store;
+  private final long intervalMs;
+  private final LongConsumer onBackupCurrent;
+  private Set<ObjectId> deletableObjectIds = Set.of();
+  private long storedVersion;
+  private long dueTimeNs;
+  private boolean deletionWithheld;
+  private boolean closed;
+
+  /** {@code onBackupCurrent} receives each wall time at which the backup equalled the state. */
+  public BackupWriter(
+      Scheduler scheduler,
+      ClusterState state,
+      BackupStore store,
+      long intervalMs,
+      LongConsumer onBackupCurrent) {
+    this.scheduler = scheduler;
+    this.state = state;
+    this.store = store;
+    this.intervalMs = intervalMs;
+    this.onBackupCurrent = onBackupCurrent;
+    dueTimeNs = scheduler.getTimeNs();
+    scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
+  }
+
+  /** Answers the query, without the deletion of any object that the latest backup may need. */
+  public FoundJob findJob(FindJob request) {
+    FoundJob found = state.query(request);
+    if (!(found.job() instanceof MaintenanceJob.Deletion deletion)) {
+      return found;
+    }
+    List<ObjectId> objectIds =
+        deletion.objectIds().stream().filter(deletableObjectIds::contains).toList();
+    if (!objectIds.isEmpty()) {
+      return new FoundJob(new MaintenanceJob.Deletion(objectIds));
+    }
+    deletionWithheld = true;
+    return state.query(
+        new FindJob(
+            request.brokerEpoch(),
+            request.timeMs(),
+            request.policy(),
+            Stream.concat(request.skippedQueues().stream(), Stream.of(deletion.getQueue()))
+                .toList()));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void writeBackupIfDue() {
+    if (closed) {
+      return;
+    }
+    long version = state.getVersion();
+    long timeMs = scheduler.getWallTimeMs();
+    String clusterId = state.getFleet().getClusterId();
+    boolean current = version == storedVersion || clusterId.isEmpty();
+    if (current) {
+      onBackupCurrent.accept(timeMs);
+    }
+    if (current || (!deletionWithheld && scheduler.getTimeNs() - dueTimeNs < 0)) {
+      scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
+      return;
+    }
+    Set<ObjectId> deadObjectIds = state.getDeadObjectIds();
+    scheduler.onCompletion(
+        store.replaceBackup(clusterId, version, new BackupStore.Backup(timeMs, encodeSnapshot())),
+        _ -> {
+          deletableObjectIds = deadObjectIds;
+          deletionWithheld = false;
+          storedVersion = version;
+          dueTimeNs = scheduler.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
+          onBackupCurrent.accept(timeMs);
+          scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
+        },
+        error -> {
+          LOG.warn(
+              "Cannot back up version={}, so no object is deleted: {}", version, error.toString());
+          scheduler.scheduleMs(RETRY_DELAY_MS, this::writeBackupIfDue);
+        });
+  }
+
+  private byte[] encodeSnapshot() {
+    var snapshot = new ByteArrayOutputStream();
+    try {
+      state.writeSnapshot(snapshot);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return snapshot.toByteArray();
+  }
+}

@@ -1,0 +1,28 @@
+package io.tidelog.metadata.state;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Wal;
+import java.util.List;
+
+/**
+ * Turns a backup into a state that the cluster can continue from. The cluster ran on after the
+ * backup, so every counter skips what it may have issued, and no WAL matches its record any more.
+ */
+final class RestoreTransition {
+  private static final long SKIPPED_ID_COUNT = 1L << 36;
+  private static final int SKIPPED_LEADER_EPOCH_COUNT = 1 << 20;
+
+  private RestoreTransition() {}
+
+  static void applyRestore(Tables tables) {
+    tables.changes.beginVersion(tables.changes.getVersion() + SKIPPED_ID_COUNT);
+    tables.fleet.skipIds(SKIPPED_ID_COUNT);
+    for (Broker broker : List.copyOf(tables.fleet.getBrokers())) {
+      new BrokerTransitions(tables).fenceBroker(broker.brokerId(), broker.brokerEpoch());
+    }
+    for (Wal wal : List.copyOf(tables.fleet.getWals())) {
+      new WalTransitions(tables).abandonWal(wal.walEpoch());
+    }
+    tables.partitions.skipLeaderEpochs(SKIPPED_LEADER_EPOCH_COUNT);
+  }
+}
