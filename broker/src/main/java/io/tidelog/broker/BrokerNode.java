@@ -86,7 +86,7 @@ public final class BrokerNode implements Node {
         Transport.createGroup(
             "network",
             settings.get(BrokerSettings.NETWORK_THREADS),
-            handler -> new PacedIoHandler(handler, pacer));
+            PacedIoHandler.createFactory(pacer));
     EventLoop logLoop = networkLoops.next();
     scheduler = new EventLoopScheduler(logLoop, lock);
     controller = new RpcControllerClient(settings, rpcLoop.next());

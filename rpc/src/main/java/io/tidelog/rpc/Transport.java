@@ -5,7 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -14,7 +14,6 @@ import io.tidelog.common.settings.ConfigurationException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 
 /** Creates the event loops and listening sockets of Netty's epoll transport. */
 public final class Transport {
@@ -24,16 +23,14 @@ public final class Transport {
 
   /** Returns a group of daemon threads whose names start with {@code name}. */
   public static EventLoopGroup createGroup(String name, int threadCount) {
-    return createGroup(name, threadCount, UnaryOperator.identity());
+    return createGroup(name, threadCount, EpollIoHandler.newFactory());
   }
 
-  /** Returns a group in which {@code wrapHandler} decorates each loop's I/O handler. */
+  /** Returns such a group with other I/O handlers, which must accept epoll channels. */
   public static EventLoopGroup createGroup(
-      String name, int threadCount, UnaryOperator<IoHandler> wrapHandler) {
+      String name, int threadCount, IoHandlerFactory handlerFactory) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount,
-        new DefaultThreadFactory(name, true),
-        loop -> wrapHandler.apply(EpollIoHandler.newFactory().newHandler(loop)));
+        threadCount, new DefaultThreadFactory(name, true), handlerFactory);
   }
 
   /** Closes the group's channels and waits for its threads. Must not be called from one of them. */

@@ -62,20 +62,13 @@ public final class ListenerSettings {
           1024,
           128 << 20,
           "The most record bytes in one Fetch response, unless its first batch is larger.");
-  public static final Setting<Integer> FETCH_PACING_MAX_MS =
+  public static final Setting<Integer> PACING_MAX_MS =
       Setting.ofInt(
-          "fetch.pacing.max.ms",
-          12,
+          "network.pacing.max.ms",
+          8,
           0,
-          500,
-          "The interval between a tail consumer's Fetch responses at high load. Longer saves CPU and adds latency; 0 disables pacing.");
-  public static final Setting<Integer> POLL_PACING_MAX_US =
-      Setting.ofInt(
-          "network.pacing.max.us",
-          3000,
-          0,
-          50_000,
-          "The interval at which a broker polls its sockets at high load. An acknowledgement takes two to three intervals. Longer saves CPU; 0 disables pacing.");
+          100,
+          "The interval at which a busy broker reads its clients. It adds up to one interval to an acknowledgement and two more to a delivery. Longer saves CPU; 0 disables pacing.");
   public static final Setting<Integer> PAUSE_MAX_MS =
       Setting.ofInt(
           "partition.pause.max.ms",

@@ -1,87 +1,110 @@
 package io.tidelog.broker.network;
 
+import io.netty.channel.Channel;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
-import java.util.concurrent.locks.LockSupport;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Makes an event loop poll its sockets at the times of a {@link Pacer}, and sleep in between.
- * Timers and tasks of other threads wait for the next poll. Confined to the loop, except for {@link
- * #wakeup}.
+ * Makes an event loop poll its accepted connections only at the times of a {@link Pacer}. In
+ * between it runs tasks and timers, and waits on a second epoll set that has only its other
+ * channels, such as the volume's. Confined to the loop, except for {@link #wakeup}.
  */
 public final class PacedIoHandler implements IoHandler {
-  private static final IoHandlerContext NON_BLOCKING_CONTEXT =
-      new IoHandlerContext() {
-        @Override
-        public boolean canBlock() {
-          return false;
-        }
+  /** One channel's registration in both epoll sets. */
+  private record DualRegistration(IoRegistration first, IoRegistration second)
+      implements IoRegistration {
+    @Override
+    @SuppressWarnings("TypeParameterUnusedInFormals") // The signature is Netty's.
+    public <T> T attachment() {
+      return first.attachment();
+    }
 
-        @Override
-        public long delayNanos(long nowNs) {
-          return 0;
-        }
+    @Override
+    public long submit(IoOps operations) {
+      second.submit(operations);
+      return first.submit(operations);
+    }
 
-        @Override
-        public long deadlineNanos() {
-          return -1;
-        }
-      };
+    @Override
+    public boolean isValid() {
+      return first.isValid();
+    }
 
-  private final IoHandler delegate;
+    @Override
+    public boolean cancel() {
+      second.cancel();
+      return first.cancel();
+    }
+  }
+
+  private final EventExecutor eventLoop;
   private final Pacer pacer;
+  private final IoHandler allChannels;
+  private final IoHandler unpacedChannels;
   private long lastPollNs = System.nanoTime();
+  private long timerExpiryNs = lastPollNs;
 
-  public PacedIoHandler(IoHandler delegate, Pacer pacer) {
-    this.delegate = delegate;
+  private PacedIoHandler(EventExecutor eventLoop, Pacer pacer) {
+    this.eventLoop = eventLoop;
     this.pacer = pacer;
+    allChannels = EpollIoHandler.newFactory().newHandler(eventLoop);
+    unpacedChannels = EpollIoHandler.newFactory().newHandler(eventLoop);
+  }
+
+  public static IoHandlerFactory createFactory(Pacer pacer) {
+    return eventLoop -> new PacedIoHandler((EventExecutor) eventLoop, pacer);
   }
 
   @Override
   public int run(IoHandlerContext context) {
     long nowNs = System.nanoTime();
-    long delayNs = pacer.getNextPollTimeNs(lastPollNs, nowNs) - nowNs;
-    if (delayNs <= 0) {
+    long pollTimeNs = pacer.getNextPollTimeNs(lastPollNs, nowNs);
+    if (pollTimeNs - nowNs <= 0) {
       lastPollNs = nowNs;
-      return delegate.run(context);
+      return allChannels.run(context);
     }
-    if (!context.canBlock()) {
-      return 0;
+    if (timerExpiryNs != pollTimeNs) {
+      timerExpiryNs = pollTimeNs;
+      var _ = eventLoop.schedule(() -> {}, pollTimeNs - nowNs, TimeUnit.NANOSECONDS);
     }
-    LockSupport.parkNanos(delayNs);
-    lastPollNs = System.nanoTime();
-    return delegate.run(NON_BLOCKING_CONTEXT);
-  }
-
-  @Override
-  public void initialize() {
-    delegate.initialize();
-  }
-
-  @Override
-  public void prepareToDestroy() {
-    delegate.prepareToDestroy();
-  }
-
-  @Override
-  public void destroy() {
-    delegate.destroy();
+    return context.canBlock() ? unpacedChannels.run(context) : 0;
   }
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return delegate.register(handle);
+    boolean accepted = ((Channel.Unsafe) handle).voidPromise().channel().parent() != null;
+    IoRegistration registration = allChannels.register(handle);
+    return accepted
+        ? registration
+        : new DualRegistration(registration, unpacedChannels.register(handle));
   }
 
   @Override
   public void wakeup() {
-    delegate.wakeup();
+    allChannels.wakeup();
+    unpacedChannels.wakeup();
   }
 
   @Override
   public boolean isCompatible(Class<? extends IoHandle> handleType) {
-    return delegate.isCompatible(handleType);
+    return allChannels.isCompatible(handleType);
+  }
+
+  @Override
+  public void prepareToDestroy() {
+    allChannels.prepareToDestroy();
+  }
+
+  @Override
+  public void destroy() {
+    allChannels.destroy();
+    unpacedChannels.destroy();
   }
 }

@@ -4,63 +4,75 @@ import io.tidelog.common.settings.Settings;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Trades latency for CPU when the broker is busy. A wake-up, a group commit and a Fetch response
- * cost about the same for one batch as for a hundred, so they are spaced by intervals that grow
- * with the rate of appended batches. At light load nothing is delayed. Any thread may read the
- * intervals.
+ * Trades latency for CPU when the broker is busy. A wake-up, a group commit and a response cost
+ * about the same for one batch as for a hundred, so the broker works in cycles: it reads its
+ * clients, commits, acknowledges, and answers tail consumers in every second cycle. At light load
+ * nothing is delayed. Any thread may read the times.
  */
 public final class Pacer {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MIN_BATCHES_PER_SECOND = 2000;
-  private static final long BATCHES_PER_SECOND_PER_LEVEL = 2000;
-  private static final int MAX_LEVEL = 4;
+  private static final double MIN_BATCHES_PER_SECOND = 2000;
+  private static final double FULL_BATCHES_PER_SECOND = 10_000;
 
-  private final long maxPollIntervalNs;
-  private final long maxFetchIntervalNs;
+  // A cycle with more work than this saves little more, and the work itself adds latency.
+  private static final double MAX_CYCLE_BYTES = 512 << 10;
+  private static final double MAX_CYCLE_REQUEST_COUNT = 128;
+
+  private final int maxCycleMs;
   private volatile long sampleTimeNs;
-  private volatile int level;
+  private volatile long cycleNs;
+  private long requestCount;
   private long batchCount;
+  private long sizeBytes;
 
   public Pacer(Settings settings, long nowNs) {
-    maxPollIntervalNs =
-        TimeUnit.MICROSECONDS.toNanos(settings.get(ListenerSettings.POLL_PACING_MAX_US));
-    maxFetchIntervalNs =
-        TimeUnit.MILLISECONDS.toNanos(settings.get(ListenerSettings.FETCH_PACING_MAX_MS));
+    maxCycleMs = settings.get(ListenerSettings.PACING_MAX_MS);
     sampleTimeNs = nowNs;
   }
 
-  /** Counts appended batches. Runs under the log's lock. */
-  public void recordBatches(int count, long nowNs) {
-    batchCount += count;
-    long elapsedNs = nowNs - sampleTimeNs;
-    if (elapsedNs >= SAMPLE_INTERVAL_NS) {
-      long batchesPerSecond = batchCount * TimeUnit.SECONDS.toNanos(1) / elapsedNs;
-      level =
-          Math.clamp(
-              (batchesPerSecond - MIN_BATCHES_PER_SECOND) / BATCHES_PER_SECOND_PER_LEVEL,
-              0,
-              MAX_LEVEL);
+  /** Counts what a Produce request appended. Runs under the log's lock. */
+  public void recordRequest(int requestBatchCount, int requestSizeBytes, long nowNs) {
+    requestCount++;
+    batchCount += requestBatchCount;
+    sizeBytes += requestSizeBytes;
+    if (nowNs - sampleTimeNs >= SAMPLE_INTERVAL_NS) {
+      cycleNs = TimeUnit.MILLISECONDS.toNanos(computeCycleMs((nowNs - sampleTimeNs) / 1e6));
       sampleTimeNs = nowNs;
+      requestCount = 0;
       batchCount = 0;
+      sizeBytes = 0;
     }
   }
 
-  /** Returns the earliest time at which a network loop polls its sockets again. */
+  /** Returns the earliest time at which a network loop reads its clients again. */
   public long getNextPollTimeNs(long lastPollNs, long nowNs) {
-    return getNextTimeNs(lastPollNs, maxPollIntervalNs, nowNs);
+    return roundUp(lastPollNs, getCycleNs(nowNs));
   }
 
   /**
-   * Returns the earliest time for a tail consumer's next response. All consumers share the same
-   * times, so they copy the same batches while those are in the CPU's cache.
+   * Returns the earliest time for a tail consumer's next response: the middle of a cycle, when its
+   * commit is confirmed. All consumers share these times, and so copy batches that are in the CPU's
+   * cache.
    */
   public long getNextFetchTimeNs(long lastResponseNs, long nowNs) {
-    return getNextTimeNs(lastResponseNs, maxFetchIntervalNs, nowNs);
+    long currentCycleNs = getCycleNs(nowNs);
+    return roundUp(lastResponseNs - currentCycleNs / 2, 2 * currentCycleNs) + currentCycleNs / 2;
   }
 
-  private long getNextTimeNs(long lastTimeNs, long maxIntervalNs, long nowNs) {
-    boolean idle = nowNs - sampleTimeNs > 2 * SAMPLE_INTERVAL_NS;
-    long intervalNs = idle ? 0 : maxIntervalNs * level / MAX_LEVEL;
-    return intervalNs == 0 ? lastTimeNs : (Math.floorDiv(lastTimeNs, intervalNs) + 1) * intervalNs;
+  private long computeCycleMs(double elapsedMs) {
+    double load =
+        (batchCount * 1000 / elapsedMs - MIN_BATCHES_PER_SECOND)
+            / (FULL_BATCHES_PER_SECOND - MIN_BATCHES_PER_SECOND);
+    double limitMs =
+        elapsedMs * Math.min(MAX_CYCLE_BYTES / sizeBytes, MAX_CYCLE_REQUEST_COUNT / requestCount);
+    return (long) Math.min(limitMs, maxCycleMs * Math.clamp(load, 0, 1));
+  }
+
+  private long getCycleNs(long nowNs) {
+    return nowNs - sampleTimeNs > 2 * SAMPLE_INTERVAL_NS ? 0 : cycleNs;
+  }
+
+  private static long roundUp(long timeNs, long intervalNs) {
+    return intervalNs == 0 ? timeNs : (Math.floorDiv(timeNs, intervalNs) + 1) * intervalNs;
   }
 }

@@ -246,7 +246,7 @@ final class ProduceOperation implements PendingResponse {
       complete &= entry.decided;
     }
     service.metrics.recordAppends(batchCount, appendedBytes);
-    service.pacer.recordBatches(batchCount, startNs);
+    service.pacer.recordRequest(batchCount, appendedBytes, startNs);
     return complete;
   }
 
