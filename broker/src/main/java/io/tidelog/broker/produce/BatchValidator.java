@@ -6,12 +6,15 @@ import static io.tidelog.storage.api.RecordBatches.HEADER_SIZE_BYTES;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.produce.BatchRejectedException.RecordError;
 import io.tidelog.storage.api.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
@@ -32,10 +35,15 @@ final class BatchValidator {
   private static final short FIRST_ZSTD_VERSION = 7;
   private static final int COPY_BUFFER_BYTES = 16 << 10;
 
+  /** Bounds the size of a response. Beyond it, a batch reports only its first invalid record. */
+  private static final int MAX_RECORD_ERRORS_PER_REQUEST = 10_000;
+
   private final CRC32C checksum = new CRC32C();
   private final RecordCursor cursor = new RecordCursor();
   private final Decompressor decompressor = new Decompressor();
+  private final List<RecordError> recordErrors = new ArrayList<>();
   private final int maxBatchBytes;
+  private int recordErrorCount;
   private short version;
   private long nowMs;
   private long decompressionLimitBytes;
@@ -51,6 +59,7 @@ final class BatchValidator {
     this.nowMs = nowMs;
     this.decompressionLimitBytes = decompressionLimitBytes;
     decompressedBytes = 0;
+    recordErrorCount = 0;
   }
 
   /** Returns whether a batch of this request was rejected for the decompression limit. */
@@ -212,6 +221,7 @@ final class BatchValidator {
       int recordCount, long baseTimestamp, boolean compressed, LogConfig config)
       throws IOException {
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+    recordErrors.clear();
     for (int recordIndex = 0; recordIndex < recordCount; recordIndex++) {
       int bodyBytes = cursor.readVarint();
       if (bodyBytes < 0 || (compressed && bodyBytes > config.maxDecompressedMessageBytes())) {
@@ -226,18 +236,22 @@ final class BatchValidator {
       long endPosition = cursor.getPosition() + bodyBytes;
       cursor.skipBytes(1);
       long timestamp = baseTimestamp + cursor.readVarlong();
-      checkTimestamp(recordIndex, timestamp, config);
       maxTimestamp = Math.max(maxTimestamp, timestamp);
       if (cursor.readVarint() != recordIndex) {
         throw new BatchRejectedException(
             Errors.INVALID_RECORD, recordIndex, "A record's offset delta must equal its index");
       }
       if (skipField(-1, endPosition) < 0 && config.compact) {
-        throw new BatchRejectedException(
+        addRecordError(
             Errors.INVALID_RECORD, recordIndex, "A compacted topic needs a key in every record");
+      } else {
+        checkTimestamp(recordIndex, timestamp, config);
       }
       skipField(-1, endPosition);
       skipHeaders(endPosition);
+    }
+    if (!recordErrors.isEmpty()) {
+      throw new BatchRejectedException(recordErrors);
     }
     if (!cursor.isAtEnd()) {
       throw createInvalidBatch("The batch has bytes after its " + recordCount + " records");
@@ -272,7 +286,7 @@ final class BatchValidator {
     if ((ageMs > config.messageTimestampBeforeMaxMs || -ageMs > config.messageTimestampAfterMaxMs)
         && timestamp != RecordBatch.NO_TIMESTAMP
         && config.messageTimestampType == TimestampType.CREATE_TIME) {
-      throw new BatchRejectedException(
+      addRecordError(
           Errors.INVALID_TIMESTAMP,
           recordIndex,
           "Timestamp "
@@ -280,6 +294,13 @@ final class BatchValidator {
               + " is further from the broker's time "
               + nowMs
               + " than message.timestamp.before.max.ms or message.timestamp.after.max.ms allows");
+    }
+  }
+
+  private void addRecordError(Errors error, int recordIndex, String message) {
+    recordErrors.add(new RecordError(error, recordIndex, message));
+    if (++recordErrorCount >= MAX_RECORD_ERRORS_PER_REQUEST) {
+      throw new BatchRejectedException(recordErrors);
     }
   }
 

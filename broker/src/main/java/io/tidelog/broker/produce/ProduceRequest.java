@@ -122,13 +122,15 @@ final class ProduceRequest {
     }
     if (version >= FIRST_RECORD_ERROR_VERSION) {
       BatchRejectedException rejection = entry.rejection;
-      if (rejection != null && rejection.getRecordIndex() >= 0) {
-        writer.writeLength(1);
-        buffer.writeInt(rejection.getRecordIndex());
-        writer.writeString(rejection.getMessage());
-        writer.writeTaggedFieldCount(0);
-      } else {
+      if (rejection == null) {
         writer.writeLength(0);
+      } else {
+        writer.writeLength(rejection.getRecordErrors().size());
+        for (BatchRejectedException.RecordError recordError : rejection.getRecordErrors()) {
+          buffer.writeInt(recordError.recordIndex());
+          writer.writeString(recordError.message());
+          writer.writeTaggedFieldCount(0);
+        }
       }
       writer.writeString(rejection == null ? null : rejection.getMessage());
     }

@@ -27,6 +27,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
@@ -42,6 +43,13 @@ import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -167,6 +175,39 @@ class AdminApiTest {
     assertThrows(
         InvalidConfigurationException.class,
         () -> alterConfig(topic, OpType.SET, "remote.log.copy.disable", "true"));
+  }
+
+  @Test
+  void reportsEveryRecordThatViolatesTheTopicsSettings() {
+    FIXTURE.createTopic(
+        "strict",
+        1,
+        Map.of("cleanup.policy", "compact", "message.timestamp.before.max.ms", "600000"));
+    FIXTURE.moveTopics(0, "strict");
+    long nowMs = System.currentTimeMillis();
+    byte[] key = {1};
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+    var records =
+        MemoryRecords.withRecords(
+            Compression.NONE,
+            new SimpleRecord(nowMs, null, key),
+            new SimpleRecord(nowMs, key, key),
+            new SimpleRecord(1, key, key),
+            new SimpleRecord(nowMs, null, key));
+    request
+        .topicData()
+        .add(
+            new TopicProduceData()
+                .setName("strict")
+                .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+    try (WireClient client = FIXTURE.connectTo(0)) {
+      ProduceResponseData response = client.call(request, 9);
+      var result = response.responses().iterator().next().partitionResponses().getFirst();
+      assertEquals(Errors.INVALID_TIMESTAMP, Errors.forCode(result.errorCode()));
+      assertEquals(
+          List.of(0, 2, 3),
+          result.recordErrors().stream().map(error -> error.batchIndex()).toList());
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
@@ -42,20 +43,29 @@ import org.apache.kafka.common.serialization.StringSerializer;
 public final class KafkaFixture implements AutoCloseable {
   private static final int BROKER_COUNT = 3;
 
-  private final TestCluster cluster =
-      TestCluster.start(
-          BROKER_COUNT,
-          Map.of(
-              "group.initial.rebalance.delay.ms",
-              "0",
-              "group.min.session.timeout.ms",
-              "500",
-              "group.consumer.heartbeat.interval.ms",
-              "200"));
-  private final String bootstrap = cluster.getBootstrap();
-  private final Admin admin = cluster.createKafkaAdmin();
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "group.initial.rebalance.delay.ms", "0",
+          "group.min.session.timeout.ms", "500",
+          "group.consumer.heartbeat.interval.ms", "200");
 
-  public static <T> T getResult(java.util.concurrent.Future<T> future) {
+  private final TestCluster cluster;
+  private final String bootstrap;
+  private final Admin admin;
+
+  public KafkaFixture() {
+    this(Map.of());
+  }
+
+  public KafkaFixture(Map<String, String> overrides) {
+    Map<String, String> settings = new HashMap<>(SETTINGS);
+    settings.putAll(overrides);
+    cluster = TestCluster.start(BROKER_COUNT, settings);
+    bootstrap = cluster.getBootstrap();
+    admin = cluster.createKafkaAdmin();
+  }
+
+  public static <T> T getResult(Future<T> future) {
     try {
       return future.get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     } catch (ExecutionException e) {
@@ -63,6 +73,10 @@ public final class KafkaFixture implements AutoCloseable {
     } catch (InterruptedException | TimeoutException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  public TestCluster getCluster() {
+    return cluster;
   }
 
   public String getBootstrap() {
@@ -79,7 +93,14 @@ public final class KafkaFixture implements AutoCloseable {
 
   /** Creates a topic, and waits until every broker knows it. */
   public void createTopic(String name, int partitionCount) {
-    getResult(admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 3))).all());
+    createTopic(name, partitionCount, Map.of());
+  }
+
+  public void createTopic(String name, int partitionCount, Map<String, String> configs) {
+    getResult(
+        admin
+            .createTopics(List.of(new NewTopic(name, partitionCount, (short) 3).configs(configs)))
+            .all());
     awaitPropagation(name, partitions -> partitions.size() == partitionCount);
   }
 
