@@ -163,7 +163,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
       long endOffset = result.getBaseOffset() + requireNonNull(batch.countOrNull());
       logAccess
           .confirmTicket(result.getTicket(), endOffset)
-          .thenRun(() -> reportHighWatermark(topicPartition, partition, endOffset));
+          .thenRun(() -> reportHighWatermark(topicPartition, partition));
       return endOffset;
     }
   }
@@ -211,11 +211,14 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     return shard.getPartition();
   }
 
-  private void reportHighWatermark(
-      TopicPartition topicPartition, LeaderPartition partition, long offset) {
+  /**
+   * Reports the partition's value instead of a batch's end offset: the batches of one ticket
+   * complete in any order, and the runtime keeps only the last report.
+   */
+  private void reportHighWatermark(TopicPartition topicPartition, LeaderPartition partition) {
     Listener listener = listeners.get(topicPartition.partition());
     if (listener != null && partition.getStatus() != LeaderPartition.Status.CLOSED) {
-      listener.onHighWatermarkUpdated(topicPartition, offset);
+      listener.onHighWatermarkUpdated(topicPartition, partition.getHighWatermark());
     }
   }
 }

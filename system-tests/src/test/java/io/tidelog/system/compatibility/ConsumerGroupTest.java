@@ -36,6 +36,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,30 @@ class ConsumerGroupTest {
             .map(GroupListing::groupId)
             .toList();
     assertTrue(groupIds.contains("kept") && !groupIds.contains("deleted"), groupIds::toString);
+  }
+
+  @Test
+  void acknowledgesEveryCommitOfAConcurrentBurst() {
+    FIXTURE.createTopic("burst", 1);
+    int coordinatorId = FIXTURE.findCoordinator(CoordinatorType.GROUP, "burst");
+    FIXTURE.moveTopics(coordinatorId, Topic.CONSUMER_OFFSETS);
+    List<WireClient> clients =
+        Stream.generate(() -> FIXTURE.connectTo(coordinatorId)).limit(16).toList();
+    try {
+      // No later write follows a burst, so a commit whose confirmation is lost times out.
+      for (int round = 0; round < 200; round++) {
+        OffsetCommitRequestData request = buildOffsetCommit("burst", round);
+        clients.forEach(client -> client.sendRequest(request, 8));
+        for (WireClient client : clients) {
+          assertEquals(
+              Map.of(Errors.NONE, 1),
+              new OffsetCommitResponse((OffsetCommitResponseData) client.receiveResponse())
+                  .errorCounts());
+        }
+      }
+    } finally {
+      clients.forEach(WireClient::close);
+    }
   }
 
   @Test
@@ -219,16 +244,7 @@ class ConsumerGroupTest {
 
   /** Commits without a client that could be waiting for the paused broker. */
   private static void commitDirectly(String name, long offset) {
-    var request =
-        new OffsetCommitRequestData()
-            .setGroupId(name)
-            .setTopics(
-                List.of(
-                    new OffsetCommitRequestTopic()
-                        .setName(name)
-                        .setPartitions(
-                            List.of(
-                                new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
+    OffsetCommitRequestData request = buildOffsetCommit(name, offset);
     waitUntil(
         "a broker accepts the commit",
         () ->
@@ -241,6 +257,17 @@ class ConsumerGroupTest {
                             == Errors.NONE.code();
                       }
                     }));
+  }
+
+  private static OffsetCommitRequestData buildOffsetCommit(String name, long offset) {
+    return new OffsetCommitRequestData()
+        .setGroupId(name)
+        .setTopics(
+            List.of(
+                new OffsetCommitRequestTopic()
+                    .setName(name)
+                    .setPartitions(
+                        List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
   }
 
   private static OffsetFetchRequestData buildOffsetFetch(
