@@ -1,6 +1,7 @@
 package io.tidelog.broker;
 
 import io.tidelog.broker.admin.AdminApis;
+import io.tidelog.broker.admin.CreateTopicsHandler;
 import io.tidelog.broker.admin.DescribeQuorumHandler;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
@@ -9,6 +10,7 @@ import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.group.GroupApis;
 import io.tidelog.broker.group.GroupService;
 import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.broker.group.StreamsGroupApis;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.transaction.TransactionApis;
@@ -82,6 +84,12 @@ public final class ControlPlane implements AutoCloseable {
         new DescribeQuorumHandler(
             settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES), rpcClient, logAccess));
     GroupApis.registerHandlers(registry, groups, logAccess);
+    new StreamsGroupApis(
+            groups,
+            new CreateTopicsHandler(logAccess, topicCreator),
+            security.getAccessControl()::authorizeTopicCreation,
+            executor)
+        .registerHandlers(registry);
     transactions.registerHandlers(registry, topicCreator, executor);
   }
 

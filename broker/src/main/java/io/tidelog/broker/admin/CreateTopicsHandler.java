@@ -30,18 +30,22 @@ import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 
 /** Answers CreateTopics. Any replication factor is accepted and has no effect. */
-final class CreateTopicsHandler implements ApiHandler {
+public final class CreateTopicsHandler implements ApiHandler {
   private final LogAccess logAccess;
   private final TopicCreator creator;
 
-  CreateTopicsHandler(LogAccess logAccess, TopicCreator creator) {
+  public CreateTopicsHandler(LogAccess logAccess, TopicCreator creator) {
     this.logAccess = logAccess;
     this.creator = creator;
   }
 
   @Override
   public CompletableFuture<CreateTopicsResponseData> handle(KafkaRequest request) {
-    CreateTopicsRequestData data = request.getBody(CreateTopicsRequest.class).data();
+    return createTopics(request.getBody(CreateTopicsRequest.class).data());
+  }
+
+  /** Creates topics for a caller that has authorized them. */
+  public CompletableFuture<CreateTopicsResponseData> createTopics(CreateTopicsRequestData data) {
     ClusterView view = logAccess.getView();
     var nameValidator = new TopicNameValidator(view);
     var response = new CreateTopicsResponseData();

@@ -13,10 +13,10 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.coordinator.group.GroupConfig;
 
 /**
- * The settings of consumer groups, which override the brokers' {@code group.consumer.*} settings.
+ * The settings of consumer and streams groups, which override the brokers' {@code group.*}
+ * settings.
  */
 final class GroupConfigStore implements ConfigStore {
-  private static final String SUPPORTED_PREFIX = "consumer.";
 
   private final GroupSettings groupSettings;
 
@@ -33,7 +33,7 @@ final class GroupConfigStore implements ConfigStore {
   public List<ConfigDescription> describeConfigs(ClusterView view, String resourceName) {
     Map<String, String> overrides = getOverrides(view, resourceName);
     return GroupConfig.CONFIG_DEF.configKeys().values().stream()
-        .filter(key -> key.name.startsWith(SUPPORTED_PREFIX))
+        .filter(key -> isSupported(key.name))
         .map(
             key ->
                 ConfigDescription.resolve(
@@ -55,7 +55,7 @@ final class GroupConfigStore implements ConfigStore {
   @Override
   public void validateOverrides(String resourceName, Map<String, String> overrides) {
     for (String key : overrides.keySet()) {
-      if (!key.startsWith(SUPPORTED_PREFIX)) {
+      if (!isSupported(key)) {
         throw new InvalidConfigurationException("Unknown or unsupported group config name: " + key);
       }
     }
@@ -74,5 +74,9 @@ final class GroupConfigStore implements ConfigStore {
       Map<String, String> updates,
       List<String> removedKeys) {
     return ConfigEntries.GROUP.buildCommand(resourceName, updates, removedKeys);
+  }
+
+  private static boolean isSupported(String key) {
+    return key.startsWith("consumer.") || key.startsWith("streams.");
   }
 }

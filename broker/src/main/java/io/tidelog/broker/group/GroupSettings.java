@@ -37,6 +37,9 @@ public final class GroupSettings {
     properties.put(GroupCoordinatorConfig.CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, 100);
     properties.put(GroupCoordinatorConfig.CONSUMER_GROUP_MIN_SESSION_TIMEOUT_MS_CONFIG, 1000);
     properties.put(GroupCoordinatorConfig.CONSUMER_GROUP_MAX_SESSION_TIMEOUT_MS_CONFIG, 1_800_000);
+    properties.put(GroupCoordinatorConfig.STREAMS_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, 100);
+    properties.put(GroupCoordinatorConfig.STREAMS_GROUP_MIN_SESSION_TIMEOUT_MS_CONFIG, 1000);
+    properties.put(GroupCoordinatorConfig.STREAMS_GROUP_MAX_SESSION_TIMEOUT_MS_CONFIG, 1_800_000);
     properties.put(GroupCoordinatorConfig.OFFSETS_TOPIC_REPLICATION_FACTOR_CONFIG, (short) 1);
     var parsed = new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, false);
     try {
@@ -48,8 +51,7 @@ public final class GroupSettings {
         .configKeys()
         .forEach(
             (key, definition) -> {
-              if (key.matches("(group|offsets?)\\..*")
-                  && !key.matches("group\\.(share|streams)\\..*")) {
+              if (key.matches("(group|offsets?)\\..*") && !key.matches("group\\.share\\..*")) {
                 values.put(
                     key, ConfigDef.convertToString(parsed.values().get(key), definition.type));
               }

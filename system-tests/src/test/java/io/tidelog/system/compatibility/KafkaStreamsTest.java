@@ -1,6 +1,7 @@
 package io.tidelog.system.compatibility;
 
 import static io.tidelog.system.TestCluster.waitUntil;
+import static io.tidelog.system.compatibility.KafkaFixture.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.cli.admin.Polling;
@@ -12,15 +13,20 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.StreamsConfig;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaStreamsTest {
   private static final String APPLICATION_ID = "counter";
@@ -29,11 +35,25 @@ class KafkaStreamsTest {
 
   @AutoClose private final KafkaFixture fixture = new KafkaFixture();
 
-  @Test
-  void countsExactlyOnceThroughBrokerKillAndStateRestoration(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "streams"})
+  void countsExactlyOnceThroughBrokerKillAndStateRestoration(
+      String protocol, @TempDir Path directory) {
+    var overrides =
+        Stream.of(
+                new ConfigEntry("streams.heartbeat.interval.ms", "200"),
+                new ConfigEntry("streams.initial.rebalance.delay.ms", "0"))
+            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+            .toList();
+    getResult(
+        fixture
+            .getAdmin()
+            .incrementalAlterConfigs(
+                Map.of(new ConfigResource(ConfigResource.Type.GROUP, APPLICATION_ID), overrides))
+            .all());
     fixture.createTopic("events", 3);
     fixture.createTopic("counts", 3);
-    try (KafkaStreams _ = startApplication(directory.resolve("first"))) {
+    try (KafkaStreams _ = startApplication(protocol, directory.resolve("first"))) {
       produceEvents();
       awaitCounts(1);
       fixture.moveTopics(1, "events", "counts", Topic.CONSUMER_OFFSETS, Topic.TRANSACTION_STATE);
@@ -48,13 +68,17 @@ class KafkaStreamsTest {
     }
 
     // An instance without local state restores it from the changelog.
-    try (KafkaStreams _ = startApplication(directory.resolve("second"))) {
+    try (KafkaStreams _ = startApplication(protocol, directory.resolve("second"))) {
       produceEvents();
       awaitCounts(3);
+      if (protocol.equals("streams")) {
+        var groups = fixture.getAdmin().describeStreamsGroups(List.of(APPLICATION_ID));
+        assertEquals(2, getResult(groups.all()).get(APPLICATION_ID).subtopologies().size());
+      }
     }
   }
 
-  private KafkaStreams startApplication(Path stateDirectory) {
+  private KafkaStreams startApplication(String protocol, Path stateDirectory) {
     var builder = new StreamsBuilder();
     builder.<String, String>stream("events")
         .groupBy((_, value) -> value)
@@ -83,6 +107,8 @@ class KafkaStreamsTest {
                     0,
                     "replication.factor",
                     3,
+                    "group.protocol",
+                    protocol,
                     // The second instance takes over the first one's static membership without a
                     // timeout.
                     "group.instance.id",

@@ -22,6 +22,7 @@ public final class ApiAuthorizer {
     this.view = view;
     ClusterRules.addRules(rules);
     TopicRules.addRules(rules);
+    StreamsGroupRules.addRules(rules);
     GroupRules.addRules(rules);
     TransactionRules.addRules(rules);
   }

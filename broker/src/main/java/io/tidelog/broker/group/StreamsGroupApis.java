@@ -1,0 +1,130 @@
+package io.tidelog.broker.group;
+
+import io.tidelog.broker.admin.CreateTopicsHandler;
+import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.network.KafkaRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
+import org.apache.kafka.common.message.StreamsGroupDescribeResponseData;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.StreamsGroupDescribeRequest;
+import org.apache.kafka.common.requests.StreamsGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.StreamsGroupHeartbeatResponse.Status;
+import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
+
+/**
+ * Answers the requests of streams groups (KIP-1071), whose internal topics the broker creates.
+ *
+ * @param mayCreateTopic whether a request's principal may create the named topic
+ * @param executor runs without the log's lock
+ */
+public record StreamsGroupApis(
+    GroupService service,
+    CreateTopicsHandler topicCreator,
+    BiPredicate<RequestContext, String> mayCreateTopic,
+    Executor executor) {
+  private static final int CREATION_TIMEOUT_MS = 3000;
+
+  public void registerHandlers(ApiRegistry registry) {
+    registry.registerFeature("streams.version", 1);
+    registry.register(ApiKeys.STREAMS_GROUP_HEARTBEAT, 0, 1, this::processHeartbeat);
+    registry.register(ApiKeys.STREAMS_GROUP_DESCRIBE, 0, 1, this::describeGroups);
+  }
+
+  private CompletableFuture<StreamsGroupHeartbeatResponseData> processHeartbeat(
+      KafkaRequest request) {
+    StreamsGroupHeartbeatRequestData data =
+        request.getBody(StreamsGroupHeartbeatRequest.class).data();
+    for (String name : StreamsTopologies.listTopicNames(data.topology())) {
+      if (CoordinatorTopic.isInternal(name) || !Topic.isValid(name)) {
+        return CompletableFuture.completedFuture(
+            new StreamsGroupHeartbeatResponseData()
+                .setErrorCode(Errors.STREAMS_INVALID_TOPOLOGY.code())
+                .setErrorMessage("The topology's topic " + name + " is internal or invalid."));
+      }
+    }
+    return service
+        .callCoordinator(
+            data.groupId(),
+            coordinator -> coordinator.streamsGroupHeartbeat(request.context(), data))
+        .thenComposeAsync(result -> createMissingTopics(request.context(), result), executor);
+  }
+
+  /** Adds the reasons for failed creations to the response. The next heartbeat retries them. */
+  private CompletableFuture<StreamsGroupHeartbeatResponseData> createMissingTopics(
+      RequestContext context, StreamsGroupHeartbeatResult result) {
+    if (result.creatableTopics().isEmpty()) {
+      return CompletableFuture.completedFuture(result.data());
+    }
+    List<String> failures = new ArrayList<>();
+    var creation = new CreateTopicsRequestData().setTimeoutMs(CREATION_TIMEOUT_MS);
+    for (CreatableTopic topic : result.creatableTopics().values()) {
+      if (mayCreateTopic.test(context, topic.name())) {
+        creation.topics().add(topic.duplicate());
+      } else {
+        failures.add(topic.name() + " (" + Errors.TOPIC_AUTHORIZATION_FAILED.message() + ")");
+      }
+    }
+    return topicCreator
+        .createTopics(creation)
+        .thenApply(
+            response -> {
+              response.topics().stream()
+                  .filter(topic -> topic.errorCode() != Errors.NONE.code())
+                  .filter(topic -> topic.errorCode() != Errors.TOPIC_ALREADY_EXISTS.code())
+                  .forEach(topic -> failures.add(topic.name() + " (" + topic.errorMessage() + ")"));
+              return failures.isEmpty() ? result.data() : addFailures(result.data(), failures);
+            });
+  }
+
+  private static StreamsGroupHeartbeatResponseData addFailures(
+      StreamsGroupHeartbeatResponseData original, List<String> failures) {
+    StreamsGroupHeartbeatResponseData response = original.duplicate();
+    if (response.status() != null) {
+      for (var status : response.status()) {
+        if (status.statusCode() == Status.MISSING_INTERNAL_TOPICS.code()) {
+          status.setStatusDetail(
+              status.statusDetail() + "; Creation failed: " + String.join(", ", failures));
+        }
+      }
+    }
+    return response;
+  }
+
+  private CompletableFuture<StreamsGroupDescribeResponseData> describeGroups(KafkaRequest request) {
+    StreamsGroupDescribeRequestData data =
+        request.getBody(StreamsGroupDescribeRequest.class).data();
+    return Futures.mapConcurrently(
+            new LinkedHashSet<>(data.groupIds()),
+            groupId ->
+                service
+                    .readCoordinator(
+                        groupId,
+                        coordinator ->
+                            coordinator.streamsGroupDescribe(
+                                request.context(),
+                                List.of(groupId),
+                                data.includeTopologyDescription()))
+                    .thenApply(List::getFirst)
+                    .exceptionally(
+                        failure ->
+                            new StreamsGroupDescribeResponseData.DescribedGroup()
+                                .setGroupId(groupId)
+                                .setErrorCode(Errors.forException(failure).code())))
+        .thenApply(groups -> new StreamsGroupDescribeResponseData().setGroups(groups));
+  }
+}
