@@ -90,6 +90,17 @@ class KafkaToolsTest {
         "already elected");
   }
 
+  @Test
+  void describesQuorumAndFeatures() {
+    assertContains(
+        runTool("MetadataQuorumCommand", "describe --status").replaceAll(" +", " "),
+        "LeaderId: 0",
+        "CurrentVoters: [{\"id\": 0");
+    assertContains(
+        runTool("FeatureCommand", "describe").replaceAll("\\s+", " "),
+        "transaction.version SupportedMinVersion: 2 SupportedMaxVersion: 2 FinalizedVersionLevel: 2");
+  }
+
   private static String runGroupTool(String arguments) {
     return runTool("consumer.group.ConsumerGroupCommand", arguments);
   }
