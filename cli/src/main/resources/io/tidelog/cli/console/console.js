@@ -125,7 +125,7 @@ function renderOverview(overview) {
 
   const drawChart = (id, options, ...series) => drawLineChart(getElement(id), overview,
     series.map(([field, label], index) => ({field, label, color: ['blue', 'green'][index]})), options);
-  drawChart('throughput-chart', {format: format.formatByteRate}, ['bytesInPerSecond', 'in'], ['bytesOutPerSecond', 'out']);
+  drawChart('throughput-chart', {format: format.formatByteRate, minScale: 1000}, ['bytesInPerSecond', 'in'], ['bytesOutPerSecond', 'out']);
   drawChart('latency-chart', {format: format.formatDuration}, ['produceP99Ms', 'p99'], ['produceP50Ms', 'p50']);
   drawChart('cache-chart', {format: format.formatPercent, minScale: 1}, ['hotHitRatio', 'hot'], ['coldHitRatio', 'cold']);
   // Brokers upload in bursts, so most single samples are 0.

@@ -53,7 +53,7 @@ class ClientMatrixTest {
   static void runScenario() {
     fixture = new KafkaFixture();
     for (ClientProgram client : ClientProgram.values()) {
-      if (client.isInstalled() || Boolean.parseBoolean(System.getenv("TIDELOG_REQUIRE_CLIENTS"))) {
+      if (client.isInstalled() || System.getenv("CI") != null) {
         fixture.createTopic(client.name(), 6);
         RUNS.put(
             client,
