@@ -33,6 +33,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point of the command line. */
@@ -79,7 +80,8 @@ public final class TidelogCommand {
 
   public static void main(String[] arguments) {
     System.getProperties().putIfAbsent(LOG_LEVEL_PROPERTY, "warn");
-    System.exit(createCommandLine(arguments.length > 0 ? arguments[0] : "").execute(arguments));
+    String[] effectiveArguments = arguments.length > 0 ? arguments : new String[] {"--help"};
+    System.exit(createCommandLine(effectiveArguments[0]).execute(effectiveArguments));
   }
 
   /**
@@ -118,12 +120,20 @@ public final class TidelogCommand {
     addHelpOptions(commandLine);
     return commandLine
         .addSubcommand(new HelpCommand())
-        .registerConverter(Role.class, Role::parse)
+        .registerConverter(Role.class, TidelogCommand::convertRole)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(HELP_WIDTH)
         .setParameterExceptionHandler((exception, _) -> reportInvalidArguments(exception))
         .setExecutionExceptionHandler(
             (exception, failedCommand, _) -> reportFailure(exception, failedCommand));
+  }
+
+  private static Role convertRole(String text) {
+    try {
+      return Role.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
   }
 
   private static void addHelpOptions(CommandLine commandLine) {

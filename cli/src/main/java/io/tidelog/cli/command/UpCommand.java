@@ -10,8 +10,11 @@ import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.controller.client.ControllerClientSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -76,12 +79,19 @@ public final class UpCommand implements Runnable {
 
   @Mixin private SettingsOptions settingsOptions = new SettingsOptions();
 
+  @Option(
+      names = "--unset",
+      paramLabel = "KEY",
+      description = "Removes a setting that an earlier `up` stored. May be repeated.")
+  private List<String> removedKeys = new ArrayList<>();
+
   @Override
   public void run() {
     long startNs = System.nanoTime();
     ClusterDirectory directory = directoryOption.getDirectory();
     Map<String, String> settings =
         settingsOptions.loadEntries(System.getenv(), ClusterDefinition::removeScope);
+    rejectRemoteSettings(settings);
     int initialBrokerCount = Objects.requireNonNullElse(brokerCount, DEFAULT_NODE_COUNT);
     ClusterDefinition.validateNodeCount(Role.BROKER, initialBrokerCount);
     if (autoscaleText != null) {
@@ -115,6 +125,17 @@ public final class UpCommand implements Runnable {
     removeHook(stopHook);
   }
 
+  /** The local brokers would otherwise join the remote cluster under the ids of its brokers. */
+  private static void rejectRemoteSettings(Map<String, String> settings) {
+    String key = ControllerClientSettings.CONTROLLER_ADDRESSES.key();
+    if (settings.containsKey(key)) {
+      throw new ConfigurationException(
+          "Setting "
+              + key
+              + " selects a remote cluster. Remove it from --config, --set and the environment to start a local one.");
+    }
+  }
+
   private LocalCluster createCluster(
       ClusterDirectory directory, int initialBrokerCount, Map<String, String> settings) {
     return LocalCluster.create(
@@ -138,11 +159,12 @@ public final class UpCommand implements Runnable {
         "--volume-services", volumeServiceCount, definition.listNodes(Role.VOLUME_SERVICE).size());
     requireUnchanged(
         "--object-services", objectServiceCount, definition.listNodes(Role.OBJECT_SERVICE).size());
-    if (!definition.withSettings(settings).equals(definition)
+    removedKeys.forEach(cluster::removeOverride);
+    settings.forEach(cluster::setOverride);
+    if (!cluster.getDefinition().equals(definition)
         && cluster.getNodes().stream().anyMatch(LocalNode::isRunning)) {
       System.err.println("Running nodes keep their settings until they restart.");
     }
-    settings.forEach(cluster::setOverride);
     return cluster;
   }
 

@@ -32,7 +32,7 @@ public final class ProcessSettings {
           "jvm.options",
           "",
           "JVM options, separated by spaces. They follow the role's own options, and so override them.",
-          ProcessSettings::splitWords);
+          ProcessSettings::parseJvmOptions);
   public static final Setting<List<String>> LAUNCH_PREFIX =
       Setting.of(
           "launch.prefix",
@@ -50,7 +50,16 @@ public final class ProcessSettings {
     return level;
   }
 
+  private static List<String> parseJvmOptions(String text) {
+    List<String> options = splitWords(text);
+    if (!options.stream().allMatch(option -> option.startsWith("-"))) {
+      throw new IllegalArgumentException(
+          "expected options that each start with '-', such as -Xmx2g or --add-modules=jdk.jfr");
+    }
+    return options;
+  }
+
   private static List<String> splitWords(String text) {
-    return text.isEmpty() ? List.of() : List.of(text.split("\\s+", -1));
+    return text.isEmpty() ? List.of() : List.of(text.split("(?U)\\s+", -1));
   }
 }

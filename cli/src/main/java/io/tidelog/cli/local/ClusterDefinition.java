@@ -84,6 +84,10 @@ public record ClusterDefinition(
    * role}.
    */
   public static void validateNodeCount(Role role, int count) {
+    if (role == Role.CONTROLLER && count != 1 && count != 3) {
+      throw new ConfigurationException(
+          "Invalid number of controllers " + count + ": expected 1 or 3.");
+    }
     int maxCount = PortLayout.getMaxNodeCount(role);
     if (count < 1 || count > maxCount) {
       throw new ConfigurationException(
@@ -108,6 +112,12 @@ public record ClusterDefinition(
     Map<String, String> merged = new TreeMap<>(settings);
     merged.putAll(changes);
     return new ClusterDefinition(formatVersion, basePort, nodeIds, merged);
+  }
+
+  ClusterDefinition withoutSetting(String scopedKey) {
+    Map<String, String> remaining = new TreeMap<>(settings);
+    remaining.remove(scopedKey);
+    return new ClusterDefinition(formatVersion, basePort, nodeIds, remaining);
   }
 
   ClusterDefinition withBrokers(Collection<Integer> addedIds) {

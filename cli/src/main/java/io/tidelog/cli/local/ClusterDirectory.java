@@ -94,6 +94,9 @@ public record ClusterDirectory(Path path) {
   }
 
   void createDefinition(ClusterDefinition definition) {
+    if (Files.isRegularFile(path)) {
+      throw new ConfigurationException("Invalid --dir " + path + ": it is a file.");
+    }
     runWithLock(
         () -> {
           if (hasCluster()) {

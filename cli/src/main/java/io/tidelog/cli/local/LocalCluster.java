@@ -9,6 +9,7 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsCatalog;
 import io.tidelog.cli.http.HttpSettings;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -125,6 +126,24 @@ public final class LocalCluster {
   public void setOverride(String scopedKey, String value) {
     SettingsCatalog.validateEntry(ClusterDefinition.removeScope(scopedKey), value, "Override");
     directory.updateDefinition(definition -> definition.withSettings(Map.of(scopedKey, value)));
+  }
+
+  /** Removes a stored setting, so that its default applies from each node's next start. */
+  public void removeOverride(String scopedKey) {
+    Setting<?> setting = SettingsCatalog.findSetting(ClusterDefinition.removeScope(scopedKey));
+    if (setting != null && setting.secret()) {
+      throw new ConfigurationException(
+          "The secret " + scopedKey + " can be replaced, but not removed.");
+    }
+    if (!getDefinition().settings().containsKey(scopedKey)) {
+      throw new ConfigurationException(
+          "The cluster has no stored setting "
+              + scopedKey
+              + ". It has "
+              + getDefinition().settings().keySet()
+              + ".");
+    }
+    directory.updateDefinition(definition -> definition.withoutSetting(scopedKey));
   }
 
   /** Starts each node that is not running, and waits until all are ready. */

@@ -134,6 +134,21 @@ class LocalClusterTest {
         .assertErrorContains("broker-0 exited")
         .assertErrorContains("NoSuchOption");
     assertEquals(List.of(), listProcesses());
+    runCommand(0, "up", "--detach", "--dir", directory, "--unset", "broker/jvm.options");
+  }
+
+  @Test
+  void rejectsInvalidArgumentsAndCreatesNothing() {
+    runCommand(2, reservation.createUpArguments("--brokrs", 2)).assertErrorContains("--brokers");
+    runCommand(2, reservation.createUpArguments("--controllers", 2))
+        .assertErrorContains("expected 1 or 3");
+    runCommand(2, reservation.createUpArguments("--set", "broker/jvm.options=-Xss1m Xmx1g"))
+        .assertErrorContains("start with '-'");
+    CommandRun.start(
+            Map.of("TIDELOG_CONTROLLER_ADDRESSES", bootstrap), reservation.createUpArguments())
+        .assertExitCode(2)
+        .assertErrorContains("selects a remote cluster");
+    assertFalse(new ClusterDirectory(directory).hasCluster());
   }
 
   private void assertStatusFields(JsonNode status) {
