@@ -21,6 +21,7 @@ import org.apache.ratis.util.TimeDuration;
 /** Ratis's settings and directory layout. journal/controller-consensus.md explains the choices. */
 final class RaftConfiguration {
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  static final int MAX_ENTRY_SIZE_BYTES = ControllerProtocol.MAX_COMMAND_SIZE_BYTES + 1024;
   static final long HEARTBEAT_INTERVAL_MS = 100;
 
   private RaftConfiguration() {}
@@ -59,9 +60,8 @@ final class RaftConfiguration {
     Log.setLogMetadataEnabled(properties, false);
     // Requests arrive one at a time, so a follower need not queue appends on another thread.
     Log.setAppendEntriesComposeEnabled(properties, false);
-    int maxEntrySizeBytes = ControllerProtocol.MAX_COMMAND_SIZE_BYTES + 1024;
-    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(maxEntrySizeBytes));
-    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(maxEntrySizeBytes + 1024));
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE_BYTES));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE_BYTES + 1024));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("32MB"));

@@ -77,6 +77,7 @@ public final class RaftMember implements AutoCloseable {
     stateMachine = new RaftStateMachine(state, dataDirectory, storageSync, monitor::requestCheck);
     try {
       Files.createDirectories(dataDirectory);
+      RaftDirectory.repairMetadata(dataDirectory);
       server = createServer(settings, dataDirectory, storageSync);
       division = startServer();
     } catch (IOException | CompletionException e) {

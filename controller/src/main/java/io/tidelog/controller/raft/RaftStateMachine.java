@@ -5,7 +5,6 @@ import java.io.BufferedInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,9 +59,15 @@ final class RaftStateMachine extends BaseStateMachine {
   static MD5Hash writeSnapshotFile(File file, byte[] snapshot) throws IOException {
     MD5Hash checksum = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(snapshot));
     MD5FileUtil.saveMD5File(file, checksum);
-    try (OutputStream output = new AtomicFileOutputStream(file)) {
+    var output = new AtomicFileOutputStream(file);
+    try {
       output.write(snapshot);
+    } catch (IOException e) {
+      // Closing would publish the partial file.
+      output.abort();
+      throw e;
     }
+    output.close();
     StorageSync.syncTree(file.getParentFile().toPath());
     return checksum;
   }

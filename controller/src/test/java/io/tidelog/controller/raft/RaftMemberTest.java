@@ -175,6 +175,31 @@ class RaftMemberTest {
     assertEquals(CommandResult.Status.INVALID, result.status());
   }
 
+  /** A full disk leaves these files empty. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void startsWithEmptyMetadataFiles(int memberCount) throws IOException {
+    int[] nodeIds = IntStream.range(0, memberCount).toArray();
+    try (var other =
+        new TestQuorum(Files.createDirectory(directory.resolve("other")), memberCount)) {
+      other.startMembers(nodeIds);
+      for (String key : List.of("first", "second")) {
+        other.commitKey(key, 0);
+        other.awaitKey(key);
+        Path disk = other.copyDisk(0);
+        other.stopMembers(nodeIds);
+        for (String name : List.of("raft-meta", "raft-meta.conf")) {
+          Files.write(RaftConfiguration.getLogDirectory(disk).resolve(name), new byte[0]);
+        }
+        other.replaceDisk(0, disk);
+        other.startMembers(nodeIds);
+      }
+      other.commitKey("third", 0);
+      other.awaitKey("third");
+      assertEquals(3, other.getMember(0).keys.size());
+    }
+  }
+
   @Test
   void refusesTheDiskOfAQuorumOfAnotherSize() {
     quorum.stopMembers(0);
