@@ -190,7 +190,7 @@ public final class BenchOptions {
       names = "--light-fetch-interval-ms",
       paramLabel = "MS",
       description =
-          "The shortest time between a light consumer's Fetch requests to one broker. Default: ${DEFAULT-VALUE}")
+          "The shortest time between a light consumer's Fetch requests to one broker. Above 0, it also lifts the limit of 1 MiB per partition. Default: ${DEFAULT-VALUE}")
   int lightFetchIntervalMs;
 
   @Option(
@@ -240,7 +240,7 @@ public final class BenchOptions {
   int timeoutSeconds = 130;
 
   /** Throws a ConfigurationException that names the first invalid option. */
-  void validate() {
+  public void validate() {
     checkRange("--rate", mbPerSecond, 1e-4, 1e6);
     checkRange("--record-rate", recordsPerSecond, 0.1, 1e9);
     mbPerSecondFromSecond.forEach(

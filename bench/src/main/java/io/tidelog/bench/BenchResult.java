@@ -1,8 +1,13 @@
 package io.tidelog.bench;
 
+import io.tidelog.bench.measure.LatencyRecorder;
 import io.tidelog.bench.measure.Violations;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -38,14 +43,34 @@ public record BenchResult(
     List<Sample> timeline) {
   static final int FORMAT_VERSION = 1;
 
-  /** Percentiles from the intended send time, accurate to 1%. */
-  public record Latency(double p50, double p99, double p999, double max) {
+  /**
+   * Percentiles from the intended send time, accurate to 1%.
+   *
+   * @param histogram in microseconds, in HdrHistogram's compressed Base64 form
+   */
+  public record Latency(double p50, double p99, double p999, double max, String histogram) {
+    /** Returns the percentiles over all records of {@code latencies}. */
+    public static Latency mergeAll(List<Latency> latencies) {
+      Histogram total = LatencyRecorder.createHistogram();
+      for (Latency latency : latencies) {
+        try {
+          total.add(Histogram.fromString(latency.histogram));
+        } catch (DataFormatException e) {
+          throw new BenchException("A result has an invalid histogram: " + e.getMessage(), e);
+        }
+      }
+      return of(total);
+    }
+
     static Latency of(Histogram microseconds) {
+      ByteBuffer buffer = ByteBuffer.allocate(microseconds.getNeededByteBufferCapacity());
+      int sizeBytes = microseconds.encodeIntoCompressedByteBuffer(buffer);
       return new Latency(
           microseconds.getValueAtPercentile(50) / 1e3,
           microseconds.getValueAtPercentile(99) / 1e3,
           microseconds.getValueAtPercentile(99.9) / 1e3,
-          microseconds.getMaxValue() / 1e3);
+          microseconds.getMaxValue() / 1e3,
+          Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), sizeBytes)));
     }
   }
 

@@ -73,6 +73,23 @@ public final class Benchmark {
     }
   }
 
+  /** Creates the topics of {@code --topic-prefix} unless they exist, ahead of a run. */
+  public static void createTopics(String bootstrap, BenchOptions options, Listener listener) {
+    options.validate();
+    try (var cluster =
+        new ClusterClient(
+            options.loadClientConfig(bootstrap), Duration.ofSeconds(options.timeoutSeconds))) {
+      var _ =
+          prepareTopics(
+              cluster,
+              options,
+              Objects.requireNonNull(options.topicPrefix),
+              cluster.countBrokers(),
+              new RunCoordinator(cluster, "", 0, 1),
+              listener);
+    }
+  }
+
   private static TopicLayout prepareTopics(
       ClusterClient cluster,
       BenchOptions options,

@@ -23,6 +23,7 @@ import io.tidelog.cli.history.HistoryCommands;
 import io.tidelog.cli.node.NodeCommand;
 import io.tidelog.cli.node.OptimizeCommand;
 import io.tidelog.cli.quorum.QuorumCommands;
+import io.tidelog.cli.scenario.ScenarioCommand;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -59,6 +60,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ConsoleCommand.class,
       BenchCommand.class,
       DemoCommand.class,
+      ScenarioCommand.class,
       OptimizeCommand.class,
       SettingsReference.class
     },
@@ -80,6 +82,9 @@ public final class TidelogCommand {
 
   public static void main(String[] arguments) {
     System.getProperties().putIfAbsent(LOG_LEVEL_PROPERTY, "warn");
+    // Kafka's clients warn of every retry, which buries a command's own output during a failure.
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka.clients", "error");
     String[] effectiveArguments = arguments.length > 0 ? arguments : new String[] {"--help"};
     System.exit(createCommandLine(effectiveArguments[0]).execute(effectiveArguments));
   }

@@ -1,0 +1,22 @@
+package io.tidelog.cli.scenario;
+
+import java.util.Locale;
+
+/** The jobs of the scenario, which may run on different machines. */
+public enum Part {
+  /** Creates the topics and ends. */
+  TOPICS,
+  /** Samples the cluster, reassigns partitions and drains brokers. */
+  OPERATOR,
+  /** One of the protocol-level generators that carry most of the bytes. */
+  LIGHT,
+  /** One of the generators that read history. */
+  REPLAY,
+  JAVA,
+  LIBRDKAFKA;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
