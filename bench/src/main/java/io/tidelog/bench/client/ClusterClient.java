@@ -1,5 +1,6 @@
 package io.tidelog.bench.client;
 
+import org.apache.kafka.common.protocol.Errors;
 import io.tidelog.bench.workload.TopicLayout;
 import io.tidelog.common.settings.ConfigurationException;
 import java.time.Duration;
@@ -95,7 +96,7 @@ public final class ClusterClient implements AutoCloseable {
         .toCompletableFuture()
         .exceptionallyCompose(
             error ->
-                error instanceof TopicExistsException
+                Errors.maybeUnwrapException(error) instanceof TopicExistsException
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.failedFuture(error));
   }

@@ -26,7 +26,8 @@ import picocli.CommandLine.Option;
     description =
         "Starts a temporary cluster, streams telemetry to three consumer groups, kills a broker, and verifies every record and committed position.")
 public final class DemoCommand implements Callable<Integer> {
-  private static final int NODE_COUNT = 3;
+  private static final int BROKER_COUNT = 3;
+  private static final int CONTROLLER_COUNT = 3;
   private static final int FIRST_PORT = 21_000;
   private static final int PORT_RANGE_SIZE = 1000;
   private static final int LAST_PORT = 31_000;
@@ -79,7 +80,7 @@ public final class DemoCommand implements Callable<Integer> {
         basePort += PORT_RANGE_SIZE) {
       try {
         return LocalCluster.create(
-            directory, ClusterDefinition.of(basePort, NODE_COUNT, NODE_COUNT, settings));
+            directory, ClusterDefinition.of(basePort, BROKER_COUNT, CONTROLLER_COUNT, settings));
       } catch (ConfigurationException portInUse) {
         if (port != null || basePort == LAST_PORT) {
           throw portInUse;
