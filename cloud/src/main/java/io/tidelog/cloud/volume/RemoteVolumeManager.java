@@ -29,7 +29,7 @@ public class RemoteVolumeManager implements VolumeManager {
 
   @Override
   public CompletableFuture<String> createVolume(String clientToken, long capacityBytes) {
-    int nodeIndex = Math.floorMod(clientToken.hashCode(), router.getChannels().size());
+    int nodeIndex = selectNodeIndex(clientToken, router.getChannels().size());
     var request =
         new VolumeRequest.CreateVolume(
             clientToken, VolumeRouter.formatIdPrefix(nodeIndex), capacityBytes);
@@ -37,6 +37,16 @@ public class RemoteVolumeManager implements VolumeManager {
         .getChannels()
         .get(nodeIndex)
         .call(request, VolumeResponse.Created.class, VolumeResponse.Created::volumeId);
+  }
+
+  /**
+   * Depends only on the token, so that a retry reaches the same node. Tokens that end in
+   * consecutive numbers go to the nodes in turn; a hash would give some nodes twice their share.
+   */
+  static int selectNodeIndex(String clientToken, int nodeCount) {
+    String suffix = clientToken.substring(clientToken.lastIndexOf('-') + 1);
+    return Math.floorMod(
+        suffix.matches("\\d{1,18}") ? Long.parseLong(suffix) : clientToken.hashCode(), nodeCount);
   }
 
   @Override
