@@ -1,6 +1,5 @@
 package io.tidelog.bench.client;
 
-import org.apache.kafka.common.protocol.Errors;
 import io.tidelog.bench.workload.TopicLayout;
 import io.tidelog.common.settings.ConfigurationException;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.protocol.Errors;
 
 /** The administrative calls of a run. Thread-safe; calls block and retry up to the step timeout. */
 public final class ClusterClient implements AutoCloseable {

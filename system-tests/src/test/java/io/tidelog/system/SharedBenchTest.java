@@ -1,0 +1,43 @@
+package io.tidelog.system;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class SharedBenchTest {
+  @Test
+  void processesWithDifferentClientsVerifyEachOthersRecords() {
+    try (TestCluster cluster = TestCluster.start(1, Map.of());
+        CommandRun first = startProcess(cluster, 0, "light");
+        CommandRun second = startProcess(cluster, 1, "librdkafka")) {
+      for (CommandRun run : new CommandRun[] {first, second}) {
+        String output = run.assertExitCode(0).getOutput();
+        assertTrue(
+            output.matches("(?s).*Records +[1-9]\\d* acknowledged.*Verification +passed.*"),
+            output);
+      }
+    }
+  }
+
+  private static CommandRun startProcess(TestCluster cluster, int processIndex, String client) {
+    return CommandRun.start(
+        Map.of(),
+        "bench",
+        "--dir",
+        cluster.getDirectory(),
+        "--client",
+        client,
+        "--process-index",
+        processIndex,
+        "--processes=2",
+        "--run-id=shared",
+        "--partitions=8",
+        "--producers=1",
+        "--consumers=1",
+        "--light-threads=1",
+        "--rate=0.2",
+        "--warmup=0",
+        "--duration=2");
+  }
+}
