@@ -88,15 +88,7 @@ public final class KafkaListener implements AutoCloseable {
       log.addListener(produceService);
       log.addListener(directory);
       log.addListener(
-          new UnresponsiveBrokerDetector(
-              brokerId,
-              log.getView(),
-              () ->
-                  server.forEachConnection(
-                      connection -> {
-                        connection.getClient().noteUnresponsiveBroker();
-                        connection.wakeUp();
-                      })));
+          new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients));
       log.addListener(
           new Log.Listener() {
             @Override
@@ -170,5 +162,18 @@ public final class KafkaListener implements AutoCloseable {
                 (short) maxVersion,
                 connection -> new HandlerProcessor(connection, handler, handlerThread)));
     checkState(previous == null, "%s has two handlers", apiKey);
+  }
+
+  /** Makes the clients leave a broker that is frozen or cut off, until {@code replacement}. */
+  private void releaseWaitingClients(CompletableFuture<Void> replacement) {
+    try {
+      server.claimBootstrapPort(replacement);
+    } finally {
+      server.forEachConnection(
+          connection -> {
+            connection.getClient().noteUnresponsiveBroker();
+            connection.wakeUp();
+          });
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.tidelog.rpc;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -9,11 +10,13 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidelog.common.settings.ConfigurationException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the event loops and listening sockets of Netty's epoll transport. */
 public final class Transport {
@@ -49,9 +52,20 @@ public final class Transport {
   /** Binds a listener, or throws a ConfigurationException that names {@code portKey}. */
   public static Channel bindListener(
       ServerBootstrap bootstrap, String host, int port, String portKey) {
+    return bindListener(bootstrap, null, host, port, portKey);
+  }
+
+  /** Without a {@code family}, the socket is dual-stack where the system has IPv6. */
+  public static Channel bindListener(
+      ServerBootstrap bootstrap,
+      @Nullable SocketProtocolFamily family,
+      String host,
+      int port,
+      String portKey) {
+    ChannelFactory<EpollServerSocketChannel> factory = () -> new EpollServerSocketChannel(family);
     ChannelFuture result =
         bootstrap
-            .channel(EpollServerSocketChannel.class)
+            .channelFactory(factory)
             .option(ChannelOption.SO_REUSEADDR, true)
             .bind(new InetSocketAddress(host, port))
             .awaitUninterruptibly();

@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +25,16 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   private static final int CONNECT_TIMEOUT_MS = 100;
 
   private final int brokerId;
-  private final Runnable onUnresponsiveBroker;
+  private final Consumer<CompletableFuture<Void>> onUnresponsiveBroker;
+  private final Map<Broker, CompletableFuture<Void>> replacementsByFencedBroker = new HashMap<>();
   private Map<Integer, Broker> brokers;
 
-  public UnresponsiveBrokerDetector(int brokerId, ClusterView view, Runnable onUnresponsiveBroker) {
+  /**
+   * {@code onUnresponsiveBroker} may block. Its argument completes once that broker has registered
+   * again or has been removed.
+   */
+  public UnresponsiveBrokerDetector(
+      int brokerId, ClusterView view, Consumer<CompletableFuture<Void>> onUnresponsiveBroker) {
     this.brokerId = brokerId;
     this.onUnresponsiveBroker = onUnresponsiveBroker;
     brokers = view.brokers();
@@ -40,13 +49,21 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
           && previous != null
           && (previous.phase() == Broker.Phase.ACTIVE
               || previous.phase() == Broker.Phase.DRAINING)) {
-        Thread.ofVirtual().name("kafka-probe").start(() -> probeBroker(broker));
+        var replacement = new CompletableFuture<Void>();
+        replacementsByFencedBroker.put(broker, replacement);
+        Thread.ofVirtual().name("kafka-probe").start(() -> probeBroker(broker, replacement));
       }
     }
     brokers = view.brokers();
+    replacementsByFencedBroker
+        .entrySet()
+        .removeIf(
+            entry ->
+                !entry.getKey().equals(brokers.get(entry.getKey().brokerId()))
+                    && entry.getValue().complete(null));
   }
 
-  private void probeBroker(Broker broker) {
+  private void probeBroker(Broker broker, CompletableFuture<Void> replacement) {
     try (var socket = new Socket()) {
       socket.connect(
           new InetSocketAddress(broker.kafkaAddress().host(), broker.kafkaAddress().port()),
@@ -59,6 +76,6 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
     LOGGER.info(
         "Broker {} failed without closing its connections; making clients refresh their metadata",
         broker.brokerId());
-    onUnresponsiveBroker.run();
+    onUnresponsiveBroker.accept(replacement);
   }
 }

@@ -23,6 +23,7 @@ public final class ClientState {
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private volatile ClientInformation information = ClientInformation.EMPTY;
   private volatile boolean consumer;
+  private volatile boolean bootstrapConnection;
   private volatile long noticeTimeNs;
   private volatile SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
   private volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
@@ -52,6 +53,18 @@ public final class ClientState {
 
   public void setInformation(ClientInformation information) {
     this.information = information;
+  }
+
+  void markAsBootstrapConnection() {
+    bootstrapConnection = true;
+  }
+
+  /**
+   * A Java client keeps this connection, and reuses it when it rebootstraps. It would then wait for
+   * its request timeout if this is the broker that froze, so the connection is closed once idle.
+   */
+  boolean isJavaBootstrapConnection() {
+    return bootstrapConnection && information.softwareName().equals(JAVA_CLIENT_NAME);
   }
 
   public void markAsConsumer() {

@@ -184,6 +184,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (nowNs - lastActiveNs > resources.idleTimeoutNs()
         && (pendingResponses.isEmpty() || output.isDraining())) {
       close("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
+    } else if (lastActiveNs != nowNs
+        && pendingResponses.isEmpty()
+        && client.isJavaBootstrapConnection()) {
+      closed = true; // Routine, so it is not logged.
+      scheduleClose();
     } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS
         && resources.requestMemory().isExhausted()) {
       close("its request arrives slowly while request memory is exhausted");

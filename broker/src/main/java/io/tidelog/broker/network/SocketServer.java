@@ -9,7 +9,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.socket.SocketProtocolFamily;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.UnixChannelOption;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +38,10 @@ import org.slf4j.LoggerFactory;
 
 /** Accepts client connections and keeps track of them. Thread-safe. */
 public final class SocketServer implements AutoCloseable {
+  private static final IntegerUnixChannelOption SO_BINDTOIFINDEX =
+      new IntegerUnixChannelOption("SO_BINDTOIFINDEX", /* level= */ 1, /* optname= */ 62);
+  private static final int LOOPBACK_INTERFACE_INDEX = 1;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketServer.class);
   private static final long TIMEOUT_CHECK_INTERVAL_MS = 1000;
 
@@ -127,6 +135,32 @@ public final class SocketServer implements AutoCloseable {
     }
   }
 
+  /**
+   * Takes the shared bootstrap port from the brokers that do not call this, until {@code release}
+   * completes. The kernel would also give connections to a frozen broker's listener, but it prefers
+   * a listener that is bound to the interface. Blocks, like {@link #start}.
+   */
+  public void claimBootstrapPort(CompletableFuture<Void> release) {
+    if (bootstrapChannel != null) {
+      Channel channel =
+          Transport.bindListener(
+              server
+                  .clone()
+                  .option(UnixChannelOption.SO_REUSEPORT, true)
+                  .option(SO_BINDTOIFINDEX, LOOPBACK_INTERFACE_INDEX),
+              // Linux examines dual-stack listeners last, and stops at the first that matches.
+              NetUtil.isValidIpV6Address(bindHost) ? null : SocketProtocolFamily.INET,
+              bindHost,
+              bootstrapPort,
+              ListenerSettings.BOOTSTRAP_PORT.key());
+      var _ =
+          release.thenRun(
+              () -> {
+                var _ = channel.close();
+              });
+    }
+  }
+
   public int getPort() {
     return ((InetSocketAddress) serverChannel.localAddress()).getPort();
   }
@@ -163,6 +197,9 @@ public final class SocketServer implements AutoCloseable {
   private void acceptChannel(Channel channel) {
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
     var client = new ClientState((InetSocketAddress) channel.remoteAddress());
+    if (((InetSocketAddress) channel.localAddress()).getPort() == bootstrapPort) {
+      client.markAsBootstrapConnection();
+    }
     if (connectionCount.incrementAndGet() > maxConnectionCount) {
       LOGGER.info(
           "Closing the connection from {}: {}={} is reached",

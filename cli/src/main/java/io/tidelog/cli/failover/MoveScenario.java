@@ -38,7 +38,10 @@ record MoveScenario(ScenarioOptions options) implements Scenario {
         .filter(sample -> !sample.warmup())
         .skip(1)
         .forEach(
-            sample ->
-                figures.addFigure("write pause of each move, ms", sample.longestPauseMs().write()));
+            sample -> {
+              figures.addFigure("write pause of each move, ms", sample.longestPauseMs().write());
+              figures.addFigure(
+                  "slowest acknowledgement of each move, ms", sample.acknowledgementMs().max());
+            });
   }
 }

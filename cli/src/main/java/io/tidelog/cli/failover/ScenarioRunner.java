@@ -74,6 +74,8 @@ final class ScenarioRunner implements Benchmark.Listener, Scenario.Figures {
     BenchResult result = runLoad(target, "--idle-producers 0");
     awaitEvent();
     addFigure("longest write pause, ms", result.longestPauseMs().write());
+    // A pause ends when any producer's batch is acknowledged, so it hides a single stuck producer.
+    addFigure("slowest acknowledgement, ms", result.acknowledgementMs().max());
     addFigure("longest consume pause, ms", result.longestPauseMs().consume());
     addFigure("longest commit pause, ms", result.longestPauseMs().commit());
     addFigure(

@@ -1,12 +1,17 @@
 package io.tidelog.system.failover;
 
+import static io.tidelog.system.TestCluster.waitUntil;
 import static io.tidelog.system.failover.FailoverFixture.SEND_INTERVAL;
 import static io.tidelog.system.failover.FailoverFixture.waitForProgress;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.system.VerifiedTopic;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -44,9 +49,13 @@ class BrokerIsolationTest {
     try (var _ = topic.startLoad(SEND_INTERVAL)) {
       waitForProgress(topic);
       fixture.getBroker(2).pause();
-      fixture.waitUntilEvacuated(wal);
-      waitForProgress(topic);
-      fixture.getBroker(2).resume();
+      try {
+        fixture.waitUntilEvacuated(wal);
+        waitUntil("the bootstrap port avoids the frozen broker", this::isBootstrapPortResponsive);
+        waitForProgress(topic);
+      } finally {
+        fixture.getBroker(2).resume();
+      }
       fixture.restoreBrokers();
       fixture.moveTopic("frozen", 2);
       waitForProgress(topic);
@@ -71,5 +80,20 @@ class BrokerIsolationTest {
       waitForProgress(topic);
     }
     topic.verifyRecords();
+  }
+
+  /** A broker closes a connection whose request has an invalid size, unless it is frozen. */
+  private boolean isBootstrapPortResponsive() {
+    for (int index = 0; index < 40; index++) {
+      try (var socket =
+          new Socket(InetAddress.getLoopbackAddress(), fixture.cluster.getBasePort())) {
+        socket.setSoTimeout(2000);
+        socket.getOutputStream().write(new byte[] {-1, -1, -1, -1});
+        assertEquals(-1, socket.getInputStream().read());
+      } catch (IOException e) {
+        return false;
+      }
+    }
+    return true;
   }
 }
