@@ -2,6 +2,8 @@ package io.tidelog.controller.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import io.tidelog.metadata.state.PartitionTable;
 import java.util.ArrayDeque;
@@ -31,6 +33,13 @@ final class BalancePlanner {
   /** The normalized difference between source and target that must remain after a move. */
   private static final double MIN_MARGIN = 0.02;
 
+  /**
+   * The multiple of an even share of an internal topic's partitions that a broker keeps. A move of
+   * one fails asynchronous offset commits and costs each member a heartbeat, so only the surplus is
+   * moved for balance.
+   */
+  private static final double COORDINATOR_SHARE_FACTOR = 1.5;
+
   private static final class Item {
     final long partitionId;
     final Load load;
@@ -54,6 +63,7 @@ final class BalancePlanner {
   private final Map<Long, Load> initialLoadsByWalEpoch = new HashMap<>();
   private final List<Item> items = new ArrayList<>();
   private final List<Move> moves = new ArrayList<>();
+  private final Map<Integer, Integer> keptCountByTopicNumber = new HashMap<>();
   private final boolean balancing;
   private Load mean = Load.ZERO;
   private Bin fillingTarget;
@@ -77,6 +87,11 @@ final class BalancePlanner {
     fillingTarget = targets.getFirst();
     drainingWalEpochs.forEach(walEpoch -> unreadBins.add(new Bin(walEpoch, Load.ZERO)));
     unreadBins.addAll(targets);
+    for (Topic topic : context.listInternalTopics()) {
+      keptCountByTopicNumber.put(
+          topic.topicNumber(),
+          (int) Math.ceil(COORDINATOR_SHARE_FACTOR * topic.partitionCount() / targets.size()));
+    }
   }
 
   /** Does a bounded amount of work, and returns whether the plan is complete. */
@@ -127,10 +142,16 @@ final class BalancePlanner {
     PartitionTable partitions = context.getPartitions();
     boolean draining = drainingWalEpochs.contains(bin.walEpoch);
     int firstIndex = items.size();
+    Map<Integer, Integer> remainingKeptCounts = new HashMap<>(keptCountByTopicNumber);
     for (Long partitionId : partitions.getOwnedIds(bin.walEpoch)) {
       Load load = loads.getPartitionLoad(partitionId).divide(unit);
       bin.load = bin.load.add(load);
-      if (draining || (balancing && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
+      Integer remainingKeptCount =
+          remainingKeptCounts.computeIfPresent(
+              PartitionIds.getTopicNumber(partitionId), (_, count) -> count - 1);
+      boolean kept = remainingKeptCount != null && remainingKeptCount >= 0;
+      if (draining
+          || (balancing && !kept && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
         items.add(new Item(partitionId, load, bin));
       }
     }

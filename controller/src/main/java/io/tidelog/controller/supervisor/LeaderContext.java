@@ -2,12 +2,14 @@ package io.tidelog.controller.supervisor;
 
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.metadata.state.FleetTable;
 import io.tidelog.metadata.state.PartitionTable;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +57,10 @@ final class LeaderContext {
 
   PartitionTable getPartitions() {
     return state.getPartitions();
+  }
+
+  List<Topic> listInternalTopics() {
+    return state.listInternalTopics();
   }
 
   /** Returns a monotonic time. */

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,20 @@ class BalancerTest {
     assertTrue(pinnedIds.stream().allMatch(id -> fleet.getOwnerId(id) == 2));
     assertEquals(
         List.of(15, 15, 30), IntStream.range(0, 3).mapToObj(fleet::getPartitionCount).toList());
+  }
+
+  @Test
+  void movesCoordinatorsOnlyFromBrokerWithSurplus() {
+    var fleet = new SimulatedFleet(1, 3, Map.of());
+    List<Long> evenIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 50, 0, 1, 2);
+    List<Long> crowdedIds = fleet.createTopic(Topic.TRANSACTION_STATE, 50, 0);
+    fleet.createTopic(150, 0);
+    List<Integer> ownerIds = evenIds.stream().map(fleet::getOwnerId).toList();
+
+    fleet.scheduler.runFor(60_000);
+    assertTrue(fleet.getPartitionCount(0) < 92);
+    assertEquals(ownerIds, evenIds.stream().map(fleet::getOwnerId).toList());
+    assertTrue(crowdedIds.stream().anyMatch(id -> fleet.getOwnerId(id) != 0));
   }
 
   @Test

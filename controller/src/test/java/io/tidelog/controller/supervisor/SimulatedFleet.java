@@ -101,6 +101,10 @@ final class SimulatedFleet {
    */
   @CanIgnoreReturnValue
   List<Long> createTopic(int partitionCount, int... brokerIds) {
+    return createTopic("topic-" + (topicCount + 1), partitionCount, brokerIds);
+  }
+
+  List<Long> createTopic(String name, int partitionCount, int... brokerIds) {
     int topicNumber = ++topicCount;
     List<Integer> owners =
         IntStream.range(0, brokerIds.length == 0 ? 0 : partitionCount)
@@ -110,11 +114,7 @@ final class SimulatedFleet {
         new TopicCommand.CreateTopics(
             List.of(
                 new TopicCommand.NewTopic(
-                    new UUID(1, topicNumber),
-                    "topic-" + topicNumber,
-                    partitionCount,
-                    Map.of(),
-                    owners))));
+                    new UUID(1, topicNumber), name, partitionCount, Map.of(), owners))));
     return IntStream.range(0, partitionCount)
         .mapToObj(index -> PartitionIds.of(topicNumber, index))
         .toList();

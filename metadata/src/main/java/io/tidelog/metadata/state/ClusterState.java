@@ -51,6 +51,11 @@ public final class ClusterState {
     return tables.partitions;
   }
 
+  /** Returns the topics whose partitions have the group and transaction coordinators. */
+  public List<Topic> listInternalTopics() {
+    return tables.topics.getTopics().stream().filter(Topic::isInternal).toList();
+  }
+
   /** Applies the command of {@code version}, which must exceed the current version. */
   public CommandResult apply(long version, Command command) {
     checkState(
