@@ -12,7 +12,7 @@ set -euo pipefail
 (($# >= 4)) || { sed -n '4,9s/^# //p' "$0" >&2; exit 2; }
 readonly directory=$1 port=$2 gigabytes=$3 scenarios=$4
 readonly tidelog=${TIDELOG:-$(dirname "$0")/../tidelog}
-readonly FLEET_RATE=25 FILL_RATE=200 WARMUP_SECONDS=15
+readonly FLEET_RATE=25 FILL_RATE=200 WARMUP_SECONDS=30
 
 get_metric() {
   curl -sf "127.0.0.1:$((port + 102))/metrics" | awk -v pattern="^$1" '$1 ~ pattern { sum += $2 } END { printf "%.0f", sum }'

@@ -30,6 +30,10 @@
       <artifactId>apache5-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.tidelog</groupId>
       <artifactId>tidelog-common</artifactId>
       <version>${project.version}</version>

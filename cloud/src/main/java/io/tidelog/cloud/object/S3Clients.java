@@ -1,5 +1,7 @@
 package io.tidelog.cloud.object;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +88,16 @@ public final class S3Clients {
       builder.tlsTrustManagersProvider(() -> configuredManagers);
     }
     return builder.build();
+  }
+
+  /** Returns a client context that verifies the server's certificate and host name. */
+  SslContext createTlsContext() {
+    var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    try {
+      return (trustManagers == null ? builder : builder.trustManager(trustManagers[0])).build();
+    } catch (SSLException e) {
+      throw new ConfigurationException("Cannot initialize TLS for object.endpoints: " + e);
+    }
   }
 
   /** Returns a client that makes one attempt per call and does not hash object content. */

@@ -1,14 +1,12 @@
 package io.tidelog.cloud.object;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.common.settings.Settings;
-import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -22,13 +20,10 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 
@@ -39,7 +34,6 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 public final class S3ObjectStore implements ObjectStore {
   private static final int MAX_QUEUED_REQUEST_COUNT = 4096;
   private static final long MIN_BYTES_PER_SECOND = 2 << 20;
-  private static final int READ_CHUNK_BYTES = 128 << 10;
 
   private record Connections(SdkHttpClient httpClient, List<S3Client> clientByEndpoint) {}
 
@@ -47,20 +41,22 @@ public final class S3ObjectStore implements ObjectStore {
   private final Duration timeout;
   private final ThreadPoolExecutor executor;
   private final CompletableFuture<Connections> connections;
-  private static final ThreadLocal<byte[]> READ_CHUNK =
-      ThreadLocal.withInitial(() -> new byte[READ_CHUNK_BYTES]);
+  private final List<URI> endpoints;
+  private final RangeReader rangeReader;
   private volatile boolean closed;
 
   /**
    * Returns at once; the SDK initializes in the background.
    *
    * @param name the prefix of the thread names
-   * @param maxConcurrency the number of requests in flight, each with a thread and a connection
+   * @param maxConcurrency the number of reads in flight to each endpoint, and of other requests
    */
   public S3ObjectStore(Settings settings, String name, int maxConcurrency) {
     var factory = new S3Clients(settings);
     bucket = settings.get(ObjectStoreSettings.BUCKET);
     timeout = factory.getTimeout();
+    endpoints = factory.getEndpoints();
+    rangeReader = new RangeReader(factory, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
     executor =
         new ThreadPoolExecutor(
             maxConcurrency,
@@ -102,63 +98,8 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<ByteBuf> readRange(String key, long position, int sizeBytes) {
-    String range = position + "-" + (position + sizeBytes - 1);
-    return submitRequest(
-        "GET key=" + key + ", range=" + range,
-        () -> {
-          // S3 ignores a malformed range and returns the whole object.
-          if (position < 0 || sizeBytes <= 0) {
-            throw new ObjectStoreException(
-                Kind.INVALID_RANGE,
-                "Invalid range: position=" + position + ", sizeBytes=" + sizeBytes,
-                null);
-          }
-          ByteBuf content = ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
-          try {
-            String contentRange =
-                getClient(key)
-                    .getObject(
-                        request ->
-                            request
-                                .bucket(bucket)
-                                .key(key)
-                                .range("bytes=" + range)
-                                .overrideConfiguration(createDeadline(sizeBytes)),
-                        (response, input) -> readBody(response, input, range, content));
-            if (content.isWritable()) {
-              boolean isClamped =
-                  contentRange.startsWith("bytes " + position + "-")
-                      && !contentRange.startsWith("bytes " + range + "/");
-              throw new ObjectStoreException(
-                  isClamped ? Kind.INVALID_RANGE : Kind.UNAVAILABLE,
-                  "GET key=%s, range=%s returned %d bytes with Content-Range '%s'"
-                      .formatted(key, range, content.readableBytes(), contentRange),
-                  null);
-            }
-            return content.retain();
-          } finally {
-            content.release();
-          }
-        });
-  }
-
-  /**
-   * Fills {@code content} if the response has the expected range, and returns its Content-Range.
-   */
-  private String readBody(
-      GetObjectResponse response, AbortableInputStream input, String expectedRange, ByteBuf content)
-      throws IOException {
-    String contentRange = Objects.requireNonNullElse(response.contentRange(), "");
-    if (!contentRange.startsWith("bytes " + expectedRange + "/")
-        || !Objects.equals(response.contentLength(), (long) content.capacity())) {
-      input.abort();
-      return contentRange;
-    }
-    byte[] chunk = READ_CHUNK.get();
-    for (int count = input.read(chunk); count >= 0; count = input.read(chunk)) {
-      content.writeBytes(chunk, 0, count);
-    }
-    return contentRange;
+    return rangeReader.readRange(
+        endpoints.get(getEndpointIndex(key)), key, position, sizeBytes, computeTimeout(sizeBytes));
   }
 
   @Override
@@ -241,25 +182,32 @@ public final class S3ObjectStore implements ObjectStore {
   public void close() {
     closed = true;
     executor.shutdown();
+    rangeReader.close();
     Connections openConnections = connections.join();
     openConnections.clientByEndpoint().forEach(S3Client::close);
     openConnections.httpClient().close();
   }
 
   private S3Client getClient(String key) {
-    List<S3Client> clients = connections.join().clientByEndpoint();
+    return connections.join().clientByEndpoint().get(getEndpointIndex(key));
+  }
+
+  private int getEndpointIndex(String key) {
     var checksum = new CRC32C();
     checksum.update(key.getBytes(StandardCharsets.UTF_8));
     // A CRC is linear in the key's bits; the multiplication spreads keys that differ in a counter.
-    return clients.get(
-        (int) (((checksum.getValue() * 0x9E3779B97F4A7C15L) >>> 32) % clients.size()));
+    return (int) (((checksum.getValue() * 0x9E3779B97F4A7C15L) >>> 32) % endpoints.size());
   }
 
   /** The socket timeout covers neither a blocked write nor a body that arrives slowly. */
   private AwsRequestOverrideConfiguration createDeadline(long sizeBytes) {
     return AwsRequestOverrideConfiguration.builder()
-        .apiCallTimeout(timeout.plusMillis(sizeBytes * 1000 / MIN_BYTES_PER_SECOND))
+        .apiCallTimeout(computeTimeout(sizeBytes))
         .build();
+  }
+
+  private Duration computeTimeout(long sizeBytes) {
+    return timeout.plusMillis(sizeBytes * 1000 / MIN_BYTES_PER_SECOND);
   }
 
   private CompletableFuture<Void> submitWrite(String description, Runnable request) {
@@ -282,10 +230,7 @@ public final class S3ObjectStore implements ObjectStore {
                 throw new ObjectStoreException(
                     Kind.UNAVAILABLE, description + " was cancelled", null);
               }
-              T value = request.get();
-              if (!result.complete(value) && value instanceof ByteBuf content) {
-                content.release();
-              }
+              result.complete(request.get());
             } catch (RuntimeException | OutOfMemoryError e) {
               result.completeExceptionally(classifyFailure(description, e));
             }
@@ -302,15 +247,10 @@ public final class S3ObjectStore implements ObjectStore {
     if (failure instanceof ObjectStoreException classified) {
       return classified;
     }
-    Kind kind = Kind.UNAVAILABLE;
-    if (failure instanceof NoSuchKeyException) {
-      kind = Kind.NOT_FOUND;
-    } else if (failure instanceof AwsServiceException response && response.statusCode() == 416) {
-      kind = Kind.INVALID_RANGE;
-    } else if (failure instanceof AwsServiceException response
-        && response.isThrottlingException()) {
-      kind = Kind.THROTTLED;
-    }
+    Kind kind =
+        failure instanceof AwsServiceException response && response.isThrottlingException()
+            ? Kind.THROTTLED
+            : Kind.UNAVAILABLE;
     return new ObjectStoreException(
         kind, description + " failed: " + failure.getMessage(), failure);
   }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -122,6 +123,17 @@ final class ObjectServiceTest {
       assertRoundTrip(client, null);
       store.putObject("b", new ByteArrayBody(new byte[] {1, 2})).join();
       assertEquals(Unpooled.wrappedBuffer(new byte[] {2}), store.readRange("b", 1, 1).join());
+      for (Map<String, String> unverifiable :
+          List.of(
+              Map.of("object.tls.trust.file", ""),
+              Map.of("object.endpoints", "https://127.0.0.1:" + service.getPort()))) {
+        try (var refusing = new S3ObjectStore(service.getSettings(unverifiable), "test", 1)) {
+          assertContains(
+              "SSLHandshakeException",
+              assertThrows(CompletionException.class, () -> refusing.readRange("b", 1, 1).join())
+                  .getMessage());
+        }
+      }
     } finally {
       certificate.delete();
     }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreContract;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -157,6 +160,40 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
       }
     }
     assertEquals(0, admin.getUsage().objectCount());
+  }
+
+  @Test
+  void queuesReadsBeyondItsConnectionsAndFailsThemOnClose() {
+    byte[] content = createContent(1000);
+    putObject("a", content);
+    replaceStore(Map.of());
+    List<CompletableFuture<ByteBuf>> reads =
+        IntStream.range(0, 50)
+            .mapToObj(index -> store.readRange(prefix + "a", index, 100))
+            .toList();
+    for (int index = 0; index < reads.size(); index++) {
+      ByteBuf range = awaitResult(reads.get(index));
+      assertEquals(Unpooled.wrappedBuffer(content, index, 100), range);
+      range.release();
+    }
+
+    admin.setFaultProbability(ObjectFault.TIMEOUT, 1);
+    reads =
+        IntStream.range(0, 3).mapToObj(index -> store.readRange(prefix + "a", index, 100)).toList();
+    store.close();
+
+    reads.forEach(read -> assertFailure(Kind.UNAVAILABLE, () -> awaitResult(read)));
+    assertFailure(Kind.UNAVAILABLE, () -> readRange("a", 0, 1));
+  }
+
+  @Test
+  void failsAReadWhileTheServiceIsDownAndReconnects() {
+    putObject("a", createContent(10));
+    readRange("a", 0, 10);
+    service.close();
+    assertFailure(Kind.UNAVAILABLE, () -> readRange("a", 0, 10));
+    service.start();
+    assertArrayEquals(createContent(10), readRange("a", 0, 10));
   }
 
   @Test

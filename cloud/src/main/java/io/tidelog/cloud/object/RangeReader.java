@@ -1,0 +1,230 @@
+package io.tidelog.cloud.object;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.pool.AbstractChannelPoolHandler;
+import io.netty.channel.pool.ChannelHealthChecker;
+import io.netty.channel.pool.ChannelPool;
+import io.netty.channel.pool.FixedChannelPool;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.tidelog.cloud.object.ObjectStoreException.Kind;
+import io.tidelog.rpc.Transport;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
+
+/**
+ * Sends ranged GET requests, signed by the SDK, from one event loop. The SDK's own clients cost
+ * milliseconds of CPU per request until the JIT has compiled them, so a replay would take the cores
+ * of the producers (journal/cold-reads.md). Thread-safe.
+ */
+final class RangeReader implements AutoCloseable {
+  private static final int MAX_HEAD_BYTES = 16 << 10;
+  private static final int MAX_RECEIVE_BYTES = 256 << 10;
+
+  private final S3Clients clients;
+  private final String bucket;
+  private final EventLoopGroup group;
+  private final Map<URI, ChannelPool> poolByEndpoint;
+  private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
+
+  RangeReader(
+      S3Clients clients, String bucket, String name, int maxConnectionCount, int maxQueuedCount) {
+    this.clients = clients;
+    this.bucket = bucket;
+    group = Transport.createGroup(name + "-get", 1);
+    poolByEndpoint =
+        clients.getEndpoints().stream()
+            .distinct()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    endpoint -> endpoint,
+                    endpoint -> createPool(endpoint, maxConnectionCount, maxQueuedCount)));
+  }
+
+  /** Implements {@link ObjectStore#readRange}, within {@code timeout} once it has a connection. */
+  CompletableFuture<ByteBuf> readRange(
+      URI endpoint, String key, long position, int sizeBytes, Duration timeout) {
+    var response = new RangeResponse(key, position, sizeBytes);
+    // S3 ignores a malformed range and returns the whole object.
+    if (position < 0 || sizeBytes <= 0) {
+      response.fail(Kind.INVALID_RANGE, "the range is empty or negative", null);
+      return response.getResult();
+    }
+    ChannelPool pool = requireNonNull(poolByEndpoint.get(endpoint));
+    try {
+      group.execute(
+          () ->
+              pool.acquire()
+                  .addListener(
+                      acquisition -> {
+                        if (acquisition.isSuccess()) {
+                          sendRequest(
+                              pool, (Channel) acquisition.getNow(), endpoint, response, timeout);
+                        } else {
+                          response.fail(
+                              Kind.UNAVAILABLE,
+                              acquisition.cause().toString(),
+                              acquisition.cause());
+                        }
+                      }));
+    } catch (RejectedExecutionException e) {
+      response.fail(Kind.UNAVAILABLE, "the client is closed", e);
+    }
+    return response.getResult();
+  }
+
+  /** Fails the queued requests and those in flight. */
+  @Override
+  public void close() {
+    if (!group.isShuttingDown()) {
+      poolByEndpoint.values().forEach(ChannelPool::close);
+      Transport.closeGroup(group);
+    }
+  }
+
+  private void sendRequest(
+      ChannelPool pool, Channel channel, URI endpoint, RangeResponse response, Duration timeout) {
+    channel.pipeline().addBefore(ConnectionCloser.NAME, null, response);
+    var deadline =
+        channel
+            .eventLoop()
+            .schedule(
+                () ->
+                    response.fail(Kind.UNAVAILABLE, "no complete response within " + timeout, null),
+                timeout.toMillis(),
+                TimeUnit.MILLISECONDS);
+    response.setFinishListener(
+        reusable -> {
+          deadline.cancel(false);
+          channel.pipeline().remove(response);
+          if (!reusable) {
+            var _ = channel.close();
+          }
+          var _ = pool.release(channel);
+        });
+    try {
+      channel
+          .writeAndFlush(createRequest(endpoint, response))
+          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    } catch (RuntimeException e) {
+      response.fail(Kind.UNAVAILABLE, e.toString(), e);
+    }
+  }
+
+  private HttpRequest createRequest(URI endpoint, RangeResponse response) {
+    String path =
+        SdkHttpUtils.appendUri(
+            endpoint.getRawPath(),
+            bucket + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(response.getKey()));
+    SdkHttpRequest signed =
+        signer
+            .sign(
+                request ->
+                    request
+                        .identity(clients.getCredentials().resolveCredentials())
+                        .request(
+                            SdkHttpRequest.builder()
+                                .method(SdkHttpMethod.GET)
+                                .uri(endpoint)
+                                .encodedPath(path)
+                                .build())
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, clients.getRegion().id())
+                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
+            .request();
+    var request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.GET, path, Unpooled.EMPTY_BUFFER);
+    request
+        .headers()
+        .set("Host", endpoint.getRawAuthority())
+        .set("Range", "bytes=" + response.formatRange());
+    signed.forEachHeader(request.headers()::set);
+    return request;
+  }
+
+  private ChannelPool createPool(URI endpoint, int maxConnectionCount, int maxQueuedCount) {
+    SslContext tlsContext =
+        endpoint.getScheme().equals("https") ? clients.createTlsContext() : null;
+    int port =
+        endpoint.getPort() >= 0
+            ? endpoint.getPort()
+            : SdkHttpUtils.standardPort(endpoint.getScheme());
+    int timeoutMs = (int) clients.getTimeout().toMillis();
+    return new FixedChannelPool(
+        new Bootstrap()
+            .group(group)
+            .channel(EpollSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(16 << 10, MAX_RECEIVE_BYTES, MAX_RECEIVE_BYTES))
+            .remoteAddress(endpoint.getHost(), port),
+        new AbstractChannelPoolHandler() {
+          @Override
+          public void channelCreated(Channel channel) {
+            if (tlsContext != null) {
+              channel
+                  .pipeline()
+                  .addLast(tlsContext.newHandler(channel.alloc(), endpoint.getHost(), port));
+            }
+            channel
+                .pipeline()
+                .addLast(
+                    new IdleStateHandler(0, 0, timeoutMs, TimeUnit.MILLISECONDS),
+                    new HttpClientCodec(MAX_HEAD_BYTES, MAX_HEAD_BYTES, MAX_RECEIVE_BYTES))
+                .addLast(ConnectionCloser.NAME, new ConnectionCloser());
+          }
+        },
+        ChannelHealthChecker.ACTIVE,
+        FixedChannelPool.AcquireTimeoutAction.FAIL,
+        timeoutMs,
+        maxConnectionCount,
+        maxQueuedCount);
+  }
+
+  /** Closes a connection that makes no progress, is unused, or fails between requests. */
+  private static final class ConnectionCloser extends ChannelInboundHandlerAdapter {
+    static final String NAME = "closer";
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof IdleStateEvent) {
+        var _ = context.close();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
+  }
+}
