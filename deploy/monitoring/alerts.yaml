@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: "The controller at {{ $labels.instance }} waits for its peers."
           description: It does not vote until then. `tidelog quorum status` names them.
+      - alert: TidelogBackupStale
+        expr: time() - (max(tidelog_controller_backup_timestamp_seconds) > 0) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The controllers' backup is {{ $value | humanizeDuration }} old."
+          description: Check the controller leader's access to the object store.
       - alert: TidelogUploadsFailing
         expr: increase(tidelog_log_events_total{event="flush_failed"}[5m]) > 0 unless ignoring(event) increase(tidelog_log_events_total{event="flush_committed"}[5m]) > 0
         labels: {severity: warning}

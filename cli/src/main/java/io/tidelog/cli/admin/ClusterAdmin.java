@@ -3,10 +3,7 @@ package io.tidelog.cli.admin;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.client.RpcControllerClient;
-import io.tidelog.controller.raft.RaftProtocol;
-import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
@@ -21,7 +18,6 @@ import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.TopicCommand;
-import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +28,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
  * Blocking administrative operations on a cluster's controllers. Thread-safe. Failures are
@@ -40,11 +35,9 @@ import java.util.stream.Collectors;
  */
 public final class ClusterAdmin implements AutoCloseable {
   private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofSeconds(30);
-  private static final long MEMBER_TIMEOUT_MS = 3000;
 
   private final EventLoopGroup group = Transport.createGroup("admin", 1);
   private final RpcControllerClient client;
-  private final Settings settings;
   private final Duration callTimeout;
   private ClusterView view = ClusterView.EMPTY;
 
@@ -54,7 +47,6 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** {@code callTimeout} limits how long each call waits for a controller leader's answer. */
   public ClusterAdmin(Settings settings, Duration callTimeout) {
-    this.settings = settings;
     this.callTimeout = callTimeout;
     client = new RpcControllerClient(settings, group.next());
   }
@@ -156,22 +148,6 @@ public final class ClusterAdmin implements AutoCloseable {
                   current -> current.broker().brokerEpoch() > previousEpoch && current.hasOpenWal())
               .isPresent();
         });
-  }
-
-  /** Returns the status of each controller that answers, by node id. */
-  public Map<Integer, MemberStatus> describeControllers() {
-    try (var rpcClient = new RpcClient(group.next(), settings)) {
-      return settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES).stream()
-          .map(
-              address ->
-                  rpcClient
-                      .call(address, RaftProtocol.DESCRIBE_MEMBER, false, MEMBER_TIMEOUT_MS)
-                      .handle((status, _) -> Optional.ofNullable(status)))
-          .toList()
-          .stream()
-          .flatMap(call -> call.join().stream())
-          .collect(Collectors.toMap(MemberStatus::nodeId, status -> status, (first, _) -> first));
-    }
   }
 
   /** Assigns a partition to a broker, and returns its id at once. */

@@ -90,7 +90,12 @@ final class NodeProcess {
       }
       CompletableFuture.runAsync(node::close).get(CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
       LOGGER.info("Stopped");
-    } catch (ExecutionException | TimeoutException | InterruptedException | RuntimeException e) {
+    } catch (TimeoutException e) {
+      LOGGER.error(
+          "The node did not stop within shutdown.timeout.ms={}; the cluster treats this as a crash. A drain needs the controllers and the object store",
+          settings.get(ProcessSettings.SHUTDOWN_TIMEOUT_MS));
+      exitCode = 1;
+    } catch (ExecutionException | InterruptedException | RuntimeException e) {
       LOGGER.error("The node did not stop in order; the cluster treats this as a crash", e);
       exitCode = 1;
     }

@@ -62,8 +62,10 @@ public final class OptimizeCommand implements Callable<Integer> {
             "-Xlog:aot=error",
             "-XX:+UseG1GC",
             "-XX:TieredStopAtLevel=1",
-            // Profiles of an idle cluster would mislead the compiler under load.
             "-XX:+UnlockDiagnosticVMOptions",
+            // Cached machine code is specific to this CPU, and an image runs on others.
+            "-XX:-AOTAdapterCaching",
+            // Profiles of an idle cluster would mislead the compiler under load.
             "-XX:-AOTRecordTraining"));
     int exitCode =
         new ProcessBuilder(JavaCommand.create(options, "optimize", "--train", directory.toString()))

@@ -14,9 +14,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls each controller directly. */
-final class QuorumClient implements AutoCloseable {
+public final class QuorumClient implements AutoCloseable {
   /** A controller's status, or the reason why it gave none. */
-  record Member(int nodeId, Address address, @Nullable MemberStatus status, String error) {}
+  public record Member(int nodeId, Address address, @Nullable MemberStatus status, String error) {}
 
   private static final long CALL_TIMEOUT_MS = 3_000;
 
@@ -24,13 +24,13 @@ final class QuorumClient implements AutoCloseable {
   private final EventLoopGroup group;
   private final RpcClient client;
 
-  QuorumClient(Settings settings) {
+  public QuorumClient(Settings settings) {
     addresses = settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES);
     group = Transport.createGroup("quorum", 1);
     client = new RpcClient(group.next(), settings);
   }
 
-  List<Member> describeMembers() {
+  public List<Member> describeMembers() {
     List<CompletableFuture<Member>> calls =
         IntStream.range(0, addresses.size()).mapToObj(id -> callMember(id, false)).toList();
     return calls.stream().map(CompletableFuture::join).toList();

@@ -8,14 +8,12 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.quorum.QuorumClient;
 import io.tidelog.cli.status.StatusReport.NodeStatus;
 import io.tidelog.cli.status.StatusReport.State;
-import io.tidelog.common.Address;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.controller.client.ControllerClientSettings;
-import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.emulator.object.ObjectServiceAdmin;
 import io.tidelog.emulator.object.ObjectServiceSettings;
 import io.tidelog.emulator.object.ObjectUsage;
@@ -24,14 +22,12 @@ import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -120,22 +116,20 @@ public final class StatusCollector {
   }
 
   private static List<NodeStatus> describeRemoteControllers(Settings settings) {
-    List<Address> addresses = settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES);
-    try (var admin = new ClusterAdmin(settings)) {
-      Map<Integer, MemberStatus> members = admin.describeControllers();
-      return IntStream.range(0, addresses.size())
-          .mapToObj(
-              id -> {
+    try (var quorum = new QuorumClient(settings)) {
+      return quorum.describeMembers().stream()
+          .map(
+              member -> {
                 State state =
-                    Optional.ofNullable(members.get(id))
-                        .map(member -> member.caughtUp() ? State.RUNNING : State.STARTING)
+                    Optional.ofNullable(member.status())
+                        .map(status -> status.caughtUp() ? State.RUNNING : State.STARTING)
                         .orElse(State.UNRESPONSIVE);
                 return new NodeStatus(
                     Role.CONTROLLER.toString(),
-                    id,
+                    member.nodeId(),
                     null,
                     state,
-                    addresses.get(id).toString(),
+                    member.address().toString(),
                     null,
                     null,
                     null);

@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RpcControllerClient.class);
+  private static final long NO_LEADER_WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(15);
   private static final long CALL_TIMEOUT_MS = 15_000;
   private static final long RETRY_DELAY_MS = 100;
 
@@ -52,6 +54,10 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private @Nullable Address leader;
   private long leaderTerm = NOT_LEADER;
   private volatile @Nullable String lastError;
+
+  /** When a leader was last known, or its absence last logged. */
+  private long lastWarningResetNs;
+
   private boolean closed;
 
   /** {@code eventLoop} belongs to a group from {@link Transport#createGroup}. */
@@ -62,6 +68,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     }
     rpcClient = new RpcClient(eventLoop, settings);
     scheduler = new EventLoopScheduler(eventLoop, new Object());
+    lastWarningResetNs = scheduler.getTimeNs();
     leaderTerms = new long[addresses.size()];
     scheduler.execute(() -> IntStream.range(0, addresses.size()).forEach(this::pollLeaderTerm));
   }
@@ -158,9 +165,18 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
       LOG.warn("{}", message);
     }
     lastError = message;
+    if (leader == null
+        && scheduler.getTimeNs() - lastWarningResetNs > NO_LEADER_WARNING_INTERVAL_NS) {
+      lastWarningResetNs = scheduler.getTimeNs();
+      LOG.warn(
+          "No leader is known among controller.addresses={}. Last error: {}", addresses, message);
+    }
   }
 
   private void updateLeaderTerm(int index, long term) {
+    if (leader != null) {
+      lastWarningResetNs = scheduler.getTimeNs();
+    }
     leaderTerms[index] = term;
     int leaderIndex = 0;
     for (int candidate = 1; candidate < leaderTerms.length; candidate++) {
