@@ -1,5 +1,6 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.partition.ServedPartition;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -39,6 +40,9 @@ final class FetchResponseWriter {
   private int errorCount;
   private int throttleTimeIndex;
   private boolean truncated;
+
+  @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
+  private long prefetchResult;
   private boolean awaitingOwnership;
 
   FetchResponseWriter(FetchRequest request, FetchEvaluator evaluator, LeaderHints hints) {
@@ -99,6 +103,10 @@ final class FetchResponseWriter {
     coldBytes = 0;
     errorCount = 0;
     truncated = false;
+    for (int index = 0; index < candidates.size(); index++) {
+      ServedPartition partition = candidates.get(index).partition;
+      prefetchResult += partition == null ? 0 : partition.getLeader().prefetchState(-1);
+    }
     awaitingOwnership = false;
     ByteBuf buffer = writer.getBuffer();
     int startIndex = writer.beginResponse(request.correlationId);

@@ -27,6 +27,9 @@ final class BatchAppender {
   private final AppendResult result = new AppendResult();
   private long remainingPauseNs;
 
+  @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
+  private long prefetchResult;
+
   BatchAppender(PartitionDirectory directory, RefusalHistory refusals) {
     this.directory = directory;
     this.refusals = refusals;
@@ -34,6 +37,14 @@ final class BatchAppender {
 
   long getRemainingPauseNs() {
     return remainingPauseNs;
+  }
+
+  void prefetchPartitions(ProduceRequest request) {
+    for (int index = 0; index < request.entryCount; index++) {
+      ProduceEntry entry = request.entries[index];
+      ServedPartition partition = directory.findPartition(entry.partitionId);
+      prefetchResult += partition == null ? 0 : partition.getLeader().prefetchState(entry.producerId);
+    }
   }
 
   Outcome appendEntry(ProduceEntry entry, ByteBuf buffer, int batchIndex, int sizeBytes) {

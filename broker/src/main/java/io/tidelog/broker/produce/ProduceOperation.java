@@ -219,6 +219,7 @@ final class ProduceOperation implements PendingResponse {
     boolean walFull = false;
     int batchCount = 0;
     int appendedBytes = 0;
+    processor.appender.prefetchPartitions(request);
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       if (entry.decided) {

@@ -41,6 +41,13 @@ public interface LeaderPartition {
   void setAttachment(Object attachment);
 
   /**
+   * Loads what {@link #readHot} needs, and what {@link #append} needs if {@code producerId} is not
+   * -1, into the CPU's cache. The cache misses of a short loop of these calls overlap, whereas those
+   * of appends and reads do not. Store the result, so that the compiler keeps the loads.
+   */
+  long prefetchState(long producerId);
+
+  /**
    * Checks the producer's epoch and sequence, assigns offsets and copies one validated batch of
    * format 2, setting its base offset and leader epoch. The status must be ACTIVE. A control batch
    * ends the producer's transaction. Overwrites {@code result} and allocates nothing.

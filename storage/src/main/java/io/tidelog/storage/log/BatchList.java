@@ -54,6 +54,10 @@ final class BatchList {
     return entries[batch * 2];
   }
 
+  long getEndOffset() {
+    return getEndOffset(batchCount - 1);
+  }
+
   /** Returns the first batch that ends after {@code offset}, or the batch count. */
   int findBatch(long offset) {
     // Tail consumers need the newest batches, so the search widens from the end.

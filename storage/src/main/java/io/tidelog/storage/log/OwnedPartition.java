@@ -94,6 +94,13 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   @Override
+  public long prefetchState(long producerId) {
+    return tail.getCachedEndOffset()
+        + state.getLastStableOffset()
+        + (producerId < 0 ? 0 : state.getProducerEpoch(producerId));
+  }
+
+  @Override
   public void append(ByteBuf source, int batchIndex, int batchSizeBytes, AppendResult result) {
     if (status != Status.ACTIVE) {
       throw new IllegalStateException(

@@ -122,6 +122,11 @@ final class WalTail {
     return Math.min(sealedEndOffset, state.getHighWatermark());
   }
 
+  /** Returns the end of the newest batch if it is in the hot cache, and otherwise -1. */
+  long getCachedEndOffset() {
+    return lastRun == null || lastRun.batches == null ? -1 : lastRun.batches.getEndOffset();
+  }
+
   /** Returns the first offset that this tail can read. */
   long getFirstOffset() {
     return runs.isEmpty() ? state.getEndOffset() : runs.getFirst().startOffset;
