@@ -6,8 +6,6 @@ RUN ln -s /opt/tidelog/tidelog /usr/local/bin/tidelog && tidelog optimize \
     && install -d -o 10001 -g 10001 /var/lib/tidelog
 USER 10001:10001
 WORKDIR /var/lib/tidelog
-# By default glibc keeps up to eight arenas per core, each with its own freed memory.
-ENV MALLOC_ARENA_MAX=2
 # Kafka, RPC, HTTP, and the object service's S3 endpoint.
 EXPOSE 9092 9093 9094 9000
 ENTRYPOINT ["tidelog"]

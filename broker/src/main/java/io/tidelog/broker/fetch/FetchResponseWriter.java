@@ -1,11 +1,11 @@
 package io.tidelog.broker.fetch;
 
-import io.tidelog.broker.partition.ServedPartition;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.LeaderHints;
+import io.tidelog.broker.partition.ServedPartition;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.metadata.model.AbortedTransaction;
@@ -43,6 +43,7 @@ final class FetchResponseWriter {
 
   @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
   private long prefetchResult;
+
   private boolean awaitingOwnership;
 
   FetchResponseWriter(FetchRequest request, FetchEvaluator evaluator, LeaderHints hints) {

@@ -43,7 +43,8 @@ final class BatchAppender {
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       ServedPartition partition = directory.findPartition(entry.partitionId);
-      prefetchResult += partition == null ? 0 : partition.getLeader().prefetchState(entry.producerId);
+      prefetchResult +=
+          partition == null ? 0 : partition.getLeader().prefetchState(entry.producerId);
     }
   }
 

@@ -212,6 +212,8 @@ public final class LocalNode {
         .removeIf(name -> name.startsWith(SettingsOptions.ENVIRONMENT_PREFIX));
     // By default glibc keeps up to eight arenas per core, each with its own freed memory.
     builder.environment().put("MALLOC_ARENA_MAX", "2");
+    // Huge pages spare the hot cache a TLB miss for every few batches.
+    builder.environment().put("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     pidFile.recordProcess(builder.start().pid());
   }
 

@@ -41,6 +41,9 @@ public final class JvmOptions {
           case BROKER ->
               List.of(
                   "-Xmx768m",
+                  "-XX:+UseTransparentHugePages",
+                  // What survives one collection indexes the hot cache, and lives for many more.
+                  "-XX:MaxTenuringThreshold=1",
                   "-XX:MaxDirectMemorySize=" + (getCacheBytes(settings) + BROKER_BUFFER_BYTES));
           case CONTROLLER -> List.of("-Xmx2g");
           case VOLUME_SERVICE, OBJECT_SERVICE -> List.of("-Xmx1g", "-XX:MaxDirectMemorySize=4g");

@@ -42,8 +42,8 @@ public interface LeaderPartition {
 
   /**
    * Loads what {@link #readHot} needs, and what {@link #append} needs if {@code producerId} is not
-   * -1, into the CPU's cache. The cache misses of a short loop of these calls overlap, whereas those
-   * of appends and reads do not. Store the result, so that the compiler keeps the loads.
+   * -1, into the CPU's cache. The cache misses of a short loop of these calls overlap, whereas
+   * those of appends and reads do not. Store the result, so that the compiler keeps the loads.
    */
   long prefetchState(long producerId);
 

@@ -19,42 +19,40 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class FlushUploader {
   private static final long DEFAULT_FLUSH_INTERVAL_MS = 30_000;
 
-  /**
-   * A flush that starts this soon after the previous one ended is part of a backlog. It uses
-   * smaller objects, because one connection carries only about 55 MiB/s.
-   */
-  private static final long BACKLOG_IDLE_TIME_MS = 200;
-
-  private static final int BACKLOG_OBJECT_SIZE_DIVISOR = 4;
+  /** One connection carries about 55 MiB/s, and an object should take half a flush interval. */
+  private static final long OBJECT_BYTES_PER_INTERVAL_MS = (55 << 20) / 1000 / 2;
 
   private final HistoryContext context;
   private final ObjectStore store;
   private final int objectBytes;
-  private volatile long lastFlushEndTimeNs;
+  private volatile long lastFlushStartTimeNs;
   private volatile boolean closed;
 
   public FlushUploader(HistoryContext context, ObjectStore store) {
     this.context = context;
     this.store = store;
     objectBytes = context.settings().get(HistorySettings.OBJECT_BYTES);
-    lastFlushEndTimeNs =
+    lastFlushStartTimeNs =
         context.scheduler().getTimeNs() - TimeUnit.MILLISECONDS.toNanos(DEFAULT_FLUSH_INTERVAL_MS);
   }
 
   /** Implements {@link io.tidelog.storage.api.History#uploadFlush}. */
   public CompletableFuture<Long> uploadFlush(
       long walEpoch, long holderEpoch, List<TailSlice> slices) {
-    long idleTimeMs =
-        TimeUnit.NANOSECONDS.toMillis(context.scheduler().getTimeNs() - lastFlushEndTimeNs);
+    long nowNs = context.scheduler().getTimeNs();
+    long intervalMs =
+        Math.clamp(
+            TimeUnit.NANOSECONDS.toMillis(nowNs - lastFlushStartTimeNs),
+            1000,
+            DEFAULT_FLUSH_INTERVAL_MS);
+    lastFlushStartTimeNs = nowNs;
     var planner =
         new FlushPlanner(
             context,
             walEpoch,
             holderEpoch,
-            Math.clamp(idleTimeMs, 1000, DEFAULT_FLUSH_INTERVAL_MS),
-            idleTimeMs < BACKLOG_IDLE_TIME_MS
-                ? objectBytes / BACKLOG_OBJECT_SIZE_DIVISOR
-                : objectBytes);
+            intervalMs,
+            (int) Math.min(objectBytes, intervalMs * OBJECT_BYTES_PER_INTERVAL_MS));
     var writer = new ObjectWriter(context, store, "upload", () -> isHolder(walEpoch, holderEpoch));
     var version = new AtomicLong(context.view().get().version());
     return CompletableFuture.supplyAsync(() -> planner.planFlush(slices), context.executor())
@@ -68,11 +66,7 @@ public final class FlushUploader {
                                 commit.objects().stream().map(writer::writeObject).toList())
                             .thenCompose(_ -> writer.commit(commit.command()))
                             .thenAccept(version::set)))
-        .thenApply(
-            _ -> {
-              lastFlushEndTimeNs = context.scheduler().getTimeNs();
-              return version.get();
-            });
+        .thenApply(_ -> version.get());
   }
 
   public void close() {
