@@ -87,6 +87,7 @@ public final class FaultTestCommand implements Callable<Integer> {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-Xmx6g",
+            "-XX:-UsePerfData",
             "-XX:ParallelGCThreads=4",
             "-Dorg.slf4j.simpleLogger.logFile="
                 + Files.createDirectories(outputDirectory).resolve("clients.log"),

@@ -64,8 +64,10 @@ final class ChainReader {
     if (link == null) {
       return;
     }
-    // These are the aborted transactions from uploadedOffset; the objects have the earlier ones.
-    List<AbortedTransaction> recent = partition.getAbortedTransactions(offset, link.endOffset());
+    // The objects have the aborted transactions below uploadedOffset. The state keeps some of them
+    // for the hot cache, also after key compaction has removed their markers.
+    List<AbortedTransaction> recent =
+        partition.getAbortedTransactions(Math.max(offset, link.uploadedOffset()), link.endOffset());
     Tail tail = link.tail();
     if (tail == null) {
       context.scheduler.onCompletion(

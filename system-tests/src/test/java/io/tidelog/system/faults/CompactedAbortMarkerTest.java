@@ -1,0 +1,114 @@
+package io.tidelog.system.faults;
+
+import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.compatibility.WireClient;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.StreamSupport;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A consumer that is told of an aborted transaction skips its producer's records up to the abort
+ * marker. If key compaction has removed that marker, it would skip committed records too.
+ */
+class CompactedAbortMarkerTest {
+  private static final String TOPIC = "compacted";
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "flush.interval.ms", "200",
+          "history.poll.interval.ms", "200",
+          "history.compaction.interval.ms", "200",
+          "history.index.interval.ms", "200",
+          "balancer.enabled", "false");
+
+  @Test
+  void omitsAbortedTransactionThatRemainsOnlyInTheHotCache() {
+    try (var cluster = TestCluster.start(2, SETTINGS);
+        Admin admin = cluster.createKafkaAdmin();
+        ClusterAdmin clusterAdmin = cluster.createClusterAdmin();
+        var producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", cluster.getBootstrap(), "transactional.id", "writer"),
+                new StringSerializer(),
+                new StringSerializer())) {
+      Map<String, String> configs =
+          Map.of(
+              "cleanup.policy", "compact",
+              "segment.ms", "1",
+              "min.cleanable.dirty.ratio", "0.01",
+              "delete.retention.ms", "1");
+      getResult(
+          admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1).configs(configs))).all());
+      producer.initTransactions();
+      clusterAdmin.movePartition(TOPIC, 0, 0, TestCluster.TIMEOUT);
+      runTransaction(producer, "before the move", true);
+      clusterAdmin.movePartition(TOPIC, 0, 1, TestCluster.TIMEOUT);
+      runTransaction(producer, "aborted", false);
+      runTransaction(producer, "committed", true);
+
+      // Offset 0 is not in the new owner's hot cache, so the response comes from objects.
+      var response = new AtomicReference<FetchResponseData.PartitionData>();
+      try (var client =
+          new WireClient(cluster.getBroker(1).getAddress(ListenerSettings.KAFKA_PORT))) {
+        TestCluster.waitUntil(
+            "only the committed records and their markers remain",
+            () -> {
+              response.set(fetchFromStart(client));
+              return listBatchOffsets(response.get()).equals(List.of(0L, 1L, 4L, 5L));
+            });
+      }
+      assertEquals(List.of(), response.get().abortedTransactions());
+    }
+  }
+
+  private static void runTransaction(
+      KafkaProducer<String, String> producer, String key, boolean commit) {
+    producer.beginTransaction();
+    getResult(producer.send(new ProducerRecord<>(TOPIC, key, "value")));
+    if (commit) {
+      producer.commitTransaction();
+    } else {
+      producer.abortTransaction();
+    }
+  }
+
+  private static FetchResponseData.PartitionData fetchFromStart(WireClient client) {
+    var partition = new FetchRequestData.FetchPartition().setPartitionMaxBytes(1 << 20);
+    FetchResponseData response =
+        client.call(
+            new FetchRequestData()
+                .setMaxWaitMs(500)
+                .setMinBytes(1)
+                .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+                .setTopics(
+                    List.of(
+                        new FetchRequestData.FetchTopic()
+                            .setTopic(TOPIC)
+                            .setPartitions(List.of(partition)))),
+            12);
+    return response.responses().getFirst().partitions().getFirst();
+  }
+
+  private static List<Long> listBatchOffsets(FetchResponseData.PartitionData partition) {
+    return StreamSupport.stream(
+            FetchResponse.recordsOrFail(partition).batches().spliterator(), false)
+        .map(RecordBatch::baseOffset)
+        .toList();
+  }
+}

@@ -1,0 +1,63 @@
+package io.tidelog.system.faults;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tidelog.system.CommandRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code tidelog fault-test} briefly. Its files stay in {@code target/clusters}. */
+class FaultRunnerTest {
+  private static final int TIMEOUT_MINUTES = 10;
+
+  @Test
+  void survivesOneRoundOfFaults() throws IOException, InterruptedException {
+    assumeTrue(
+        new ProcessBuilder(
+                    "unshare",
+                    "--user",
+                    "--map-root-user",
+                    "--net",
+                    "--pid",
+                    "--fork",
+                    "--mount-proc",
+                    "true")
+                .start()
+                .waitFor()
+            == 0,
+        "This machine forbids user namespaces");
+    Path directory =
+        Files.createTempDirectory(
+            Files.createDirectories(Path.of("target", "clusters")), "FaultRunnerTest-");
+
+    try (CommandRun run =
+        CommandRun.start(Map.of(), "fault-test", "--faults", 8, "--output", directory)) {
+      assertTrue(run.getProcess().waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES), run::toString);
+      run.assertExitCode(0);
+    }
+
+    assertTrue(Files.readString(directory.resolve("report.txt")).contains("No violation"));
+    List<String> steps = Files.readAllLines(directory.resolve("faults.log"));
+    assertTrue(
+        steps.stream().filter(step -> step.contains(" heal ")).count() >= 8, steps::toString);
+    assertTrue(Files.readString(directory.resolve("latency.svg")).contains("<polyline"));
+  }
+
+  @Test
+  void refusesToOverwriteAnEarlierRun(@TempDir Path directory) throws IOException {
+    Files.createDirectory(directory.resolve("cluster"));
+
+    CommandRun.runCommand(2, "fault-test", "--output", directory)
+        .assertErrorContains("already holds a run");
+
+    assertFalse(Files.exists(directory.resolve("faults.log")));
+  }
+}
