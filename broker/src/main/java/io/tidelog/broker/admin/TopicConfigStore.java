@@ -19,12 +19,13 @@ final class TopicConfigStore implements ConfigStore {
 
   @Override
   public List<ConfigDescription> describeConfigs(ClusterView view, String resourceName) {
-    org.apache.kafka.common.internals.Topic.validate(resourceName);
+
     return TopicConfigs.describeConfigs(getOverrides(view, resourceName));
   }
 
   @Override
   public Map<String, String> getOverrides(ClusterView view, String resourceName) {
+    org.apache.kafka.common.internals.Topic.validate(resourceName);
     return TopicLookup.getTopic(view, resourceName).configs();
   }
 

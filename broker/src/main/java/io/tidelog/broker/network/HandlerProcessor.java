@@ -15,7 +15,12 @@ public final class HandlerProcessor implements RequestProcessor {
 
   public HandlerProcessor(Connection connection, EncodingHandler handler, Executor executor) {
     this.connection = connection;
-    dispatcher = new RequestDispatcher(connection.getClient(), handler, executor);
+    dispatcher =
+        new RequestDispatcher(
+            connection.getClient(),
+            handler,
+            executor,
+            connection.getResources().maxRequestFieldCount());
   }
 
   @Override

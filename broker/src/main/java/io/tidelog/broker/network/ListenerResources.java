@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 /** The limits that all connections of a listener share. */
 public record ListenerResources(
     int maxRequestBytes,
+    int maxRequestFieldCount,
     long idleTimeoutNs,
     MemoryBudget requestMemory,
     MemoryBudget responseMemory) {
@@ -26,6 +27,7 @@ public record ListenerResources(
         .register(metrics);
     return new ListenerResources(
         settings.get(ListenerSettings.REQUEST_MAX_BYTES),
+        settings.get(ListenerSettings.REQUEST_MAX_FIELDS),
         TimeUnit.MILLISECONDS.toNanos(settings.get(ListenerSettings.IDLE_TIMEOUT_MS)),
         requestMemory,
         responseMemory);

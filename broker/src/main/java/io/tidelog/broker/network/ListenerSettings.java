@@ -34,6 +34,13 @@ public final class ListenerSettings {
           1024,
           200 << 20,
           "The size of the largest request. A larger one closes its connection.");
+  public static final Setting<Integer> REQUEST_MAX_FIELDS =
+      Setting.ofInt(
+          "kafka.request.max.fields",
+          1 << 18,
+          1024,
+          Integer.MAX_VALUE,
+          "The most fields in a request other than Produce and Fetch, which bounds its heap memory. A larger one closes its connection. An OffsetCommit has 5 per partition.");
   public static final Setting<Long> REQUEST_MEMORY_BYTES =
       Setting.ofLong(
           "kafka.request.memory.bytes",

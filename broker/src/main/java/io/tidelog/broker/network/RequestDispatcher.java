@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -22,11 +23,16 @@ import org.slf4j.LoggerFactory;
 public final class RequestDispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
 
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
   private final ClientState client;
+  private final int maxFieldCount;
   private final EncodingHandler handler;
   private final Executor executor;
 
-  public RequestDispatcher(ClientState client, EncodingHandler handler, Executor executor) {
+  public RequestDispatcher(
+      ClientState client, EncodingHandler handler, Executor executor, int maxFieldCount) {
+    this.maxFieldCount = maxFieldCount;
     this.client = client;
     this.handler = handler;
     this.executor = executor;
@@ -44,9 +50,21 @@ public final class RequestDispatcher {
 
   private KafkaRequest parseRequest(byte[] bytes) {
     try {
-      ByteBuffer buffer = ByteBuffer.wrap(bytes);
-      RequestContext context = client.createContext(RequestHeader.parse(buffer));
-      return new KafkaRequest(context, context.parseRequest(buffer).request);
+      ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, Math.min(bytes.length, MAX_HEADER_BYTES));
+      RequestHeader header = RequestHeader.parse(buffer);
+      RequestContext context = client.createContext(header);
+      buffer.limit(bytes.length);
+      // For an ApiVersions version that is too new to parse, the context returns a placeholder.
+      AbstractRequest body =
+          header.apiKey().isVersionSupported(header.apiVersion())
+              ? AbstractRequest.parseRequest(
+                      header.apiKey(),
+                      header.apiVersion(),
+                      new BoundedReadable(buffer, maxFieldCount))
+                  .request
+              : context.parseRequest(buffer).request;
+      RepetitionLimit.verifyRequest(body.data());
+      return new KafkaRequest(context, body);
     } catch (RuntimeException e) {
       throw new MalformedRequestException(
           "Request cannot be parsed: " + Objects.requireNonNullElse(e.getCause(), e));

@@ -10,19 +10,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import javax.security.auth.callback.Callback;
-import javax.security.auth.callback.NameCallback;
-import javax.security.auth.callback.UnsupportedCallbackException;
-import javax.security.sasl.SaslServer;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.metadata.UserScramCredentialRecord;
-import org.apache.kafka.common.security.plain.PlainAuthenticateCallback;
 import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
 import org.apache.kafka.common.security.scram.ScramCredential;
-import org.apache.kafka.common.security.scram.ScramCredentialCallback;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
-import org.apache.kafka.common.security.scram.internals.ScramSaslServer;
-import org.apache.kafka.common.security.token.delegation.internals.DelegationTokenCredentialCallback;
 import org.apache.kafka.image.ScramImage;
 import org.apache.kafka.metadata.ScramCredentialData;
 import org.jspecify.annotations.Nullable;
@@ -64,41 +56,21 @@ final class Credentials {
   }
 
   /** Returns the server side of one authentication with a supported mechanism. */
-  SaslServer createServer(String mechanismName) {
+  SaslMechanism createServer(String mechanismName) {
     if (mechanismName.equals(PlainSaslServer.PLAIN_MECHANISM)) {
-      return new PlainSaslServer(callbacks -> answerCallbacks(ScramMechanism.UNKNOWN, callbacks));
+      return new PlainServer(this::verifyPassword);
     }
     ScramMechanism mechanism = ScramMechanism.fromMechanismName(mechanismName);
-    try {
-      return new ScramSaslServer(
-          getAlgorithm(mechanism), Map.of(), callbacks -> answerCallbacks(mechanism, callbacks));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    return new ScramServer(createFormatter(mechanism), user -> findCredential(mechanism, user));
   }
 
   static ScramFormatter createFormatter(ScramMechanism mechanism) {
     try {
-      return new ScramFormatter(getAlgorithm(mechanism));
+      return new ScramFormatter(
+          org.apache.kafka.common.security.scram.internals.ScramMechanism.forMechanismName(
+              mechanism.mechanismName()));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
-    }
-  }
-
-  private void answerCallbacks(ScramMechanism mechanism, Callback[] callbacks)
-      throws UnsupportedCallbackException {
-    String user = "";
-    for (Callback callback : callbacks) {
-      switch (callback) {
-        case NameCallback name -> user = name.getDefaultName();
-        case DelegationTokenCredentialCallback _ ->
-            throw new UnsupportedCallbackException(callback);
-        case ScramCredentialCallback scram ->
-            scram.scramCredential(findCredential(mechanism, user));
-        case PlainAuthenticateCallback plain ->
-            plain.authenticated(verifyPassword(user, new String(plain.password())));
-        default -> throw new UnsupportedCallbackException(callback);
-      }
     }
   }
 
@@ -135,12 +107,6 @@ final class Credentials {
     } catch (InvalidKeyException e) {
       throw new IllegalStateException(e);
     }
-  }
-
-  private static org.apache.kafka.common.security.scram.internals.ScramMechanism getAlgorithm(
-      ScramMechanism mechanism) {
-    return org.apache.kafka.common.security.scram.internals.ScramMechanism.forMechanismName(
-        mechanism.mechanismName());
   }
 
   private static ScramImage buildImage(List<UserScramCredentialRecord> records) {

@@ -15,12 +15,12 @@ import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.RequestDispatcher;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.Messages;
+import java.security.InvalidKeyException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
-import javax.security.sasl.SaslServer;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
@@ -31,8 +31,6 @@ import org.apache.kafka.common.requests.SaslAuthenticateRequest;
 import org.apache.kafka.common.requests.SaslHandshakeRequest;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The SASL phase of one connection. It has its own framing and answers only ApiVersions,
@@ -48,7 +46,6 @@ final class SaslExchange extends ByteToMessageDecoder {
       EncodingHandler apiVersions,
       Executor executor) {}
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(SaslExchange.class);
   private static final int MAX_BUFFERED_BYTES = 64 << 10;
   private static final int MAX_FRAME_COUNT = 8;
 
@@ -62,14 +59,15 @@ final class SaslExchange extends ByteToMessageDecoder {
   private boolean frameInProgress;
 
   // The executor writes these while frameInProgress is set.
-  private @Nullable SaslServer server;
+  private @Nullable SaslMechanism server;
   private boolean rawTokens;
   private @Nullable String failure;
 
   SaslExchange(Shared shared, ClientState client, Promise<KafkaPrincipal> outcome) {
     this.shared = shared;
     this.outcome = outcome;
-    dispatcher = new RequestDispatcher(client, this::handleRequest, shared.executor());
+    dispatcher =
+        new RequestDispatcher(client, this::handleRequest, shared.executor(), MAX_BUFFERED_BYTES);
   }
 
   @Override
@@ -124,19 +122,13 @@ final class SaslExchange extends ByteToMessageDecoder {
       return;
     }
     context.writeAndFlush(response);
-    if (server != null && server.isComplete()) {
-      if (outcome.trySuccess(
-          new KafkaPrincipal(KafkaPrincipal.USER_TYPE, server.getAuthorizationID()))) {
+    String user = server == null ? null : server.getAuthenticatedUser();
+    if (user != null) {
+      if (outcome.trySuccess(new KafkaPrincipal(KafkaPrincipal.USER_TYPE, user))) {
         context.pipeline().remove(this);
       }
     } else if (!outcome.isDone()) {
       frameInProgress = false;
-      resumeDecoding(context);
-    }
-  }
-
-  private void resumeDecoding(ChannelHandlerContext context) {
-    if (actualReadableBytes() > 0) {
       decode(context, internalBuffer(), List.of());
     }
   }
@@ -178,16 +170,12 @@ final class SaslExchange extends ByteToMessageDecoder {
   }
 
   private byte[] evaluateToken(byte[] token) {
-    SaslServer mechanism = requireNonNull(server);
     try {
-      return mechanism.evaluateResponse(token);
-    } catch (SaslException | RuntimeException e) {
+      return requireNonNull(server).evaluateToken(token);
+    } catch (SaslException | InvalidKeyException | RuntimeException e) {
       // The exception's message may quote the token.
-      LOGGER.debug("{} threw {}", mechanism.getMechanismName(), e.getClass().getName());
-      failure = "its " + mechanism.getMechanismName() + " credentials are invalid";
-      throw new SaslAuthenticationException(
-          "Authentication failed due to invalid credentials with SASL mechanism "
-              + mechanism.getMechanismName());
+      failure = "its SASL credentials are invalid";
+      throw new SaslAuthenticationException("Authentication failed: invalid user name or password");
     }
   }
 }

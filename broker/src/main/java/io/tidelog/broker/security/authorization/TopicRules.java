@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -143,6 +144,12 @@ final class TopicRules {
     DescribeTopicPartitionsRequestData data =
         call.getData(DescribeTopicPartitionsRequestData.class);
     if (call.access().isEnabled()) {
+      if (data.cursor() != null
+          && !data.topics().isEmpty()
+          && data.topics().stream()
+              .noneMatch(topic -> topic.name().equals(data.cursor().topicName()))) {
+        throw new InvalidRequestException("The cursor does not name a requested topic.");
+      }
       if (data.topics().isEmpty()) {
         // The visible topics are named, since filtering the response would leave a name in its
         // cursor.

@@ -1,0 +1,78 @@
+package io.tidelog.broker.network;
+
+import io.tidelog.broker.protocol.MalformedRequestException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+
+/**
+ * Limits the fields that Kafka's message classes read from a request, and the CPU time that they
+ * take. A limit in bytes would not suffice: an element of one byte becomes an object and then a
+ * result, and Kafka's keyed collections need cubic time for equal keys, which is minutes for 2,000.
+ */
+final class BoundedReadable extends ByteBufferAccessor {
+  private static final long MAX_CPU_TIME_MS = 250;
+  private static final int FIELDS_PER_TIME_CHECK = 256;
+
+  private final int maxFieldCount;
+  private int fieldCount;
+  private long startCpuTimeNs;
+
+  BoundedReadable(ByteBuffer buffer, int maxFieldCount) {
+    super(buffer);
+    this.maxFieldCount = maxFieldCount;
+  }
+
+  /** The message classes compare an array's length with this before they allocate it. */
+  @Override
+  public int remaining() {
+    return Math.min(super.remaining(), maxFieldCount - fieldCount);
+  }
+
+  @Override
+  public byte readByte() {
+    countField();
+    return super.readByte();
+  }
+
+  @Override
+  public short readShort() {
+    countField();
+    return super.readShort();
+  }
+
+  @Override
+  public int readInt() {
+    countField();
+    return super.readInt();
+  }
+
+  @Override
+  public long readLong() {
+    countField();
+    return super.readLong();
+  }
+
+  @Override
+  public int readUnsignedVarint() {
+    countField();
+    return super.readUnsignedVarint();
+  }
+
+  private void countField() {
+    if (++fieldCount > maxFieldCount) {
+      throw new MalformedRequestException(
+          "It has more fields than " + ListenerSettings.REQUEST_MAX_FIELDS.key() + " allows");
+    }
+    if (fieldCount % FIELDS_PER_TIME_CHECK == 0) {
+      long cpuTimeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+      if (fieldCount == FIELDS_PER_TIME_CHECK) {
+        startCpuTimeNs = cpuTimeNs;
+      } else if (cpuTimeNs - startCpuTimeNs > TimeUnit.MILLISECONDS.toNanos(MAX_CPU_TIME_MS)) {
+        throw new MalformedRequestException(
+            "Parsing it takes more than " + MAX_CPU_TIME_MS + " ms of CPU time");
+      }
+    }
+  }
+}

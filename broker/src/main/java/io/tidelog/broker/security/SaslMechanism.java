@@ -1,0 +1,16 @@
+package io.tidelog.broker.security;
+
+import java.security.InvalidKeyException;
+import javax.security.sasl.SaslException;
+import org.jspecify.annotations.Nullable;
+
+/** The server's side of one SASL authentication. Not thread-safe. */
+interface SaslMechanism {
+  /**
+   * Returns the reply to the client's next token. Any exception means that authentication failed.
+   */
+  byte[] evaluateToken(byte[] token) throws SaslException, InvalidKeyException;
+
+  /** Returns the user's name once the client has proved it. */
+  @Nullable String getAuthenticatedUser();
+}
