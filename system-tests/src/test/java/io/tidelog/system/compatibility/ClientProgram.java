@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * prints "PARTITION OFFSET VALUE" for each record, commits periodically, and runs until it is
  * killed.
  */
-enum ClientProgram {
+public enum ClientProgram {
   JAVA_2_8(true),
   JAVA_CURRENT(true),
   JAVA_CURRENT_KIP_848(true),
@@ -37,7 +37,7 @@ enum ClientProgram {
   }
 
   /** Returns the command that runs a main class with the test's JDK. */
-  static List<String> buildJavaCommand(
+  public static List<String> buildJavaCommand(
       String classPathPrefix, String mainClass, List<String> arguments) {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     return Stream.of(

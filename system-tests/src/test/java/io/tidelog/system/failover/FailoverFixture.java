@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** A cluster whose partitions move only when a test or a failure moves them. */
-final class FailoverFixture implements AutoCloseable {
+public final class FailoverFixture implements AutoCloseable {
   static final Duration SEND_INTERVAL = Duration.ofMillis(2);
 
   /** On a busy machine, these timeouts would fence brokers and retire WALs at random. */
@@ -37,12 +37,12 @@ final class FailoverFixture implements AutoCloseable {
           "broker.session.timeout.ms", "60000",
           "wal.stall.timeout.ms", "60000");
 
-  final TestCluster cluster;
-  final ClusterAdmin admin;
+  public final TestCluster cluster;
+  public final ClusterAdmin admin;
   final VolumeServiceAdmin volumes;
   final ObjectServiceAdmin objects;
 
-  FailoverFixture(int brokerCount, Map<String, String> overrides) {
+  public FailoverFixture(int brokerCount, Map<String, String> overrides) {
     var settings = new HashMap<>(SETTINGS);
     settings.putAll(overrides);
     cluster = TestCluster.start(brokerCount, settings);
@@ -58,7 +58,7 @@ final class FailoverFixture implements AutoCloseable {
   }
 
   /** Restarts the stopped brokers, and waits until each has an OPEN WAL with its standbys. */
-  void restoreBrokers() {
+  public void restoreBrokers() {
     cluster.getCluster().start();
     int brokerCount = cluster.getCluster().getNodes(Role.BROKER).size();
     waitUntil(
@@ -80,7 +80,7 @@ final class FailoverFixture implements AutoCloseable {
   }
 
   /** Moves every partition of the topic, and leaves none pinned. */
-  void moveTopic(String name, int brokerId) {
+  public void moveTopic(String name, int brokerId) {
     reassignTopic(name, brokerId);
     waitUntil(
         "broker " + brokerId + " owns " + name,
@@ -107,7 +107,7 @@ final class FailoverFixture implements AutoCloseable {
   }
 
   /** Returns the WAL that the broker writes. */
-  WalStatus getWal(int brokerId) {
+  public WalStatus getWal(int brokerId) {
     return listWals().stream()
         .filter(status -> status.wal().holderBrokerId() == brokerId && status.wal().isWritable())
         .findFirst()
@@ -140,11 +140,11 @@ final class FailoverFixture implements AutoCloseable {
         () -> !admin.fetchView().wals().containsKey(wal.walEpoch()));
   }
 
-  void setVolumeStalled(Wal wal, boolean stalled) {
+  public void setVolumeStalled(Wal wal, boolean stalled) {
     volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), stalled ? 1 : 0);
   }
 
-  void setObjectStoreAvailable(boolean available) {
+  public void setObjectStoreAvailable(boolean available) {
     objects.setFaultProbability(ObjectFault.UNAVAILABLE, available ? 0 : 1);
   }
 
@@ -158,7 +158,7 @@ final class FailoverFixture implements AutoCloseable {
     }
   }
 
-  LocalNode getBroker(int brokerId) {
+  public LocalNode getBroker(int brokerId) {
     return cluster.getBroker(brokerId);
   }
 
