@@ -126,7 +126,16 @@ public final class BrokerNode implements Node {
     controlPlane =
         new ControlPlane(
             settings, scheduler, log, controller, rpcServer, rpcClient, security, apis);
-    listener = new KafkaListener(settings, networkLoops, pacer, log, apis, security, metrics);
+    listener =
+        new KafkaListener(
+            settings,
+            networkLoops,
+            pacer,
+            log,
+            apis,
+            security,
+            metrics,
+            history::recordProduceLatency);
     String host = settings.get(NodeSettings.ADVERTISED_HOST);
     session =
         new ControllerSession(

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -62,7 +63,8 @@ public final class KafkaListener implements AutoCloseable {
       Log log,
       ApiRegistry apis,
       BrokerSecurity security,
-      PrometheusRegistry metrics) {
+      PrometheusRegistry metrics,
+      LongConsumer produceLatencyListener) {
     this.log = log;
     int brokerId = settings.get(NodeSettings.NODE_ID);
     var apiVersions =
@@ -74,7 +76,7 @@ public final class KafkaListener implements AutoCloseable {
     metadataHandler =
         new MetadataHandler(
             log::getView, security.getAccessControl(), apis.getTopicCreator(), handlerThread);
-    var traffic = new TrafficMetrics(log.getLock(), metrics);
+    var traffic = new TrafficMetrics(log.getLock(), metrics, produceLatencyListener);
     synchronized (log.getLock()) {
       directory =
           new PartitionDirectory(log, brokerId, settings.get(ListenerSettings.PAUSE_MAX_MS));

@@ -3,6 +3,7 @@ package io.tidelog.broker.partition;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -12,6 +13,7 @@ public final class TrafficMetrics {
   private final PrometheusRegistry registry;
   private final Counter errors;
   private final LatencyHistogram produceLatency;
+  private final LongConsumer produceLatencyListener;
   private long produceRequestCount;
   private long batchCount;
   private long bytesIn;
@@ -19,7 +21,9 @@ public final class TrafficMetrics {
   private long bytesOut;
   private long coldBytesOut;
 
-  public TrafficMetrics(Object lock, PrometheusRegistry registry) {
+  public TrafficMetrics(
+      Object lock, PrometheusRegistry registry, LongConsumer produceLatencyListener) {
+    this.produceLatencyListener = produceLatencyListener;
     this.lock = lock;
     this.registry = registry;
     errors =
@@ -71,6 +75,7 @@ public final class TrafficMetrics {
 
   public void recordProduceLatency(long latencyNs) {
     produceLatency.recordLatency(latencyNs);
+    produceLatencyListener.accept(latencyNs);
   }
 
   /** Needs no lock. */

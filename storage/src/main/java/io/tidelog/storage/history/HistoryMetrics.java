@@ -15,6 +15,7 @@ public record HistoryMetrics(
     Counter coldReads,
     Counter deliveredBytes,
     Gauge cachedBytes,
+    Gauge readRateLimit,
     Counter jobs,
     Counter deletedObjects) {
 
@@ -47,6 +48,11 @@ public record HistoryMetrics(
             .name("tidelog_history_cache_bytes")
             .help("Bytes held or reserved in the cold cache")
             .labelNames("cache")
+            .withoutExemplars()
+            .register(registry),
+        Gauge.builder()
+            .name("tidelog_history_read_limit_bytes_per_second")
+            .help("The limit that applied to the latest read of data for a consumer")
             .withoutExemplars()
             .register(registry),
         registerCounter(registry, "jobs", "Finished maintenance jobs", "job", "result"),

@@ -23,7 +23,21 @@ public final class HistorySettings {
           256L * MIB,
           MIB,
           1L << 40,
-          "The rate at which a broker reads from the object store for consumers. It keeps replays from delaying producers.");
+          "The highest rate at which a broker reads from the object store for consumers.");
+  public static final Setting<Long> READ_MIN_BYTES_PER_SECOND =
+      Setting.ofLong(
+          "history.read.min.bytes.per.second",
+          96L * MIB,
+          MIB,
+          1L << 40,
+          "The rate to which a broker lowers these reads while its producers are delayed.");
+  public static final Setting<Integer> READ_BACKOFF_LATENCY_MS =
+      Setting.ofInt(
+          "history.read.backoff.latency.ms",
+          10,
+          1,
+          600_000,
+          "Producers count as delayed while more than 1% of their requests take longer than this in the broker.");
   public static final Setting<Integer> OBJECT_BYTES =
       Setting.ofInt(
           "history.object.bytes",

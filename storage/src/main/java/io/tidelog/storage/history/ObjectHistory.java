@@ -94,6 +94,13 @@ public final class ObjectHistory implements History, AutoCloseable {
     return findOffset(partitionId, RecordBatches.HIGHEST_TIMESTAMP, startOffset, endOffset);
   }
 
+  /**
+   * Reports the latency of a Produce request, from any thread. Cold reads slow down if it is high.
+   */
+  public void recordProduceLatency(long latencyNs) {
+    reader.recordProduceLatency(latencyNs);
+  }
+
   /** Stops retries and maintenance, and empties the cache. The caller closes the stores. */
   @Override
   public void close() {

@@ -8,7 +8,6 @@ import io.prometheus.metrics.core.datapoints.GaugeDataPoint;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.storage.history.HistoryContext;
-import io.tidelog.storage.history.HistorySettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -48,7 +47,7 @@ final class BlockCache {
   private final Scheduler scheduler;
   private final HedgedReader reader;
   private final long capacityBytes;
-  private final long bytesPerSecond;
+  private final ReadRateLimit rateLimit;
   private final int maxLoadingCount;
   private final CounterDataPoint hits;
   private final CounterDataPoint misses;
@@ -74,6 +73,7 @@ final class BlockCache {
   BlockCache(
       HistoryContext context,
       HedgedReader reader,
+      ReadRateLimit rateLimit,
       String name,
       long capacityBytes,
       int maxLoadingCount) {
@@ -81,7 +81,7 @@ final class BlockCache {
     this.reader = reader;
     this.capacityBytes = capacityBytes;
     this.maxLoadingCount = maxLoadingCount;
-    bytesPerSecond = context.settings().get(HistorySettings.READ_BYTES_PER_SECOND);
+    this.rateLimit = rateLimit;
     hits = context.metrics().coldReads().labelValues(name, "hit");
     misses = context.metrics().coldReads().labelValues(name, "miss");
     usedBytesGauge = context.metrics().cachedBytes().labelValues(name);
@@ -204,7 +204,7 @@ final class BlockCache {
       nextAdmissionTimeNs =
           timeNs
               - Math.min(BURST_NS, timeNs - nextAdmissionTimeNs)
-              + TimeUnit.SECONDS.toNanos(entry.weightBytes) / bytesPerSecond;
+              + TimeUnit.SECONDS.toNanos(entry.weightBytes) / rateLimit.getBytesPerSecond(timeNs);
       reader.readBlock(
           entry.location,
           payload -> storePayload(entry, payload),

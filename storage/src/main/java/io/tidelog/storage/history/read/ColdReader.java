@@ -22,14 +22,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Serves reads and timestamp lookups from objects. Those two methods may be called from any thread;
- * all state is confined to the scheduler.
+ * Serves reads and timestamp lookups from objects. Those methods may be called from any thread; all
+ * state is confined to the scheduler.
  */
 public final class ColdReader {
   private static final int MAX_LOADING_EXTENT_COUNT = 64;
   private static final int MAX_LOADING_PAGE_COUNT = 24;
 
   private final HistoryContext context;
+  private final ReadRateLimit rateLimit;
   private final BlockCache pages;
   private final BlockCache extents;
   private final IndexReader indexReader;
@@ -37,6 +38,7 @@ public final class ColdReader {
 
   public ColdReader(HistoryContext context, ObjectStore store) {
     this.context = context;
+    rateLimit = new ReadRateLimit(context);
     long capacityBytes = context.settings().get(HistorySettings.CACHE_COLD_BYTES);
     long indexCapacityBytes = capacityBytes / 64;
     long pageCapacityBytes = capacityBytes / 8;
@@ -44,6 +46,7 @@ public final class ColdReader {
         new BlockCache(
             context,
             new HedgedReader(context, new BlockReader(context, store, "index")),
+            rateLimit,
             "index",
             pageCapacityBytes,
             MAX_LOADING_PAGE_COUNT);
@@ -51,6 +54,7 @@ public final class ColdReader {
         new BlockCache(
             context,
             new HedgedReader(context, new BlockReader(context, store, "read")),
+            rateLimit,
             "data",
             capacityBytes - indexCapacityBytes - pageCapacityBytes,
             MAX_LOADING_EXTENT_COUNT);
@@ -90,6 +94,11 @@ public final class ColdReader {
           return new TimestampSearch(context, indexReader, extents, liveRange, timestamp)
               .search(index);
         });
+  }
+
+  /** Reports the latency of a Produce request, from any thread. */
+  public void recordProduceLatency(long latencyNs) {
+    rateLimit.recordProduceLatency(latencyNs);
   }
 
   /** Empties the caches. Called on the scheduler. */

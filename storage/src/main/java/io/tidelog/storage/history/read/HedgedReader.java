@@ -20,7 +20,7 @@ final class HedgedReader {
   private static final long HEDGE_DELAY_MS = 250;
   private static final long MIN_BYTES_PER_MS = 25_000;
   private static final long RETRY_DELAY_MS = 50;
-  private static final long THROTTLE_DELAY_MS = 500;
+  private static final long LONG_RETRY_DELAY_MS = 500;
   private static final long HEDGE_SUSPENSION_NS = TimeUnit.SECONDS.toNanos(5);
   private static final int READS_PER_HEDGE = 20;
   private static final int MAX_CREDIT = 16 * READS_PER_HEDGE;
@@ -105,7 +105,11 @@ final class HedgedReader {
       } else if (startedCount < MAX_ATTEMPT_COUNT) {
         timer =
             scheduler.scheduleMs(
-                failedCount * (throttled ? THROTTLE_DELAY_MS : RETRY_DELAY_MS), this::startAttempt);
+                failedCount
+                    * (throttled || BlockReader.isMissingOrCorrupt(failure)
+                        ? LONG_RETRY_DELAY_MS
+                        : RETRY_DELAY_MS),
+                this::startAttempt);
       }
     }
   }
