@@ -10,6 +10,7 @@ import io.tidelog.cli.command.DemoCommand;
 import io.tidelog.cli.command.DownCommand;
 import io.tidelog.cli.command.DrainCommand;
 import io.tidelog.cli.command.FaultCommand;
+import io.tidelog.cli.command.InspectWalCommand;
 import io.tidelog.cli.command.MoveCommand;
 import io.tidelog.cli.command.RestartCommand;
 import io.tidelog.cli.command.ScaleCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ScaleCommand.class,
       DrainCommand.class,
       MoveCommand.class,
+      InspectWalCommand.class,
       AbandonWalCommand.class,
       RestartCommand.class,
       HistoryCommands.class,

@@ -1,5 +1,6 @@
 package io.tidelog.common.settings;
 
+import java.util.HashMap;
 import java.util.Map;
 
 /** The immutable settings of one node, as text by key. */
@@ -8,6 +9,13 @@ public final class Settings {
 
   public Settings(Map<String, String> textByKey) {
     this.textByKey = Map.copyOf(textByKey);
+  }
+
+  /** Returns a copy in which {@code setting} has the value {@code text}. */
+  public Settings withValue(Setting<?> setting, String text) {
+    var entries = new HashMap<>(textByKey);
+    entries.put(setting.key(), text);
+    return new Settings(entries);
   }
 
   /** Returns the parsed value or the default. Parses on each call, so read it once at start-up. */

@@ -53,7 +53,10 @@ final class WalRecovery {
     this.view = view;
   }
 
-  /** Recovers up to the WAL's committed end, or up to the first hole if it has none. */
+  /**
+   * Recovers up to the WAL's committed end, or up to the first hole if it has none. A WAL that is
+   * still written, which only an inspection reads, ends at the last position known to be durable.
+   */
   static CompletableFuture<Result> recoverWal(
       BlockVolume volume, Wal wal, Executor worker, ClusterView view) {
     var recovery = new WalRecovery(volume, WalLayout.of(wal), worker, view);
@@ -63,7 +66,22 @@ final class WalRecovery {
                 recovery
                     .stateReader
                     .scanFrames(markers.stateStartPosition(), recovery::readStateFrame)
-                    .thenCompose(_ -> recovery.replayBatches(markers, wal.endPosition())));
+                    .thenCompose(
+                        _ ->
+                            wal.isWritable()
+                                ? recovery.replayDurableBatches(volume)
+                                : recovery.replayBatches(markers, wal.endPosition())));
+  }
+
+  private CompletableFuture<Result> replayDurableBatches(BlockVolume volume) {
+    return WalMarkers.readMarkers(volume, layout)
+        .thenCompose(
+            markers ->
+                replayBatches(markers, Math.max(markers.durablePosition(), getScanPosition())));
+  }
+
+  private long getScanPosition() {
+    return descriptors.isEmpty() ? 0 : descriptors.getLast().scanPosition();
   }
 
   private void readStateFrame(
@@ -103,7 +121,7 @@ final class WalRecovery {
         .forEach(snapshot -> tails.put(snapshot.key(), WalTail.fromSnapshot(snapshot)));
     snapshots.clear();
     descriptors.forEach(this::replayDescriptors);
-    long scanPosition = descriptors.isEmpty() ? 0 : descriptors.getLast().scanPosition();
+    long scanPosition = getScanPosition();
     Ring ring = layout.dataRing();
     RingReader.FrameVisitor visitor =
         (position, frame, payloadIndex, payloadSizeBytes) ->

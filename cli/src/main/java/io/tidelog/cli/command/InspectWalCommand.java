@@ -1,0 +1,148 @@
+package io.tidelog.cli.command;
+
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.RemoteVolumeHost;
+import io.tidelog.cloud.volume.RemoteVolumeManager;
+import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.Transport;
+import io.tidelog.storage.log.TailKey;
+import io.tidelog.storage.log.WalInspection;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Prints the contents of a WAL, as a recoverer would find them. */
+@Command(
+    name = "inspect-wal",
+    description = "Lists the WALs, or reads one from its volume and lists its partitions.",
+    footer =
+        "%nIt attaches the volume for a few seconds, and writes nothing. A broker can overwrite the frames of its WAL during the read, so repeat a failed read of an OPEN WAL.")
+public final class InspectWalCommand implements Runnable {
+  @Parameters(arity = "0..1", paramLabel = "WAL_EPOCH", description = "The WAL to read.")
+  private @Nullable Long walEpoch;
+
+  @Option(names = "--verify", description = "Also checks the checksums of the listed data.")
+  private boolean verify;
+
+  @Mixin private TargetOptions target = new TargetOptions();
+
+  @Override
+  public void run() {
+    Settings settings = target.loadSettings();
+    try (var admin = new ClusterAdmin(settings)) {
+      ClusterView view = admin.fetchView();
+      if (walEpoch == null) {
+        view.wals().values().stream()
+            .sorted(Comparator.comparingLong(Wal::walEpoch))
+            .forEach(InspectWalCommand::printWal);
+        return;
+      }
+      Wal wal = view.wals().get(walEpoch);
+      if (wal == null) {
+        throw new OperationException(
+            "WAL %d does not exist. The WALs are %s.".formatted(walEpoch, view.wals().keySet()));
+      }
+      Set<TailKey> currentTails = listCurrentTails(admin, wal);
+      printWal(wal);
+      readVolume(settings, wal, volume -> printContents(volume, wal, view, currentTails));
+    }
+  }
+
+  private static Set<TailKey> listCurrentTails(ClusterAdmin admin, Wal wal) {
+    return admin.query(new ClusterQuery.ListWalPartitions(wal.walEpoch())).partitions().stream()
+        .flatMap(
+            (Partition partition) ->
+                partition.tails().stream()
+                    .filter(tail -> tail.walEpoch() == wal.walEpoch())
+                    .map(tail -> new TailKey(partition.partitionId(), tail.leaderEpoch())))
+        .collect(Collectors.toSet());
+  }
+
+  private static void printWal(Wal wal) {
+    System.out.printf(
+        "WAL %d is %s, on volume %s of %d bytes, held by broker %d.%n",
+        wal.walEpoch(), wal.phase(), wal.volumeId(), wal.capacityBytes(), wal.holderBrokerId());
+  }
+
+  /**
+   * Uses a host identity of its own, since a second handle of a broker's host would replace its
+   * first.
+   */
+  private static void readVolume(Settings settings, Wal wal, Consumer<BlockVolume> read) {
+    String hostId = "inspector-" + UUID.randomUUID();
+    EventLoopGroup group = Transport.createGroup("volumes", 1);
+    var manager = new RemoteVolumeManager(settings, new RpcClient(group.next(), settings));
+    try (var host =
+        new RemoteVolumeHost(settings.withValue(VolumeSettings.HOST_ID, hostId), group.next())) {
+      manager.attachVolume(wal.volumeId(), hostId).join();
+      try (BlockVolume volume = host.openVolume(wal.volumeId()).join()) {
+        read.accept(volume);
+      } finally {
+        manager.detachVolume(wal.volumeId(), hostId).join();
+      }
+    } catch (CompletionException e) {
+      throw new OperationException(
+          "Cannot read WAL %d on volume %s: %s"
+              .formatted(wal.walEpoch(), wal.volumeId(), e.getCause()));
+    } finally {
+      Transport.closeGroup(group);
+    }
+  }
+
+  private void printContents(
+      BlockVolume volume, Wal wal, ClusterView view, Set<TailKey> currentTails) {
+    WalInspection inspection =
+        WalInspection.inspectWal(
+                volume, wal, view, currentTails::contains, ForkJoinPool.commonPool())
+            .join();
+    System.out.printf(
+        "Data is at positions %d to %d. Recovery reads %d bytes of state.%n%n",
+        inspection.startPosition(), inspection.endPosition(), inspection.stateReadBytes());
+    String format = "%-40s %12s %14s %14s %12s %10s%n";
+    System.out.printf(
+        format, "PARTITION", "LEADER EPOCH", "START OFFSET", "END OFFSET", "BYTES", "PRODUCERS");
+    inspection.tails().stream()
+        .sorted(Comparator.comparingLong(tail -> tail.key().partitionId()))
+        .forEach(
+            tail ->
+                System.out.printf(
+                    format,
+                    formatPartition(view, tail.key().partitionId()),
+                    tail.key().leaderEpoch(),
+                    tail.startOffset(),
+                    tail.endOffset(),
+                    tail.sizeBytes(),
+                    tail.producerCount()));
+    if (verify) {
+      inspection.verifyFrames(volume, wal, ForkJoinPool.commonPool()).join();
+      System.out.printf("%nEvery frame is valid.%n");
+    }
+  }
+
+  private static String formatPartition(ClusterView view, long partitionId) {
+    Topic topic = view.findTopic(partitionId);
+    return (topic == null ? "(unknown topic)" : topic.name())
+        + "-"
+        + PartitionIds.getPartitionIndex(partitionId);
+  }
+}

@@ -1,0 +1,42 @@
+package io.tidelog.system.cli;
+
+import static io.tidelog.system.CommandRun.runCommand;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.system.TestCluster;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+
+class InspectWalTest {
+  @Test
+  void listsAcknowledgedRecordsWithoutDisturbingTheWriter() throws Exception {
+    try (var cluster = TestCluster.start(1, Map.of("flush.interval.ms", "3600000"));
+        var producer =
+            new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", cluster.getBootstrap()),
+                new StringSerializer(),
+                new StringSerializer())) {
+      for (int index = 0; index < 7; index++) {
+        producer.send(new ProducerRecord<>("telemetry", "value")).get();
+      }
+      String listing = runCommand(0, "inspect-wal", "--dir", cluster.getDirectory()).getOutput();
+      String walEpoch = listing.split(" ", -1)[1];
+
+      String contents =
+          runCommand(0, "inspect-wal", walEpoch, "--verify", "--dir", cluster.getDirectory())
+              .getOutput();
+
+      assertTrue(contents.replaceAll(" +", " ").contains("\ntelemetry-0 0 0 7 511 1\n"), contents);
+      assertTrue(contents.endsWith("Every frame is valid.\n"), contents);
+      assertEquals(7, producer.send(new ProducerRecord<>("telemetry", "value")).get().offset());
+      assertEquals(
+          listing, runCommand(0, "inspect-wal", "--dir", cluster.getDirectory()).getOutput());
+      runCommand(1, "inspect-wal", 999, "--dir", cluster.getDirectory())
+          .assertErrorContains("WAL 999 does not exist");
+    }
+  }
+}
