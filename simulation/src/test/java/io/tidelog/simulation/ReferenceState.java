@@ -3,7 +3,6 @@ package io.tidelog.simulation;
 import static io.tidelog.simulation.Violation.checkInvariant;
 
 import io.tidelog.metadata.model.AbortedTransaction;
-import io.tidelog.storage.api.KeyedRecord;
 import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.ProducerDescription;
 import java.util.ArrayList;
@@ -13,10 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Bytes;
-import org.apache.kafka.common.utils.Utils;
 
 /** What the final batches of a partition imply. Shares no code with PartitionState. */
 final class ReferenceState {
@@ -26,7 +22,7 @@ final class ReferenceState {
   private final Map<Long, Producer> producersById = new TreeMap<>();
   private final Map<Long, Long> transactionOffsetsByProducerId = new HashMap<>();
   private final List<AbortedTransaction> abortedTransactions = new ArrayList<>();
-  private final Map<Bytes, Long> valueOffsetsByKey = new HashMap<>();
+  private final ReferenceKeys keys = new ReferenceKeys();
 
   ReferenceState(boolean internal) {
     this.internal = internal;
@@ -52,17 +48,13 @@ final class ReferenceState {
             || (producer.epoch() == epoch && producer.lastSequence() >= sequence));
   }
 
-  /** Returns whether the record is the latest of its key and not a tombstone. */
-  boolean isLatestValue(Record record) {
-    return valueOffsetsByKey.getOrDefault(getKey(record), -1L) == record.offset();
+  ReferenceKeys getKeys() {
+    return keys;
   }
 
   void applyBatch(RecordBatch batch) {
-    if (internal) {
-      for (Record record : batch) {
-        valueOffsetsByKey.compute(
-            getKey(record), (_, _) -> record.hasValue() ? record.offset() : null);
-      }
+    if (internal && !batch.isControlBatch()) {
+      keys.applyRecords(batch);
     }
     if (!batch.hasProducerId()) {
       return;
@@ -72,7 +64,7 @@ final class ReferenceState {
     int lastSequence = previous.epoch() == batch.producerEpoch() ? previous.lastSequence() : -1;
     checkInvariant(
         batch.producerEpoch() >= previous.epoch()
-            && (batch.isControlBatch() || batch.baseSequence() == lastSequence + 1),
+            && (internal || batch.isControlBatch() || batch.baseSequence() == lastSequence + 1),
         "idempotence",
         "%s follows %s",
         batch,
@@ -83,8 +75,10 @@ final class ReferenceState {
             batch.producerEpoch(), batch.isControlBatch() ? lastSequence : batch.lastSequence()));
     if (batch.isControlBatch()) {
       Long firstOffset = transactionOffsetsByProducerId.remove(batch.producerId());
-      if (firstOffset != null
-          && ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT) {
+      boolean aborted =
+          ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT;
+      keys.endTransaction(aborted);
+      if (firstOffset != null && aborted) {
         abortedTransactions.add(
             new AbortedTransaction(batch.producerId(), firstOffset, batch.baseOffset()));
       }
@@ -105,7 +99,8 @@ final class ReferenceState {
           checkInvariant(
               actual != null
                   && actual.producerEpoch() >= expected.epoch()
-                  && (actual.producerEpoch() > expected.epoch()
+                  && (internal
+                      || actual.producerEpoch() > expected.epoch()
                       || actual.lastSequence() == expected.lastSequence())
                   && actual.transactionStartOffset()
                       == transactionOffsetsByProducerId.getOrDefault(producerId, -1L),
@@ -116,19 +111,6 @@ final class ReferenceState {
               producerId,
               expected);
         });
-    Map<Bytes, Long> actualOffsetsByKey =
-        owner.getKeyedRecords().stream()
-            .collect(Collectors.toMap(record -> Bytes.wrap(record.key()), KeyedRecord::offset));
-    checkInvariant(
-        actualOffsetsByKey.equals(valueOffsetsByKey),
-        "state transfer",
-        "partitionId=%d has the keyed records %s, expected %s",
-        owner.getPartitionId(),
-        actualOffsetsByKey,
-        valueOffsetsByKey);
-  }
-
-  private static Bytes getKey(Record record) {
-    return Bytes.wrap(Utils.toArray(record.key()));
+    keys.checkRecords(owner);
   }
 }

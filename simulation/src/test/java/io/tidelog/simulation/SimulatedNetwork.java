@@ -24,6 +24,7 @@ final class SimulatedNetwork {
   private final RandomGenerator random;
   private final Trace trace;
   private final Map<Link, List<Runnable>> heldMessagesByLink = new LinkedHashMap<>();
+  private final Map<Link, Long> lastDeliveryTimesByLink = new LinkedHashMap<>();
   private double lossProbability;
 
   SimulatedNetwork(ManualScheduler scheduler, RandomGenerator random, Trace trace) {
@@ -119,18 +120,9 @@ final class SimulatedNetwork {
                 handler.get(),
                 response::complete,
                 error -> {
-                  checkExpectedError(error);
+                  trace.checkError(error.toString());
                   response.completeExceptionally(new IOException(error.toString()));
                 }));
-  }
-
-  /** Fails unless an injected fault can explain {@code error}. */
-  static void checkExpectedError(Throwable error) {
-    if (TraceLogProvider.isUnexpected(error.toString())) {
-      var violation = new Violation("no unexpected error", "%s", error);
-      violation.initCause(error);
-      throw violation;
-    }
   }
 
   private static <T> void completeFuture(CompletableFuture<T> future, T value, Throwable error) {
@@ -144,7 +136,12 @@ final class SimulatedNetwork {
   private void sendMessage(Link link, Runnable delivery) {
     List<Runnable> held = heldMessagesByLink.isEmpty() ? null : heldMessagesByLink.get(link);
     if (held == null) {
-      scheduler.schedule(random.nextLong(MAX_DELAY_NS), delivery);
+      long timeNs = scheduler.getTimeNs() + random.nextLong(MAX_DELAY_NS);
+      // Most messages share a connection with the previous one, and stay behind it.
+      if (random.nextInt(20) > 0) {
+        timeNs = lastDeliveryTimesByLink.merge(link, timeNs, Math::max);
+      }
+      scheduler.schedule(timeNs - scheduler.getTimeNs(), delivery);
     } else {
       held.add(delivery);
     }

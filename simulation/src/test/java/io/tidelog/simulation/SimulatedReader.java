@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -128,7 +129,7 @@ final class SimulatedReader {
                   highWatermark,
                   finalEndOffset);
             },
-            SimulatedNetwork::checkExpectedError);
+            this::checkError);
   }
 
   private void searchTimestamp(SimulatedBroker broker, LeaderPartition partition) {
@@ -162,7 +163,7 @@ final class SimulatedReader {
                   highest,
                   expected);
             },
-            SimulatedNetwork::checkExpectedError);
+            this::checkError);
   }
 
   private void readBatches(
@@ -188,21 +189,38 @@ final class SimulatedReader {
             result -> {
               cluster.getTrace().countPath(path);
               if (!reference.isDeleted()) {
-                checkBatches(offset, endOffset, result);
-                checkAbortedTransactions(offset, stableOffset, result);
+                List<RecordBatch> batches = parseBatches(result);
+                checkBatches(offset, endOffset, result, batches);
+                checkAbortedTransactions(offset, stableOffset, result, batches);
               }
               result.batches().release();
               onRead.accept(result.nextOffset());
             },
             error -> {
-              SimulatedNetwork.checkExpectedError(error);
+              checkError(error);
               cluster.getTrace().countPath("read.failed");
               cluster.getTrace().printMessage("Read failed: " + error);
               onFailure.run();
             });
   }
 
-  private void checkBatches(long offset, long endOffset, ReadResult result) {
+  private void checkError(Throwable error) {
+    cluster.getTrace().checkError(error.toString());
+  }
+
+  private List<RecordBatch> parseBatches(ReadResult result) {
+    List<RecordBatch> batches = new ArrayList<>();
+    try {
+      MemoryRecords.readableRecords(result.batches().nioBuffer()).batches().forEach(batches::add);
+      batches.forEach(RecordBatch::ensureValid);
+    } catch (KafkaException e) {
+      throw new Violation("read", "%s returned malformed batches: %s", reference, e);
+    }
+    return batches;
+  }
+
+  private void checkBatches(
+      long offset, long endOffset, ReadResult result, List<RecordBatch> actual) {
     checkInvariant(
         result.nextOffset() > offset && result.nextOffset() <= endOffset,
         "read",
@@ -211,8 +229,6 @@ final class SimulatedReader {
         result.nextOffset(),
         offset,
         endOffset);
-    List<RecordBatch> actual = new ArrayList<>();
-    MemoryRecords.readableRecords(result.batches().nioBuffer()).batches().forEach(actual::add);
     if (reference.getTopic().isInternal()) {
       checkCompactedBatches(offset, result.nextOffset(), actual);
       return;
@@ -232,10 +248,7 @@ final class SimulatedReader {
   /** Key compaction may remove any record but the latest value of a key. */
   private void checkCompactedBatches(long offset, long nextOffset, List<RecordBatch> batches) {
     List<Record> actual = new ArrayList<>();
-    for (RecordBatch batch : batches) {
-      batch.ensureValid();
-      batch.forEach(actual::add);
-    }
+    batches.forEach(batch -> batch.forEach(actual::add));
     actual.removeIf(record -> record.offset() < offset);
     int matchCount = 0;
     for (Record expected : getRecords(offset, nextOffset)) {
@@ -245,7 +258,7 @@ final class SimulatedReader {
       } else {
         cluster.getTrace().countPath("read.compacted_record");
         checkInvariant(
-            !reference.getState().isLatestValue(expected)
+            !reference.getState().getKeys().isLatestValue(expected)
                 || expected.offset() < reference.getLogStartOffset(),
             "read",
             "%s lacks %s",
@@ -268,15 +281,24 @@ final class SimulatedReader {
         && (first.hasValue() ? first.value().equals(second.value()) : !second.hasValue());
   }
 
-  /** A read_committed consumer needs every aborted transaction that overlaps what it receives. */
-  private void checkAbortedTransactions(long offset, long stableOffset, ReadResult result) {
+  /** A read_committed consumer needs every aborted transaction of which it receives a record. */
+  private void checkAbortedTransactions(
+      long offset, long stableOffset, ReadResult result, List<RecordBatch> batches) {
     List<AbortedTransaction> all = reference.getAbortedTransactions();
     for (AbortedTransaction aborted : all) {
+      long startOffset =
+          Math.max(aborted.firstOffset(), Math.max(offset, reference.getLogStartOffset()));
+      long endOffset = Math.min(aborted.markerOffset(), stableOffset);
       checkInvariant(
-          aborted.markerOffset() <= Math.max(offset, reference.getLogStartOffset())
-              || Math.max(offset, aborted.firstOffset())
-                  >= Math.min(stableOffset, result.nextOffset())
-              || result.abortedTransactions().contains(aborted),
+          startOffset >= endOffset
+              || result.abortedTransactions().contains(aborted)
+              || batches.stream()
+                  .noneMatch(
+                      batch ->
+                          batch.producerId() == aborted.producerId()
+                              && batch.countOrNull() > 0
+                              && batch.lastOffset() >= startOffset
+                              && batch.baseOffset() < endOffset),
           "aborted transactions",
           "%s omitted %s for offset=%d in %s",
           reference,

@@ -4,16 +4,25 @@ import io.tidelog.common.ManualScheduler;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** The record of one run: a digest of its events, coverage counts and an optional printed log. */
 final class Trace {
   private static final ThreadLocal<Trace> CURRENT = new ThreadLocal<>();
   private static final boolean PRINTED = Boolean.getBoolean("simulation.trace");
+  private static final Pattern UNEXPECTED_EXCEPTION =
+      Pattern.compile(
+          "(Illegal\\w+|NullPointer|\\w*OutOfBounds|NoSuchElement|ClassCast|Arithmetic|ConcurrentModification|Codec|CorruptWal)Exception|Error:|partitions stay offline");
+
+  private static final Pattern EXPECTED_REFUSAL =
+      Pattern.compile(
+          "refused with status=(STALE_EPOCH|UNAVAILABLE)|writer epoch .* has ended|is below logStartOffset|volume has been deleted");
 
   private final ManualScheduler scheduler;
   private final Map<String, Long> countsByName = new TreeMap<>();
   private String nodeName = "simulation";
   private String loggedViolation;
+  private boolean errorsTolerated;
   private long eventCount;
   private long digest;
 
@@ -45,8 +54,18 @@ final class Trace {
     }
   }
 
-  void recordViolation(String message) {
-    loggedViolation = message;
+  /** For tests that damage stored data, which the nodes report as errors. */
+  void tolerateErrors() {
+    errorsTolerated = true;
+  }
+
+  /** Records a violation, which ends the current event, unless a fault can explain the error. */
+  void checkError(String error) {
+    if (!errorsTolerated
+        && UNEXPECTED_EXCEPTION.matcher(error).find()
+        && !EXPECTED_REFUSAL.matcher(error).find()) {
+      loggedViolation = error;
+    }
   }
 
   void printMessage(Object message) {

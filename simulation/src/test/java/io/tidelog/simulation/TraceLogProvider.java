@@ -1,6 +1,5 @@
 package io.tidelog.simulation;
 
-import java.util.regex.Pattern;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.Marker;
 import org.slf4j.event.Level;
@@ -13,19 +12,6 @@ import org.slf4j.helpers.NOP_FallbackServiceProvider;
  * logged programming error would otherwise go unnoticed.
  */
 public final class TraceLogProvider extends NOP_FallbackServiceProvider {
-  private static final Pattern UNEXPECTED_EXCEPTION =
-      Pattern.compile(
-          "(Illegal\\w+|NullPointer|\\w*OutOfBounds|NoSuchElement|ClassCast|Arithmetic|ConcurrentModification|Codec|CorruptWal)Exception|Error:");
-
-  private static final Pattern EXPECTED_REFUSAL =
-      Pattern.compile(
-          "refused with status=(STALE_EPOCH|UNAVAILABLE)|writer epoch .* has ended|is below logStartOffset");
-
-  /** Returns whether the text names an exception that no injected fault explains. */
-  static boolean isUnexpected(String text) {
-    return UNEXPECTED_EXCEPTION.matcher(text).find() && !EXPECTED_REFUSAL.matcher(text).find();
-  }
-
   @Override
   public ILoggerFactory getLoggerFactory() {
     return _ -> new TraceLogger();
@@ -43,8 +29,8 @@ public final class TraceLogProvider extends NOP_FallbackServiceProvider {
             MessageFormatter.basicArrayFormat(pattern, arguments)
                 + (error == null ? "" : ": " + error);
         trace.printMessage(level + " " + message);
-        if (level != Level.INFO && isUnexpected(message)) {
-          trace.recordViolation(message);
+        if (level != Level.INFO) {
+          trace.checkError(message);
         }
       }
     }

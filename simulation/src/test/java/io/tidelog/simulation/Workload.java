@@ -30,9 +30,13 @@ final class Workload {
     cluster.getClientProcess().execute(this::runStep);
   }
 
+  void stopLoad() {
+    stopped = true;
+  }
+
   /** Stops the load, and waits until each producer has had one more batch acknowledged. */
   void finishProducers() {
-    stopped = true;
+    stopLoad();
     addClients();
     cluster.runUntil("the pending batches are acknowledged", this::isIdle);
     clients.forEach(client -> client.producer().produceBatch(MAX_INTERNAL_BATCH_BYTES));
@@ -59,7 +63,7 @@ final class Workload {
       boolean internal = reference.getTopic().isInternal();
       for (Mode mode :
           internal
-              ? List.of(Mode.PLAIN)
+              ? List.of(Mode.PLAIN, Mode.TRANSACTIONAL)
               : List.of(Mode.IDEMPOTENT, drawValue(random, Mode.values()), Mode.TRANSACTIONAL)) {
         clients.add(
             new Client(new SimulatedProducer(cluster, reference, mode, clients.size()), internal));

@@ -160,8 +160,9 @@ final class Checkpointer {
       }
     }
     if (records.isEmpty()) {
-      movingStart = true;
-      writer.moveStart(rotationStartPosition, this::finishRotation);
+      // This frame states that the snapshots were durable, so damage to one is not taken for the
+      // end.
+      queueDescriptors(null, this::moveStart);
       return;
     }
     rotationBytes += stepBytes;
@@ -173,6 +174,11 @@ final class Checkpointer {
           index == records.size() - 1 ? this::continueRotation : () -> {});
     }
     writer.submitFrames();
+  }
+
+  private void moveStart() {
+    movingStart = true;
+    writer.moveStart(rotationStartPosition, this::finishRotation);
   }
 
   private void finishRotation() {

@@ -2,6 +2,7 @@ package io.tidelog.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.storage.api.RecordBatches;
+import io.tidelog.storage.wal.CorruptWalException;
 
 /**
  * The payload of a data frame: entries of an 8-byte partition id and a record batch, whose header
@@ -41,8 +42,14 @@ final class DataEntries {
       ByteBuf buffer, int payloadIndex, int payloadSizeBytes, EntryVisitor visitor) {
     for (int index = payloadIndex; index < payloadIndex + payloadSizeBytes; ) {
       int batchIndex = index + HEADER_SIZE_BYTES;
+      int sizeBytes = RecordBatches.getSizeBytes(buffer, batchIndex);
+      if (sizeBytes < RecordBatches.HEADER_SIZE_BYTES
+          || sizeBytes > payloadIndex + payloadSizeBytes - batchIndex) {
+        throw new CorruptWalException(
+            "Batch of sizeBytes=%d in a frame of payloadSizeBytes=%d", sizeBytes, payloadSizeBytes);
+      }
       visitor.visitEntry(getKey(buffer, batchIndex), buffer, batchIndex);
-      index = batchIndex + RecordBatches.getSizeBytes(buffer, batchIndex);
+      index = batchIndex + sizeBytes;
     }
   }
 }

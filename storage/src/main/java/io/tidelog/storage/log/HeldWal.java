@@ -108,6 +108,19 @@ final class HeldWal implements WalOpener.Listener, HandoffSender.Source {
     if (flusher != null || closed || context.getView().version() < readyVersion) {
       return false;
     }
+    Partition damaged =
+        isWriter() || wal.isLost() ? null : tails.findMismatch(wal.walEpoch(), context.getView());
+    if (damaged != null) {
+      // Stopping the process instead would stop every broker that inherits the WAL, in turn.
+      LOG.error(
+          "walEpoch={} on volumeId={} lacks a tail of {}; its partitions stay offline",
+          wal.walEpoch(),
+          wal.volumeId(),
+          damaged);
+      context.countEvent(LogEvent.WAL_CORRUPT);
+      readyVersion = Long.MAX_VALUE;
+      return false;
+    }
     flusher = new Flusher(context, wal, tails, number -> loadSegment(number, true));
     return true;
   }

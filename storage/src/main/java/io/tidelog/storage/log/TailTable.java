@@ -1,5 +1,9 @@
 package io.tidelog.storage.log;
 
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.TopicView;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +51,30 @@ final class TailTable {
       }
     }
     return tails;
+  }
+
+  /** Returns a partition whose tail in the view is missing from this table or longer, or null. */
+  @Nullable Partition findMismatch(long walEpoch, ClusterView view) {
+    for (TopicView topic : view.topicsByNumber().values()) {
+      for (Partition partition : topic.partitions()) {
+        for (Tail bounds : partition.tails()) {
+          if (bounds.walEpoch() == walEpoch && !coversBounds(partition.partitionId(), bounds)) {
+            return partition;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A partition's first tail has no state until its first append. */
+  private boolean coversBounds(long partitionId, Tail bounds) {
+    WalTail tail = findTail(new TailKey(partitionId, bounds.leaderEpoch()));
+    long requiredOffset =
+        bounds.endOffset() == Tail.OPEN_END ? bounds.startOffset() : bounds.endOffset();
+    return tail == null
+        ? bounds.leaderEpoch() == 0 && requiredOffset == 0
+        : requiredOffset <= tail.state.getHighWatermark();
   }
 
   long sumOverTails(ToLongFunction<WalTail> getValue) {

@@ -155,6 +155,9 @@ final class WalRecovery {
     for (int index = 0;
         index < entries.writerIndex();
         index += Integer.BYTES + entries.getInt(index)) {
+      if (entries.getInt(index) < DataEntries.HEADER_SIZE_BYTES + RecordBatches.HEADER_SIZE_BYTES) {
+        throw new CorruptWalException("Batch descriptor of sizeBytes=%d", entries.getInt(index));
+      }
       int batchIndex = index + Integer.BYTES + DataEntries.HEADER_SIZE_BYTES;
       replayBatch(
           DataEntries.getKey(entries, batchIndex), record.segmentNumber(), entries, batchIndex);

@@ -1,0 +1,147 @@
+package io.tidelog.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.storage.log.LogEvent;
+import io.tidelog.storage.wal.Frames;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Damages the volume of a dead broker before its takeover. The recoverer must keep running, and
+ * either serve exactly the acknowledged records or report the corruption.
+ */
+class WalRecoveryFuzzTest {
+  enum Damage {
+    INVERTED_BIT,
+    ZEROED_BLOCK,
+    RANDOM_BLOCK,
+    MISDIRECTED_BLOCK,
+    /** Reaches the parsers behind the checksum. Wrong content cannot be detected then. */
+    VALID_CHECKSUM
+  }
+
+  private enum Outcome {
+    RECOVERED,
+    REPORTED_CORRUPT,
+    WRONG_CONTENT
+  }
+
+  private static final int CASE_COUNT = Integer.getInteger("fuzz.cases", 250);
+  private static final int CHECKSUM_SIZE_BYTES = 4;
+  private static final int PAYLOAD_SIZE_OFFSET = 32;
+
+  @ParameterizedTest
+  @EnumSource
+  @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void recoversEverythingOrReportsTheCorruption(Damage damage) {
+    Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
+    for (int seed = 0; seed < CASE_COUNT; seed++) {
+      Outcome outcome;
+      try {
+        outcome = runCase(damage, new SplittableRandom(seed));
+      } catch (RuntimeException | Violation e) {
+        if (damage != Damage.VALID_CHECKSUM || !(e instanceof Violation)) {
+          throw new AssertionError("damage=" + damage + ", seed=" + seed, e);
+        }
+        outcome = Outcome.WRONG_CONTENT;
+      }
+      counts.merge(outcome, 1, Integer::sum);
+    }
+    System.out.println(damage + " " + counts);
+    assertTrue(
+        counts.containsKey(Outcome.RECOVERED) && counts.containsKey(Outcome.REPORTED_CORRUPT),
+        counts::toString);
+  }
+
+  private static Outcome runCase(Damage damage, RandomGenerator random) {
+    var scenario =
+        new Scenario(
+            2, 2, 512 << 10, Map.of("flush.interval.ms", random.nextBoolean() ? "200" : "60000"));
+    SimulatedCluster cluster = scenario.cluster;
+    String volumeId = scenario.getOwningWal().volumeId();
+    fillWal(scenario, random);
+    cluster.getBroker(0).killProcess(true);
+    cluster.getScheduler().runFor(10);
+    damageBlock(cluster.getVolumes().getStorage().getBlocks(volumeId), damage, random);
+
+    cluster.getTrace().tolerateErrors();
+    cluster.getObjects().setUnavailable(false);
+    CompletableFuture<Void> reads =
+        CompletableFuture.allOf(
+            cluster.getReferences().stream()
+                .map(reference -> new SimulatedReader(cluster, reference).readWholeLog())
+                .toArray(CompletableFuture<?>[]::new));
+    cluster.getScheduler().runFor(15_000);
+    if (reads.isDone() && scenario.isEveryPartitionServed()) {
+      return Outcome.RECOVERED;
+    }
+    Violation.checkInvariant(
+        cluster.getBroker(1).getLog().getEventCount(LogEvent.WAL_CORRUPT) > 0,
+        "progress",
+        "The log is unreadable, and no corruption was reported");
+    return Outcome.REPORTED_CORRUPT;
+  }
+
+  /** Leaves a backlog, and often a wrapped ring or the snapshot of a received partition. */
+  private static void fillWal(Scenario scenario, RandomGenerator random) {
+    SimulatedCluster cluster = scenario.cluster;
+    cluster
+        .getScheduler()
+        .await(cluster.createTopic(Topic.CONSUMER_OFFSETS, 1, Map.of(), List.of(1)));
+    var workload = new Workload(cluster, 10, 3_000);
+    cluster.getScheduler().runFor(random.nextInt(2_000));
+    cluster.getObjects().setUnavailable(true);
+    cluster.submitCommand(
+        new TopicCommand.ReassignPartitions(
+            Map.of(cluster.getReferences().getLast().getPartitionId(), random.nextInt(2))));
+    cluster.getScheduler().runFor(random.nextInt(20, 300));
+    workload.stopLoad();
+    // An idle broker rotates its snapshots too, and then writes no further state frame.
+    cluster.getScheduler().runFor(random.nextBoolean() ? 0 : 1_500);
+  }
+
+  private static void damageBlock(Map<Long, byte[]> blocks, Damage damage, RandomGenerator random) {
+    List<byte[]> all = List.copyOf(blocks.values());
+    // The markers and the state ring come first, and recovery reads much more of them.
+    byte[] block = all.get(random.nextInt(random.nextBoolean() ? all.size() : 1 + all.size() / 4));
+    int payloadSizeBytes = ByteBuffer.wrap(block).getInt(PAYLOAD_SIZE_OFFSET);
+    int usedBytes =
+        Math.clamp(
+            Frames.HEADER_SIZE_BYTES + (long) payloadSizeBytes,
+            Frames.HEADER_SIZE_BYTES,
+            block.length);
+    switch (damage) {
+      case INVERTED_BIT -> block[random.nextInt(usedBytes)] ^= (byte) (1 << random.nextInt(8));
+      case ZEROED_BLOCK -> Arrays.fill(block, (byte) 0);
+      case RANDOM_BLOCK -> random.nextBytes(block);
+      case MISDIRECTED_BLOCK ->
+          System.arraycopy(all.get(random.nextInt(all.size())), 0, block, 0, block.length);
+      case VALID_CHECKSUM -> {
+        var frame = ByteBuffer.wrap(block);
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+          frame.putInt(
+              random.nextInt(Math.min(usedBytes, random.nextBoolean() ? 160 : usedBytes) - 3),
+              ClusterConfiguration.drawValue(
+                  random, 0, -1, -4, -20, Integer.MAX_VALUE, random.nextInt()));
+        }
+        var checksum = new CRC32C();
+        checksum.update(block, CHECKSUM_SIZE_BYTES, usedBytes - CHECKSUM_SIZE_BYTES);
+        frame.putInt(0, (int) checksum.getValue());
+      }
+    }
+  }
+}
