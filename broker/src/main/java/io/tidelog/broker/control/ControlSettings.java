@@ -61,6 +61,13 @@ public final class ControlSettings {
           1,
           Integer.MAX_VALUE,
           "How long the committed offsets of a group without members are kept.");
+  public static final Setting<Long> OFFSETS_STATE_MAX_BYTES =
+      Setting.ofLong(
+          "offsets.state.max.bytes",
+          32 << 20,
+          1 << 10,
+          1 << 30,
+          "The limit for the offsets and groups that one broker coordinates, at about 100 bytes per offset, and at most 1/32 of the WAL. Above it, existing offsets can be committed but no new ones. The heap needs five times as much.");
   public static final Setting<Integer> MAX_TRANSACTION_TIMEOUT_MS =
       Setting.ofInt(
           "transaction.max.timeout.ms",
@@ -78,7 +85,7 @@ public final class ControlSettings {
   public static final Setting<Long> TRANSACTION_STATE_MAX_BYTES =
       Setting.ofLong(
           "transaction.state.max.bytes",
-          4 << 20,
+          1 << 20,
           1 << 10,
           1 << 30,
           "The limit for the transactional ids of each partition of __transaction_state. Above it, the least recently used ids without an open transaction expire early.");

@@ -82,7 +82,8 @@ public final class GroupService implements Log.Listener, AutoCloseable {
                 startCoordinator(
                     brokerId,
                     settings,
-                    new OffsetsLog(logAccess, shards::findShard, verifier),
+                    new OffsetsLog(
+                        logAccess, shards::findShard, verifier, settings.getMaxStateBytes()),
                     authorizer),
             metadataExecutor);
     publisher = coordinator.thenApply(GroupMetadataPublisher::new);

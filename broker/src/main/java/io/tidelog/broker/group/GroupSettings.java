@@ -20,7 +20,10 @@ public final class GroupSettings {
   private final GroupCoordinatorConfig coordinatorConfig;
   private final ShareGroupConfig shareGroupConfig = ShareGroupConfig.fromProps(Map.of());
 
+  private final long maxStateBytes;
+
   public GroupSettings(Settings settings) {
+    maxStateBytes = settings.get(ControlSettings.OFFSETS_STATE_MAX_BYTES);
     Map<String, Object> properties = new HashMap<>();
     for (Setting<Integer> setting :
         List.of(
@@ -61,6 +64,10 @@ public final class GroupSettings {
   /** Returns the effective settings under Kafka's broker config names. */
   public Map<String, String> getValues() {
     return Collections.unmodifiableMap(values);
+  }
+
+  long getMaxStateBytes() {
+    return maxStateBytes;
   }
 
   public GroupCoordinatorConfig getCoordinatorConfig() {

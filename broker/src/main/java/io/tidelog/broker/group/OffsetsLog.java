@@ -16,10 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -41,6 +44,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   private final Object lock;
   private final IntFunction<@Nullable GroupShard> shardLookup;
   private final OffsetCommitVerifier verifier;
+  private final long maxStateBytes;
   private final GroupCoordinatorRecordSerde serde = new GroupCoordinatorRecordSerde();
   // The runtime learns of a new leader epoch asynchronously, so its appends go to the partition
   // from which it loaded, and fail once that one is closed.
@@ -60,7 +64,9 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   OffsetsLog(
       LogAccess logAccess,
       IntFunction<@Nullable GroupShard> shardLookup,
-      OffsetCommitVerifier verifier) {
+      OffsetCommitVerifier verifier,
+      long maxStateBytes) {
+    this.maxStateBytes = maxStateBytes;
     this.logAccess = logAccess;
     this.lock = logAccess.getLog().getLock();
     this.shardLookup = shardLookup;
@@ -158,6 +164,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
         // A marker or a move has overtaken the verification, so the client must repeat the request.
         throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
       }
+      checkCapacity(partition, batch);
       AppendResult result = logAccess.append(partition, records);
       Marker.throwIfRefused(result);
       long endOffset = result.getBaseOffset() + requireNonNull(batch.countOrNull());
@@ -202,6 +209,29 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
 
   @Override
   public void close() {}
+
+  /**
+   * Refuses a batch that would enlarge a state that is above its limit. The state is on the heap
+   * and in the WAL's state ring, and exhausting either would stop each of its owners in turn.
+   */
+  private void checkCapacity(LeaderPartition partition, RecordBatch batch) {
+    long sizeBytes = 0;
+    for (GroupShard shard : loadedShards.values()) {
+      sizeBytes += shard.getPartition().getKeyedSizeBytes();
+    }
+    long limitBytes = Math.min(maxStateBytes, logAccess.getLog().getMaxKeyedSizeBytes());
+    if (sizeBytes <= limitBytes || batch.isControlBatch()) {
+      return;
+    }
+    for (Record record : batch) {
+      if (record.valueSize() > partition.getKeyedValueSizeBytes(Utils.toArray(record.key()))) {
+        throw new InvalidCommitOffsetSizeException(
+            ("This broker's groups and offsets have %d bytes, and the limit is %d. Delete unused"
+                    + " groups, or raise offsets.state.max.bytes and wal.capacity.bytes.")
+                .formatted(sizeBytes, limitBytes));
+      }
+    }
+  }
 
   private LeaderPartition getActivePartition(TopicPartition topicPartition) {
     GroupShard shard = loadedShards.get(topicPartition.partition());

@@ -96,4 +96,10 @@ public interface LeaderPartition {
    * records of open transactions, below the high watermark. Tombstoned keys are absent.
    */
   List<KeyedRecord> getKeyedRecords();
+
+  /** Returns the size of {@link #getKeyedRecords}. */
+  long getKeyedSizeBytes();
+
+  /** Returns the size of the key's latest committed value, or -1 if it has none. */
+  int getKeyedValueSizeBytes(byte[] key);
 }

@@ -51,6 +51,9 @@ public interface Log {
   /** Returns the size of the largest batch that the WAL can store. Needs no lock. */
   int getMaxBatchSizeBytes();
 
+  /** Returns the total size of keyed records for which the WAL has room. Needs no lock. */
+  long getMaxKeyedSizeBytes();
+
   void addListener(Listener listener);
 
   /** Returns the partition if its status is ACTIVE or PAUSED. */

@@ -38,6 +38,7 @@ public final class BrokerLog implements Log {
   private List<OwnedPartition> changedPartitions = new ArrayList<>();
   private @Nullable HeldWal writerWal;
   private volatile int maxBatchSizeBytes = Integer.MAX_VALUE;
+  private volatile long maxKeyedSizeBytes;
   private boolean closed;
 
   public BrokerLog(LogDependencies dependencies) {
@@ -127,6 +128,11 @@ public final class BrokerLog implements Log {
   }
 
   @Override
+  public long getMaxKeyedSizeBytes() {
+    return maxKeyedSizeBytes;
+  }
+
+  @Override
   public void addListener(Listener listener) {
     listeners.add(listener);
   }
@@ -198,6 +204,7 @@ public final class BrokerLog implements Log {
         if (held.isWriter()) {
           writerWal = held;
           maxBatchSizeBytes = WalAppender.getMaxBatchSizeBytes(WalLayout.of(wal).dataRing());
+          maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 8;
         }
         held.open();
       }

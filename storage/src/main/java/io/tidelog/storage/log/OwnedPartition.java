@@ -1,6 +1,7 @@
 package io.tidelog.storage.log;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.storage.api.AppendResult;
 import io.tidelog.storage.api.KeyedRecord;
@@ -112,6 +113,11 @@ final class OwnedPartition implements LeaderPartition {
   @Override
   public long readHot(
       long offset, long endOffset, int maxBytes, boolean allowOversize, ByteBuf output) {
+    // Key compaction rewrites only objects, so the cache may still have records that it removed.
+    if (offset < tail.getUploadedOffset()
+        && RetentionPolicy.of(context.getView().findTopic(getPartitionId())).compacted()) {
+      return -1;
+    }
     return tail.readHot(offset, endOffset, maxBytes, allowOversize, output);
   }
 
@@ -158,5 +164,15 @@ final class OwnedPartition implements LeaderPartition {
   @Override
   public List<KeyedRecord> getKeyedRecords() {
     return state.getKeyedRecords();
+  }
+
+  @Override
+  public long getKeyedSizeBytes() {
+    return state.getKeyedSizeBytes();
+  }
+
+  @Override
+  public int getKeyedValueSizeBytes(byte[] key) {
+    return state.getKeyedValueSizeBytes(key);
   }
 }

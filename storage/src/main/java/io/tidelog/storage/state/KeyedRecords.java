@@ -48,6 +48,12 @@ final class KeyedRecords {
     return sizeBytes;
   }
 
+  /** Returns the size of the key's latest committed value, or -1 if it has none. */
+  int getValueSizeBytes(byte[] key) {
+    KeyedRecord record = committedByKey.get(Bytes.wrap(key));
+    return record == null || record.value() == null ? -1 : record.value().length;
+  }
+
   /** Returns the confirmed records, in no particular order. */
   List<KeyedRecord> getRecords() {
     List<KeyedRecord> records = new ArrayList<>(committedByKey.values());

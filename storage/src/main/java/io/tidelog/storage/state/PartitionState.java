@@ -90,7 +90,7 @@ public final class PartitionState {
     return FIXED_SIZE_BYTES
         + getProducerSizeBytes()
         + transactions.getSizeBytes()
-        + (keyedRecords == null ? 0 : keyedRecords.getSizeBytes());
+        + getKeyedSizeBytes();
   }
 
   public long getProducerSizeBytes() {
@@ -231,6 +231,14 @@ public final class PartitionState {
 
   public List<ProducerDescription> describeProducers(long wallTimeMs) {
     return producers.describeProducers(wallTimeMs, transactions::getOpenStartOffset);
+  }
+
+  public long getKeyedSizeBytes() {
+    return keyedRecords == null ? 0 : keyedRecords.getSizeBytes();
+  }
+
+  public int getKeyedValueSizeBytes(byte[] key) {
+    return keyedRecords == null ? -1 : keyedRecords.getValueSizeBytes(key);
   }
 
   /** Returns the confirmed keyed records in offset order. */

@@ -3,15 +3,18 @@ package io.tidelog.system.compatibility;
 import static io.tidelog.system.TestCluster.waitUntil;
 import static io.tidelog.system.compatibility.KafkaFixture.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.Topic;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -20,6 +23,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -89,6 +93,36 @@ class ConsumerGroupTest {
     } finally {
       clients.forEach(WireClient::close);
     }
+  }
+
+  @Test
+  void refusesOnlyNewOffsetsAboveTheStateLimit() {
+    FIXTURE.createTopic("bounded", 100);
+    var _ = FIXTURE.findCoordinator(CoordinatorType.GROUP, "bounded");
+    FIXTURE.moveTopics(0, Topic.CONSUMER_OFFSETS);
+    var offset = new OffsetAndMetadata(1, "x".repeat(4000));
+    Map<TopicPartition, OffsetAndMetadata> offsets =
+        FIXTURE.listPartitions("bounded").stream()
+            .collect(Collectors.toMap(partition -> partition, _ -> offset));
+    List<String> groupIds = new ArrayList<>();
+
+    // The test cluster's WAL has room for 8 MiB, which is about 20 of these groups.
+    assertThrows(
+        InvalidCommitOffsetSizeException.class,
+        () -> {
+          while (groupIds.size() < 30) {
+            commitOffsets("bounded-" + groupIds.size(), offsets);
+            groupIds.add("bounded-" + groupIds.size());
+          }
+        });
+    offsets.replaceAll((_, _) -> new OffsetAndMetadata(2, offset.metadata()));
+    commitOffsets("bounded-0", offsets);
+    FIXTURE.moveTopics(1, Topic.CONSUMER_OFFSETS);
+    assertEquals(offsets, FIXTURE.fetchCommittedOffsets("bounded-0"));
+
+    getResult(FIXTURE.getAdmin().deleteConsumerGroups(groupIds).all());
+    commitOffsets("bounded-new", offsets);
+    assertEquals(offsets, FIXTURE.fetchCommittedOffsets("bounded-new"));
   }
 
   @Test

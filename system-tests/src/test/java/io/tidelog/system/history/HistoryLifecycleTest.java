@@ -213,7 +213,6 @@ final class HistoryLifecycleTest {
     }
     TestCluster.waitUntil(
         "the marker is written", () -> history.findOffset(partition, OffsetSpec.latest()) == 2012);
-    history.evictFromHotCache(partition);
 
     List<String> expected =
         IntStream.range(1990, 2000)
