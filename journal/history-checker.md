@@ -1,15 +1,48 @@
-# History checker
+# History checker and fault test
 
 **Problem.** The promises need evidence that does not share the broker's assumptions.
 
-**librdkafka.** kcat's delivery messages do not identify a record, so the workload calls the library through Java's
-foreign function API. Versions 2.0.2 and 2.14.1 both ran.
+## Design
 
-**Validation against Apache Kafka** (3 brokers, no faults). The first run reported 17 `WRONG_END_OFFSET` violations. One
-producer used `acks=1`, which Kafka acknowledges before the high watermark moves, so the workload was wrong. With
-`acks=all`, 25,722 acknowledged sends, 149,957 received records and 585 transactions showed no violation.
+**librdkafka.** kcat's delivery messages do not identify a record, so the workload calls the library through Java's
+foreign function API.
+
+**Validation against Apache Kafka** (3 brokers, no faults, before the checks of retention and key compaction were
+added). The first run reported 17 `WRONG_END_OFFSET` violations. One producer used `acks=1`, which Kafka acknowledges
+before the high watermark moves, so the workload was wrong. With `acks=all`, 25,722 acknowledged sends, 149,957 received
+records and 585 transactions showed no violation.
 
 **Partitions.** A TCP proxy acknowledges packets itself, so it cannot imitate one-way loss. Each node therefore has a
 network namespace behind a router that drops packets by source and destination.
 
-The fault test has not run against a cluster, so no bug is recorded here.
+**A move copies no history.** Clients cannot observe this, and the nodes' own counters would miss a copy by a path that
+nobody counts. The test reads the byte counters of the brokers' network interfaces instead, around a move of every
+partition after the clients have stopped. The first measurement was 219 KB for 40 MB of records.
+
+**Retention by age, with clocks that jump by 3 days.** A retention of seconds would let any jump delete everything
+legally, so nothing could be checked. Instead a record's timestamp is 30 s times its value id, and the workload shortens
+`retention.ms` as the ids advance. Three days are then about 7 s of the run.
+
+**Key compaction.** With a fixed set of keys, the next write hides the loss of a key's last record. Keys therefore
+change every 4,000 value ids, and the final read checks the last record of each. Bug 4 was one missing record.
+
+## Bugs found
+
+| # | Seen as | Cause | Fix and test |
+|---|---|---|---|
+| 1 | A controller never started again, after 87 faults | With a full disk, Ratis renames its empty temporary file over `raft-meta` | The controller rebuilds that file at start-up |
+| 2 | librdkafka 2.0.2 ended with a fatal sequence error, after 60 faults | After a leader change it sent a batch ahead of one that it was retrying, and counted the earlier one as acknowledged (its issue 4438, fixed in 2.3). Kafka's answer would be the same, but Tidelog changes leaders far more often, and Debian 12 ships that version | On a partition that has moved, a connection's first sequence gap gets a retriable error. `SequenceGapTest` |
+| 3 | `ABORTED_READ` in runs of 151 and 401 faults; in the second also two committed records missing | A broker whose volume fails hands off at its confirmed end. That undid unconfirmed transaction markers in the transaction index, but not their epochs in the producer table. The next owner dropped the repeated marker as a duplicate, and took the still open transaction for the producer's next one, which it therefore never added at the coordinator. The records shared the outcome of a later transaction | Truncation restores the producer's entry. `MarkerTruncationTest` |
+| 4 | `WRONG_COMPACTION`, after 12 faults on 2 cores; none of them was needed | A read from objects added the aborted transactions that the owner keeps for its hot cache. Once key compaction had removed such a marker, a `read_committed` consumer never saw the abort end, and skipped that producer's committed records | Uploaded offsets take aborted transactions only from the objects. `CompactedAbortMarkerTest` |
+
+Bug 3 was found by counting offsets: between two of another producer's transactions there was room for only one marker.
+A first guess for bug 2, that the broker had lost producer state, was wrong: the client's message put the earlier batch's
+failure 6 ms before, less than its retry backoff, so that batch could not have been resent yet.
+
+## One change of the test
+
+A broker whose clock was 3 days behind rejected records with `INVALID_TIMESTAMP`, which the checker reported as
+`CLIENT_ERROR`. That is Kafka 4's default `message.timestamp.after.max.ms` of one hour, and nothing acknowledged is lost.
+Removing that default would let one device with a wrong clock block a partition's retention, which is the likelier
+fault. So the checker's topics turn the limit off; every check and every clock jump stayed. The listener's author
+reviewed the change.
