@@ -22,10 +22,10 @@ public record PortLayout(int basePort) {
     }
   }
 
-  /** Returns how many nodes of {@code role} have ports. */
+  /** Returns how many nodes of {@code role} a local cluster can have. */
   public static int getMaxNodeCount(Role role) {
     return switch (role) {
-      case CONTROLLER -> 7;
+      case CONTROLLER -> 3;
       case VOLUME_SERVICE, OBJECT_SERVICE -> 8;
       case BROKER -> 225;
     };

@@ -68,12 +68,12 @@ export function drawLineChart(container, {samples, timeMs}, series, {format, mea
 }
 
 /** Draws each ownership change as a bar from its start to its end, in the row of its type. */
-export function drawTimeline(container, {events: allEvents, timeMs}) {
+export function drawTimeline(container, {events: allEvents, samples, timeMs}) {
   const events = allEvents.filter(event => event.startTimeMs + event.durationMs > timeMs - MAX_TIMELINE_WINDOW_MS);
   const [left, right, rowHeight, minBarWidth, labelWidth] = [74, container.clientWidth, 37, 4, 50];
   const types = Object.keys(EVENT_LABELS);
   const bottom = types.length * rowHeight;
-  const firstTimeMs = Math.min(...events.map(event => event.startTimeMs), timeMs);
+  const firstTimeMs = Math.min(...events.map(event => event.startTimeMs), samples[0]?.timeMs ?? timeMs);
   const {toX, labels} = createTimeAxis(firstTimeMs, timeMs, left, right, bottom + AXIS_HEIGHT - 2, 4);
   const rows = types.flatMap((type, index) => {
     const y = (index + 0.5) * rowHeight;

@@ -16,12 +16,12 @@ import org.junit.jupiter.api.Test;
 
 class RollingRestartTest {
   @Test
-  void failsNoSendWhileEveryControllerAndBrokerRestarts() {
+  void failsNoSendWhileEveryNodeRestarts() {
     try (TestCluster testCluster = TestCluster.start(3, 3, Map.of())) {
       LocalCluster cluster = testCluster.getCluster();
       var topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 24);
       try (var _ = topic.startLoad(Duration.ofMillis(1))) {
-        for (Role role : List.of(Role.CONTROLLER, Role.BROKER)) {
+        for (Role role : Role.values()) {
           List<Long> previousPids = listPids(cluster, role);
           runCommand(0, "restart", role, "--all", "--dir", testCluster.getDirectory());
           assertTrue(Collections.disjoint(previousPids, listPids(cluster, role)));
