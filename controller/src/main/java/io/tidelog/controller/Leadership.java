@@ -26,10 +26,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leadership implements AutoCloseable {
   private record PendingPoll(
-      UpdatePoll request, CompletableFuture<ClusterUpdate> response, Scheduler.Timer timer) {}
+      UpdatePoll request,
+      long startTimeNs,
+      CompletableFuture<ClusterUpdate> response,
+      Scheduler.Timer timer) {}
 
   /** An unchanged state is sent this often, so that a broker's version follows the controller's. */
   private static final long POLL_TIMEOUT_MS = 1000;
+
+  /**
+   * Times the broker count, the least time between two updates that only report other brokers'
+   * moves. Otherwise each of a resize's thousands of commits would be sent to every broker.
+   */
+  private static final long ROUTE_INTERVAL_PER_BROKER_NS = 1_000_000;
 
   private final Scheduler scheduler;
   private final ClusterState state;
@@ -38,6 +47,7 @@ public final class Leadership implements AutoCloseable {
   private final Map<Long, PendingPoll> pollsByNumber = new LinkedHashMap<>();
   private long nextPollNumber;
   private boolean pollCheckScheduled;
+  private boolean routeCheckScheduled;
 
   public Leadership(
       Scheduler scheduler,
@@ -82,7 +92,7 @@ public final class Leadership implements AutoCloseable {
               "The controller's version=%d is below minVersion=%d"
                   .formatted(state.getVersion(), poll.minVersion())));
     }
-    if (hasUpdate(poll)) {
+    if (isUpdateDue(poll, scheduler.getTimeNs())) {
       return CompletableFuture.completedFuture(
           state.getUpdate(poll.brokerId(), poll.knownVersion()));
     }
@@ -91,7 +101,10 @@ public final class Leadership implements AutoCloseable {
     pollsByNumber.put(
         number,
         new PendingPoll(
-            poll, response, scheduler.scheduleMs(POLL_TIMEOUT_MS, () -> answerPoll(number))));
+            poll,
+            scheduler.getTimeNs(),
+            response,
+            scheduler.scheduleMs(POLL_TIMEOUT_MS, () -> answerPoll(number))));
     return response;
   }
 
@@ -110,14 +123,32 @@ public final class Leadership implements AutoCloseable {
     }
   }
 
-  private boolean hasUpdate(UpdatePoll poll) {
-    return poll.knownVersion() == 0 || state.hasUpdate(poll.brokerId(), poll.knownVersion());
+  /** Schedules another check if there is an update that is not due yet. */
+  private boolean isUpdateDue(UpdatePoll poll, long startTimeNs) {
+    if (poll.knownVersion() == 0 || state.hasUrgentUpdate(poll.brokerId(), poll.knownVersion())) {
+      return true;
+    }
+    if (!state.hasUpdate(poll.brokerId(), poll.knownVersion())) {
+      return false;
+    }
+    long intervalNs = state.getFleet().getBrokers().size() * ROUTE_INTERVAL_PER_BROKER_NS;
+    boolean due = scheduler.getTimeNs() - startTimeNs >= intervalNs;
+    if (!due && !routeCheckScheduled) {
+      routeCheckScheduled = true;
+      scheduler.schedule(
+          intervalNs / 4,
+          () -> {
+            routeCheckScheduled = false;
+            answerPolls();
+          });
+    }
+    return due;
   }
 
   private void answerPolls() {
     pollCheckScheduled = false;
     pollsByNumber.entrySet().stream()
-        .filter(entry -> hasUpdate(entry.getValue().request()))
+        .filter(entry -> isUpdateDue(entry.getValue().request(), entry.getValue().startTimeNs()))
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::answerPoll);

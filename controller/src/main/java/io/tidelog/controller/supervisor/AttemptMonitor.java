@@ -27,6 +27,12 @@ final class AttemptMonitor {
   /** How long after an abort its target is avoided. */
   private static final long TARGET_BACKOFF_MS = 2_000;
 
+  /** How long a takeover avoids it, unless it accepts another handoff. One attempt takes 3 s. */
+  private static final long TAKEOVER_BACKOFF_MS = 30_000;
+
+  /** How long a takeover's attempts keep planned moves from competing for their targets. */
+  private static final long TAKEOVER_PRIORITY_MS = 3_000;
+
   /** How long after an abort its source begins no planned move, so that pauses do not add up. */
   private static final long SOURCE_BACKOFF_MS = 1_000;
 
@@ -46,6 +52,7 @@ final class AttemptMonitor {
   private final LeaderContext context;
   private final EventLog events;
   private final Map<Long, Batch> batchesBySourceWalEpoch = new TreeMap<>();
+  private final Map<Long, Long> takeoverBackoffEndMs = new HashMap<>();
   private final Map<Long, Long> targetBackoffEndMs = new HashMap<>();
   private final Map<Long, Long> sourceBackoffEndMs = new HashMap<>();
 
@@ -84,6 +91,22 @@ final class AttemptMonitor {
     return targetBackoffEndMs.containsKey(walEpoch);
   }
 
+  boolean hasTargetFailedRecently(long walEpoch) {
+    return takeoverBackoffEndMs.containsKey(walEpoch);
+  }
+
+  /** Returns whether the partitions of a WAL without a writer have just begun to move. */
+  boolean hasRecentTakeover() {
+    return batchesBySourceWalEpoch.entrySet().stream()
+        .anyMatch(
+            entry -> {
+              Wal source = context.getFleet().findWal(entry.getKey());
+              return source != null
+                  && !source.isWritable()
+                  && context.getTimeMs() - entry.getValue().startTimeMs < TAKEOVER_PRIORITY_MS;
+            });
+  }
+
   boolean isSourceBackedOff(long walEpoch) {
     return sourceBackoffEndMs.containsKey(walEpoch);
   }
@@ -91,6 +114,7 @@ final class AttemptMonitor {
   void reconcile() {
     long nowMs = context.getTimeMs();
     targetBackoffEndMs.values().removeIf(endMs -> endMs <= nowMs);
+    takeoverBackoffEndMs.values().removeIf(endMs -> endMs <= nowMs);
     sourceBackoffEndMs.values().removeIf(endMs -> endMs <= nowMs);
     batchesBySourceWalEpoch.forEach((walEpoch, batch) -> reconcileBatch(walEpoch, batch, nowMs));
     batchesBySourceWalEpoch.values().removeIf(batch -> batch.attempts.isEmpty());
@@ -124,12 +148,14 @@ final class AttemptMonitor {
         remaining.add(pending);
       } else if (partition.leaderEpoch() >= pending.attempt().leaderEpoch()) {
         batch.committedCount++;
+        takeoverBackoffEndMs.remove(pending.attempt().targetWalEpoch());
         batch.progressTimeMs = nowMs;
         context.metrics.committedHandoffs.inc();
       } else {
         abortedCount++;
         if (!holderChanged) {
           targetBackoffEndMs.put(pending.attempt().targetWalEpoch(), nowMs + TARGET_BACKOFF_MS);
+          takeoverBackoffEndMs.put(pending.attempt().targetWalEpoch(), nowMs + TAKEOVER_BACKOFF_MS);
         }
       }
     }

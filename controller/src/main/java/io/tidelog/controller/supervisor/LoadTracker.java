@@ -16,6 +16,9 @@ final class LoadTracker {
   /** The weight of a new sample; brokers report once a second. */
   private static final double SMOOTHING_FACTOR = 0.1;
 
+  /** A report covers the last complete window of 2 s, so a new owner's first ones are too low. */
+  private static final int PARTIAL_REPORT_COUNT = 4;
+
   /** Traffic below this mean per broker is mostly noise, and weighs proportionally less. */
   private static final Load MIN_UNIT = new Load(200_000, 600_000, 200, 1);
 
@@ -23,6 +26,7 @@ final class LoadTracker {
     Load load = Load.IDLE_PARTITION;
     int sampleCount;
     long walEpoch;
+    int ownerReportCount;
   }
 
   /** The last report of a registration, with its rates summed and not smoothed. */
@@ -119,8 +123,13 @@ final class LoadTracker {
     Load total = Load.ZERO;
     for (long partitionId : context.getPartitions().getOwnedIds(walEpoch)) {
       Estimate estimate = estimates.computeIfAbsent(partitionId, _ -> new Estimate());
-      // An owner's first report covers only a part of the interval.
-      if (estimate.walEpoch == walEpoch) {
+      if (estimate.walEpoch != walEpoch) {
+        estimate.walEpoch = walEpoch;
+        estimate.ownerReportCount = 0;
+      }
+      if (estimate.ownerReportCount < PARTIAL_REPORT_COUNT) {
+        estimate.ownerReportCount++;
+      } else {
         estimate.sampleCount = Math.min(estimate.sampleCount + 1, 1000);
         double weight = Math.max(SMOOTHING_FACTOR, 1.0 / estimate.sampleCount);
         estimate.load =
@@ -130,7 +139,6 @@ final class LoadTracker {
                     .subtract(estimate.load)
                     .multiply(weight));
       }
-      estimate.walEpoch = walEpoch;
       total = total.add(estimate.load);
     }
     loadsByWalEpoch.put(walEpoch, total);

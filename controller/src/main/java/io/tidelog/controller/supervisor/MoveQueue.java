@@ -72,7 +72,7 @@ final class MoveQueue {
   }
 
   void dispatchMoves() {
-    if (context.isPending(this)) {
+    if (context.isPending(this) || attempts.hasRecentTakeover()) {
       return;
     }
     var round = new Round();

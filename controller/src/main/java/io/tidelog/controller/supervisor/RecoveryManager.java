@@ -19,6 +19,9 @@ final class RecoveryManager {
   /** Doubles with each replacement, so that a recovery that is merely slow completes. */
   private static final long INITIAL_TIMEOUT_MS = 3_000;
 
+  /** Covers several attempts: when one fails, the cause is usually its target. */
+  private static final long HANDOFF_TIMEOUT_MS = 12_000;
+
   /** Also the timeout of the upload, which an outage of the object store stops on any broker. */
   private static final long MAX_TIMEOUT_MS = 120_000;
 
@@ -74,9 +77,13 @@ final class RecoveryManager {
       recovery.progress = progress;
       recovery.progressTimeMs = context.getTimeMs();
     }
-    boolean onlyUploads = progress.ownedCount() == 0 && wal.endPosition() != Wal.UNKNOWN_END;
-    return context.getTimeMs() - recovery.progressTimeMs
-        > (onlyUploads ? MAX_TIMEOUT_MS : recovery.timeoutMs);
+    long timeoutMs =
+        wal.awaitsRecovery()
+            ? recovery.timeoutMs
+            : progress.ownedCount() > 0
+                ? Math.max(HANDOFF_TIMEOUT_MS, recovery.timeoutMs)
+                : MAX_TIMEOUT_MS;
+    return context.getTimeMs() - recovery.progressTimeMs > timeoutMs;
   }
 
   private void assignRecoverer(Wal wal, Recovery recovery) {

@@ -82,6 +82,7 @@ final class TakeoverPlanner {
     List<Predicate<Wal>> preferences =
         List.of(
             wal -> !attempts.isTargetBackedOff(wal.walEpoch()),
+            wal -> !attempts.hasTargetFailedRecently(wal.walEpoch()),
             wal -> fleet.isHolderInPhase(wal, Broker.Phase.ACTIVE));
     for (Predicate<Wal> preference : preferences) {
       List<Wal> preferred = targets.stream().filter(preference).toList();

@@ -31,6 +31,9 @@ final class SimulatedBroker {
   /** Whether it never completes a recovery or a handoff, although it sends heartbeats. */
   boolean stuck;
 
+  /** Whether its volume is too slow for it to be the target of a handoff. */
+  boolean storesNoState;
+
   private final SimulatedFleet fleet;
   private long brokerEpoch;
   private boolean registering;
@@ -132,7 +135,8 @@ final class SimulatedBroker {
     List<BrokerCommand.Handoff> handoffs = new ArrayList<>();
     for (Partition partition : fleet.getAttemptedPartitions(wal.walEpoch())) {
       Wal target = fleet.state.getFleet().findWal(partition.attempt().targetWalEpoch());
-      if (fleet.getBroker(target.holderBrokerId()).isReachable()) {
+      SimulatedBroker targetBroker = fleet.getBroker(target.holderBrokerId());
+      if (targetBroker.isReachable() && !targetBroker.storesNoState) {
         handoffs.add(
             new BrokerCommand.Handoff(
                 partition.partitionId(),

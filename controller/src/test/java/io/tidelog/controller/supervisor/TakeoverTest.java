@@ -139,6 +139,21 @@ class TakeoverTest {
   }
 
   @Test
+  void triesEachSlowTargetOnceAndKeepsRecoverer() {
+    fleet.getStandbyIds(VICTIM_ID).forEach(id -> fleet.getBroker(id).stuck = true);
+    int recovererId = killVictimAndGetRecovererId();
+    fleet.getRunningBrokers().forEach(broker -> broker.stuck = false);
+    fleet.getBroker(5).storesNoState = true;
+    fleet.getBroker(6).storesNoState = true;
+
+    assertTrue(fleet.runUntil(fleet::isAvailable) <= 4500);
+    assertEquals(recovererId, fleet.getHolderId(wal.walEpoch()));
+    fleet.scheduler.runFor(3000);
+    fleet.getBroker(4).killProcess();
+    assertTrue(fleet.runUntil(fleet::isAvailable) <= 200);
+  }
+
+  @Test
   void evacuatesRetiredWalAndAssignsNewOne() {
     fleet.submitCommand(new BrokerCommand.RetireWal(wal.walEpoch(), false));
 
@@ -175,7 +190,8 @@ class TakeoverTest {
     killVictimAndGetRecovererId();
     fleet.drainBrokers(List.of(6));
 
-    assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(6) == 0) <= 1000);
+    // Planned moves yield to each new recoverer for 3 s.
+    assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(6) == 0) <= 7000);
     assertFalse(fleet.isAvailable());
   }
 

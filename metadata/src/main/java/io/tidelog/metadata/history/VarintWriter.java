@@ -6,8 +6,16 @@ import java.util.Arrays;
 public final class VarintWriter {
   private static final int MAX_VARINT_SIZE_BYTES = 10;
 
-  private byte[] bytes = new byte[256];
+  private byte[] bytes;
   private int sizeBytes;
+
+  public VarintWriter() {
+    this(256);
+  }
+
+  public VarintWriter(int initialCapacityBytes) {
+    bytes = new byte[initialCapacityBytes];
+  }
 
   public void writeUnsigned(long value) {
     ensureCapacity(MAX_VARINT_SIZE_BYTES);

@@ -34,6 +34,7 @@ final class ChangeTracker {
   private final long[] sectionVersions = new long[Section.values().length];
   private long initialVersion;
   private long broadcastVersion;
+  private long routeVersion;
   private long version;
 
   long getVersion() {
@@ -75,7 +76,7 @@ final class ChangeTracker {
   /** Records a new partition or a new owner, which concerns every broker. */
   void recordRouteChange(long partitionId) {
     routedPartitionIds.recordChange(partitionId, version);
-    notifyAllBrokers();
+    routeVersion = version;
   }
 
   /** Records a change of a partition that concerns one broker, which may be NO_BROKER. */
@@ -87,7 +88,12 @@ final class ChangeTracker {
     }
   }
 
-  boolean hasChangeAfter(int brokerId, long knownVersion) {
+  boolean hasRouteChangeAfter(long knownVersion) {
+    return routeVersion > knownVersion;
+  }
+
+  /** Ignores the new owners of partitions in which the broker has no role. */
+  boolean hasUrgentChangeAfter(int brokerId, long knownVersion) {
     BrokerChanges changes = changesByBrokerId.get(brokerId);
     return broadcastVersion > knownVersion
         || (changes != null && changes.lastVersion > knownVersion);

@@ -94,7 +94,13 @@ public final class ClusterState {
 
   /** Returns, in O(1), whether a change after {@code knownVersion} concerns the broker. */
   public boolean hasUpdate(int brokerId, long knownVersion) {
-    return tables.changes.hasChangeAfter(brokerId, knownVersion);
+    return tables.changes.hasRouteChangeAfter(knownVersion)
+        || hasUrgentUpdate(brokerId, knownVersion);
+  }
+
+  /** Like {@link #hasUpdate}, but ignores the moves between other brokers. */
+  public boolean hasUrgentUpdate(int brokerId, long knownVersion) {
+    return tables.changes.hasUrgentChangeAfter(brokerId, knownVersion);
   }
 
   /**

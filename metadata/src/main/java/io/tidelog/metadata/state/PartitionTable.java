@@ -115,11 +115,10 @@ public final class PartitionTable {
     }
     if (previous == null || previous.partition().leaderEpoch() != partition.leaderEpoch()) {
       changes.recordRouteChange(partitionId);
-    } else {
-      notifyHolders(partitionId, oldKeys);
-      if (attempt != null) {
-        notifyHolders(partitionId, newKeys);
-      }
+    }
+    notifyHolders(partitionId, oldKeys);
+    if (attempt != null) {
+      notifyHolders(partitionId, newKeys);
     }
   }
 

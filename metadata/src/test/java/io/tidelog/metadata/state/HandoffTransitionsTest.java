@@ -136,6 +136,22 @@ class HandoffTransitionsTest {
     assertEquals(List.of(), view.findPartition(partitionId).tails());
   }
 
+  @Test
+  void marksCommitAsUrgentOnlyForSourceAndTarget() {
+    fixture.startBroker(2);
+    fixture.beginHandoff(partitionId, target);
+    long knownVersion = fixture.state.getVersion();
+    fixture.applyCommand(fixture.createCommit(partitionId, 0));
+
+    assertEquals(
+        List.of(true, true, false, true),
+        List.of(
+            fixture.state.hasUrgentUpdate(0, knownVersion),
+            fixture.state.hasUrgentUpdate(1, knownVersion),
+            fixture.state.hasUrgentUpdate(2, knownVersion),
+            fixture.state.hasUpdate(2, knownVersion)));
+  }
+
   private List<Tail> getTails() {
     return fixture.getPartition(partitionId).tails();
   }

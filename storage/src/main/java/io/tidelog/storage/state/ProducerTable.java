@@ -1,9 +1,9 @@
 package io.tidelog.storage.state;
 
+import io.tidelog.metadata.history.VarintReader;
+import io.tidelog.metadata.history.VarintWriter;
 import io.tidelog.storage.api.AppendResult;
 import io.tidelog.storage.api.ProducerDescription;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The epoch and the last five batches of each producer of one partition, as fixed-size entries in
- * one int array: no object per producer, and a snapshot is one copy.
+ * one int array: no object per producer.
  *
  * <p>Time is the seconds for which the partition has had an owner, so a wrong clock expires
  * nothing.
  */
 final class ProducerTable {
-  /** The stored form. */
-  record Snapshot(int timeSeconds, long maxExpiredProducerId, byte[] entries) {}
+  /**
+   * The stored form. A takeover reads, sends and writes it for every partition, so each entry is
+   * varints: ids and offsets as differences, and only the batches that exist.
+   */
+  record Snapshot(int timeSeconds, long maxExpiredProducerId, int entryCount, byte[] entries) {}
 
   static final int NO_ENTRY = -1;
 
@@ -57,24 +60,24 @@ final class ProducerTable {
     var table = new ProducerTable();
     table.timeSeconds = snapshot.timeSeconds();
     table.maxExpiredProducerId = snapshot.maxExpiredProducerId();
-    table.entryCount = snapshot.entries().length / Integer.BYTES / ENTRY_LENGTH;
+    table.entryCount = snapshot.entryCount();
     table.entries = new int[table.entryCount * ENTRY_LENGTH];
-    ByteBuffer.wrap(snapshot.entries())
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asIntBuffer()
-        .get(table.entries);
+    var reader = new VarintReader(snapshot.entries());
+    for (int entry = 0; entry < table.entries.length; entry += ENTRY_LENGTH) {
+      table.decodeEntry(entry, reader);
+    }
     return table;
   }
 
   Snapshot toSnapshot() {
-    var bytes = new byte[getSizeBytes()];
-    ByteBuffer.wrap(bytes)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asIntBuffer()
-        .put(entries, 0, entryCount * ENTRY_LENGTH);
-    return new Snapshot(timeSeconds, maxExpiredProducerId, bytes);
+    var writer = new VarintWriter(getSizeBytes() / 3);
+    for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
+      encodeEntry(entry, writer);
+    }
+    return new Snapshot(timeSeconds, maxExpiredProducerId, entryCount, writer.toByteArray());
   }
 
+  /** Returns the size in memory. A snapshot usually takes an eighth to a third of it. */
   int getSizeBytes() {
     return entryCount * ENTRY_LENGTH * Integer.BYTES;
   }
@@ -251,6 +254,50 @@ final class ProducerTable {
               getTransactionStartOffset.applyAsLong(producerId)));
     }
     return descriptions;
+  }
+
+  private void encodeEntry(int entry, VarintWriter writer) {
+    writer.writeSigned(getLong(entry + PRODUCER_ID) - getPreviousValue(entry, PRODUCER_ID));
+    writer.writeSigned(entries[entry + EPOCH_AND_FLAGS]);
+    writer.writeSigned(entries[entry + LAST_SEQUENCE]);
+    writer.writeSigned(getIdleSeconds(entry));
+    writer.writeSigned(entries[entry + COORDINATOR_EPOCH]);
+    long previousOffset = getPreviousValue(entry, BATCHES);
+    for (int batch = entry + BATCHES; batch < entry + ENTRY_LENGTH; batch += BATCH_LENGTH) {
+      int offsetCount = entries[batch + BATCH_OFFSET_COUNT];
+      writer.writeSigned(offsetCount);
+      if (offsetCount == 0) {
+        return;
+      }
+      writer.writeSigned(getLong(batch) - previousOffset);
+      previousOffset = getLong(batch);
+    }
+  }
+
+  private void decodeEntry(int entry, VarintReader reader) {
+    setLong(entry + PRODUCER_ID, reader.readSigned() + getPreviousValue(entry, PRODUCER_ID));
+    entries[entry + EPOCH_AND_FLAGS] = (int) reader.readSigned();
+    entries[entry + LAST_SEQUENCE] = (int) reader.readSigned();
+    entries[entry + UPDATE_TIME] = timeSeconds - (int) reader.readSigned();
+    entries[entry + COORDINATOR_EPOCH] = (int) reader.readSigned();
+    long offset = getPreviousValue(entry, BATCHES);
+    for (int batch = entry + BATCHES; batch < entry + ENTRY_LENGTH; batch += BATCH_LENGTH) {
+      int offsetCount = (int) reader.readSigned();
+      if (offsetCount == 0) {
+        return;
+      }
+      offset += reader.readSigned();
+      setLong(batch, offset);
+      entries[batch + BATCH_OFFSET_COUNT] = offsetCount;
+    }
+  }
+
+  /** Returns a long field of the preceding entry, or 0 unless that entry has a batch. */
+  private long getPreviousValue(int entry, int field) {
+    int previous = entry - ENTRY_LENGTH;
+    return previous < 0 || entries[previous + BATCHES + BATCH_OFFSET_COUNT] == 0
+        ? 0
+        : getLong(previous + field);
   }
 
   private int updateEntry(long producerId, short epoch) {
