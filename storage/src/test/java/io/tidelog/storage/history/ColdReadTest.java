@@ -164,6 +164,25 @@ class ColdReadTest {
   }
 
   @Test
+  void countsTheOverheadOfTinyExtentsAgainstTheColdCache() {
+    var tiny =
+        new HistoryFixture(
+            1, 1, Map.of("history.extent.bytes", "256", "history.index.page.extent.count", "256"));
+    PartitionModel model = tiny.createPartition(Map.of());
+    tiny.appendBatches(model, 3000, 100);
+    tiny.flush();
+    tiny.verifyPartition(model);
+    long readCount = HistoryFixture.getCounter(tiny.members.getFirst(), "object_requests", "read");
+
+    // The batches have half the cache's size, and twice its size with their overhead.
+    tiny.scheduler.await(tiny.startRead(tiny.members.getFirst(), model, 0, 1)).batches().release();
+
+    assertEquals(
+        readCount + 1,
+        HistoryFixture.getCounter(tiny.members.getFirst(), "object_requests", "read"));
+  }
+
+  @Test
   void servesABatchThatExceedsTheCache() {
     fixture.appendBatches(model, 3, 2 << 20);
     fixture.flush();

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -48,6 +49,7 @@ final class FakeController implements ControllerClient, HistoryHost {
   private final Map<Integer, Broker> brokers = new TreeMap<>();
   private final Map<Long, Wal> wals = new TreeMap<>();
   private HistoryState state = new HistoryState(this, HistorySnapshot.EMPTY);
+  private Consumer<Command> commandListener = _ -> {};
   private long lastEpoch;
   private long version;
   private double faultProbability;
@@ -62,6 +64,10 @@ final class FakeController implements ControllerClient, HistoryHost {
   /** Sets how often a command is delayed, repeated later, or followed by a snapshot restore. */
   void setFaultProbability(double probability) {
     faultProbability = probability;
+  }
+
+  void setCommandListener(Consumer<Command> listener) {
+    commandListener = listener;
   }
 
   int getMaxCommandSizeBytes() {
@@ -140,6 +146,7 @@ final class FakeController implements ControllerClient, HistoryHost {
 
   @Override
   public CompletableFuture<CommandResult> submit(Command command) {
+    commandListener.accept(command);
     byte[] encoded = COMMANDS.encode(command);
     maxCommandSizeBytes = Math.max(maxCommandSizeBytes, encoded.length);
     if (drawFault()) {

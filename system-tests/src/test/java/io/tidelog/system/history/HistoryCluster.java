@@ -210,6 +210,10 @@ final class HistoryCluster implements AutoCloseable {
   /** Uploads the partition and moves it, so that its owner has none of it in the hot cache. */
   void evictFromHotCache(TopicPartition partition) {
     waitForUpload(partition);
+    moveToOtherBroker(partition);
+  }
+
+  void moveToOtherBroker(TopicPartition partition) {
     clusterAdmin.movePartition(
         partition.topic(),
         partition.partition(),

@@ -8,9 +8,12 @@ import io.tidelog.cli.local.LocalNode;
 import io.tidelog.emulator.object.ObjectFault;
 import io.tidelog.emulator.object.ObjectServiceAdmin;
 import io.tidelog.system.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -89,6 +92,32 @@ final class ObjectStoreFaultTest {
     sender.join();
     history.evictFromHotCache(partition);
     assertRecords(0, recordCount, history.readRecords(partition, 0));
+  }
+
+  @Test
+  void movesAndAppendsToAPartitionWhoseColdReadGetsNoResponse() {
+    TopicPartition partition = history.createTopic("stalled-read", Map.of());
+    history.produceRecords(partition, 0, 100, timeMs);
+    history.evictFromHotCache(partition);
+    setFaultProbabilities(1, ObjectFault.TIMEOUT);
+    long missCount = history.sumMetric("tidelog_history_cache_lookups_total", "result=\"miss\"");
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+
+    try (var consumer = history.createConsumer(partition, 0)) {
+      HistoryCluster.pollUntil(
+          consumer,
+          records,
+          () ->
+              history.sumMetric("tidelog_history_cache_lookups_total", "result=\"miss\"")
+                  > missCount);
+      history.moveToOtherBroker(partition);
+      history.produceRecords(partition, 100, 200, timeMs);
+      assertEquals(List.of(), records);
+
+      clearFaults();
+      HistoryCluster.pollUntil(consumer, records, () -> records.size() >= 200);
+    }
+    assertRecords(0, 200, records);
   }
 
   @Test
