@@ -44,6 +44,9 @@ final class Checkpointer {
   private long rotationStartPosition;
   private long rotationBytes;
 
+  /** The size of the snapshots from handoffs since the last rotation began. */
+  private long receivedBytes;
+
   Checkpointer(
       LogContext context,
       TailTable tails,
@@ -88,6 +91,7 @@ final class Checkpointer {
       startRotation();
       return false;
     }
+    receivedBytes += sizeBytes;
     for (int index = 0; index < snapshots.size(); index++) {
       writer.queueRecord(
           StateRecord.CODEC.encode(snapshots.get(index)),
@@ -129,7 +133,12 @@ final class Checkpointer {
     if (rotating || writer.getUsedBytes() <= rotationBytes) {
       return;
     }
-    long stateBytes = Math.max(rotationBytes, tails.sumOverTails(WalTail::getSnapshotSizeBytes));
+    // The tails know only their size in memory, which is several times their encoded size.
+    long stateBytes =
+        Math.max(
+            rotationBytes,
+            Math.min(
+                rotationBytes + receivedBytes, tails.sumOverTails(WalTail::getSnapshotSizeBytes)));
     long intervalBytes =
         Math.min(Math.max(MIN_ROTATION_INTERVAL_BYTES, stateBytes / 2), ringSizeBytes / 8);
     if (writer.getUsedBytes() > stateBytes + intervalBytes
@@ -142,6 +151,7 @@ final class Checkpointer {
     if (!rotating) {
       rotating = true;
       rotationBytes = 0;
+      receivedBytes = 0;
       rotationQueue.addAll(tails.getAllTails());
       queueDescriptors(position -> rotationStartPosition = position, this::continueRotation);
     }

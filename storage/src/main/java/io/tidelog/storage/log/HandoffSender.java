@@ -185,7 +185,7 @@ final class HandoffSender {
         abandoned.size(),
         wal.walEpoch(),
         targetWalEpoch,
-        reason);
+        reason.toString());
     context.countEvent(LogEvent.HANDOFF_ABANDONED);
     abandoned.stream()
         .map(Move::toHandoff)
