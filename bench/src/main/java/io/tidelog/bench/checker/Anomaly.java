@@ -38,6 +38,8 @@ public enum Anomaly {
   WRONG_START_OFFSET,
   /** Key compaction removed a key's last record, or left an older one after its tombstone. */
   WRONG_COMPACTION,
+  /** The index names an object that is missing or corrupt, or counts its references wrongly. */
+  CORRUPT_HISTORY,
   /** Moving the partitions transferred a large part of their records. */
   COPIED_HISTORY,
   /** A send took over 5 seconds or failed, with moves but no fault. */

@@ -9,6 +9,7 @@ import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.faults.Disruption.ActiveFault;
+import io.tidelog.cli.local.JavaCommand;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.IOException;
@@ -122,7 +123,9 @@ final class FaultTest {
       workload.finishRun();
       if (recovered) {
         measureIdleMove();
+        verifyObjects();
       }
+      monitor.reportLoggedHalts();
     }
     return history;
   }
@@ -132,6 +135,22 @@ final class FaultTest {
       new IdleMove(cluster, history).moveAllPartitions();
     } catch (OperationException e) {
       history.addFailure(Anomaly.NO_PROGRESS, e + "; " + describeCluster());
+    }
+  }
+
+  private void verifyObjects() {
+    List<String> command =
+        JavaCommand.create(
+            JavaCommand.SHORT_RUN_OPTIONS,
+            "history",
+            "verify",
+            "--read-data",
+            "--dir",
+            cluster.getDirectory().toString());
+    try {
+      output.print(Sandbox.runCommand(command.toArray()));
+    } catch (OperationException e) {
+      history.addFailure(Anomaly.CORRUPT_HISTORY, String.valueOf(e.getMessage()));
     }
   }
 

@@ -5,6 +5,9 @@ import io.tidelog.bench.checker.ClientHistory;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +44,21 @@ final class NodeMonitor {
   /** Returns the number of completed drains. */
   synchronized int getRetirementCount() {
     return retirementCount;
+  }
+
+  /** Reports the halts that a fault hid, because it was about to stop the node anyway. */
+  void reportLoggedHalts() throws IOException {
+    for (LocalNode node : nodes) {
+      List<String> lines = Files.readAllLines(node.getLogFile(), StandardCharsets.ISO_8859_1);
+      for (int index = 0; index + 1 < lines.size(); index++) {
+        // Ratis stops by design when its disk is full.
+        if (lines.get(index).contains("Halting after")
+            && !lines.get(index + 1).contains("Ratis has stopped")) {
+          history.addFailure(
+              Anomaly.NODE_CRASH, node + ": " + lines.get(index) + ": " + lines.get(index + 1));
+        }
+      }
+    }
   }
 
   synchronized void restartExitedNodes() {

@@ -34,10 +34,12 @@ final class SandboxCluster {
   private static final int VOLUME_SERVICE_COUNT = 2;
 
   private final VirtualNetwork network = new VirtualNetwork();
+  private final Path directory;
   private final LocalCluster cluster;
   private final List<LocalNode> nodes;
 
   SandboxCluster(Path directory, Map<String, String> overrides) throws IOException {
+    this.directory = directory;
     // libfaketime leaves shared memory behind when its process is killed.
     Sandbox.mountMemoryFileSystem(Path.of("/dev/shm"));
     cluster =
@@ -58,6 +60,10 @@ final class SandboxCluster {
     cluster.setOverride(
         "object.endpoints",
         "http://" + joinAddresses(Role.OBJECT_SERVICE, ObjectServiceSettings.PORT));
+  }
+
+  Path getDirectory() {
+    return directory;
   }
 
   LocalCluster getCluster() {
