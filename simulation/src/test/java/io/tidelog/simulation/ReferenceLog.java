@@ -2,7 +2,6 @@ package io.tidelog.simulation;
 
 import static io.tidelog.simulation.Violation.checkInvariant;
 
-import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
@@ -11,7 +10,6 @@ import io.tidelog.storage.api.LeaderPartition;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -66,10 +64,6 @@ final class ReferenceLog {
 
   ReferenceState getState() {
     return state;
-  }
-
-  List<AbortedTransaction> getAbortedTransactions() {
-    return state.getAbortedTransactions();
   }
 
   /** Returns the final batches from the one that contains {@code offset}. */

@@ -16,7 +16,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** What the final batches of a partition imply. Shares no code with PartitionState. */
 final class ReferenceState {
-  private record Producer(short epoch, int lastSequence) {}
+  private record Producer(short epoch, int lastSequence, boolean transactional) {}
 
   private final boolean internal;
   private final Map<Long, Producer> producersById = new TreeMap<>();
@@ -28,8 +28,13 @@ final class ReferenceState {
     this.internal = internal;
   }
 
-  List<AbortedTransaction> getAbortedTransactions() {
-    return abortedTransactions;
+  boolean isAborted(RecordBatch batch) {
+    return abortedTransactions.stream()
+        .anyMatch(
+            aborted ->
+                aborted.producerId() == batch.producerId()
+                    && aborted.firstOffset() <= batch.baseOffset()
+                    && batch.baseOffset() < aborted.markerOffset());
   }
 
   long getLastStableOffset(long endOffset) {
@@ -60,7 +65,7 @@ final class ReferenceState {
       return;
     }
     Producer previous =
-        producersById.getOrDefault(batch.producerId(), new Producer((short) -1, -1));
+        producersById.getOrDefault(batch.producerId(), new Producer((short) -1, -1, false));
     int lastSequence = previous.epoch() == batch.producerEpoch() ? previous.lastSequence() : -1;
     checkInvariant(
         batch.producerEpoch() >= previous.epoch()
@@ -72,7 +77,9 @@ final class ReferenceState {
     producersById.put(
         batch.producerId(),
         new Producer(
-            batch.producerEpoch(), batch.isControlBatch() ? lastSequence : batch.lastSequence()));
+            batch.producerEpoch(),
+            batch.isControlBatch() ? lastSequence : batch.lastSequence(),
+            batch.isTransactional()));
     if (batch.isControlBatch()) {
       Long firstOffset = transactionOffsetsByProducerId.remove(batch.producerId());
       boolean aborted =
@@ -95,13 +102,12 @@ final class ReferenceState {
     producersById.forEach(
         (producerId, expected) -> {
           ProducerDescription actual = actualById.get(producerId);
-          // An unconfirmed batch that was undone leaves its higher epoch behind.
+          // An undone batch of an idempotent producer leaves its higher epoch behind.
           checkInvariant(
               actual != null
-                  && actual.producerEpoch() >= expected.epoch()
-                  && (internal
-                      || actual.producerEpoch() > expected.epoch()
-                      || actual.lastSequence() == expected.lastSequence())
+                  && (actual.producerEpoch() == expected.epoch()
+                      ? internal || actual.lastSequence() == expected.lastSequence()
+                      : actual.producerEpoch() > expected.epoch() && !expected.transactional())
                   && actual.transactionStartOffset()
                       == transactionOffsetsByProducerId.getOrDefault(producerId, -1L),
               "state transfer",

@@ -7,10 +7,15 @@ import io.netty.buffer.Unpooled;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.ReadResult;
+import io.tidelog.storage.api.RecordBatches;
 import io.tidelog.storage.api.TimestampedOffset;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -281,39 +286,34 @@ final class SimulatedReader {
         && (first.hasValue() ? first.value().equals(second.value()) : !second.hasValue());
   }
 
-  /** A read_committed consumer needs every aborted transaction of which it receives a record. */
+  /** Filters as a read_committed consumer does, which must drop exactly the aborted batches. */
   private void checkAbortedTransactions(
       long offset, long stableOffset, ReadResult result, List<RecordBatch> batches) {
-    List<AbortedTransaction> all = reference.getAbortedTransactions();
-    for (AbortedTransaction aborted : all) {
-      long startOffset =
-          Math.max(aborted.firstOffset(), Math.max(offset, reference.getLogStartOffset()));
-      long endOffset = Math.min(aborted.markerOffset(), stableOffset);
-      checkInvariant(
-          startOffset >= endOffset
-              || result.abortedTransactions().contains(aborted)
-              || batches.stream()
-                  .noneMatch(
-                      batch ->
-                          batch.producerId() == aborted.producerId()
-                              && batch.countOrNull() > 0
-                              && batch.lastOffset() >= startOffset
-                              && batch.baseOffset() < endOffset),
-          "aborted transactions",
-          "%s omitted %s for offset=%d in %s",
-          reference,
-          aborted,
-          offset,
-          result);
-    }
-    // An abort marker that is not yet confirmed concerns only offsets from stableOffset.
-    for (AbortedTransaction aborted : result.abortedTransactions()) {
-      checkInvariant(
-          aborted.firstOffset() >= stableOffset || offset >= stableOffset || all.contains(aborted),
-          "aborted transactions",
-          "%s reported %s, which was not aborted",
-          reference,
-          aborted);
+    var listed = new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+    listed.addAll(result.abortedTransactions());
+    Set<Long> abortedProducerIds = new HashSet<>();
+    for (RecordBatch batch : batches) {
+      while (!listed.isEmpty() && listed.peek().firstOffset() <= batch.lastOffset()) {
+        abortedProducerIds.add(listed.remove().producerId());
+      }
+      if (batch.lastOffset() >= stableOffset || batch.countOrNull() == 0) {
+        continue;
+      }
+      if (batch.isControlBatch()) {
+        if (RecordBatches.isAbortMarker(batch)) {
+          abortedProducerIds.remove(batch.producerId());
+        }
+      } else if (batch.isTransactional() && batch.lastOffset() >= reference.getLogStartOffset()) {
+        checkInvariant(
+            abortedProducerIds.contains(batch.producerId())
+                == reference.getState().isAborted(batch),
+            "aborted transactions",
+            "%s listed %s for offset=%d, which is wrong for %s",
+            reference,
+            result.abortedTransactions(),
+            offset,
+            batch);
+      }
     }
   }
 
