@@ -10,9 +10,11 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
 import java.util.ArrayList;
@@ -55,6 +57,7 @@ final class SimulatedCluster {
     operator = new SimulatedControllerClient(this, clientProcess);
     controller = new SimulatedController(this);
     controller.addCommandListener(this::updateReferences);
+    controller.addCommandListener(this::checkCommitEpoch);
     controller.electLeader();
     for (int brokerId = 0; brokerId < configuration.brokerCount(); brokerId++) {
       brokers.add(new SimulatedBroker(this, brokerId));
@@ -181,6 +184,28 @@ final class SimulatedCluster {
       }
       scheduler.runFor(20);
     }
+  }
+
+  private void checkCommitEpoch(Command command) {
+    switch (command) {
+      case HistoryCommand.CommitFlush commit ->
+          checkHolder(commit.walEpoch(), commit.holderEpoch());
+      case BrokerCommand.CommitWalEnd commit ->
+          checkHolder(commit.walEpoch(), commit.holderEpoch());
+      case BrokerCommand.CommitHandoffs commit ->
+          checkHolder(commit.sourceWalEpoch(), commit.holderEpoch());
+      default -> {}
+    }
+  }
+
+  private void checkHolder(long walEpoch, long holderEpoch) {
+    Wal wal = getState().getFleet().findWal(walEpoch);
+    Violation.checkInvariant(
+        wal != null && wal.holderEpoch() == holderEpoch,
+        "fencing",
+        "A commit of holderEpoch=%d was accepted for %s",
+        holderEpoch,
+        wal);
   }
 
   private void updateReferences(Command command) {

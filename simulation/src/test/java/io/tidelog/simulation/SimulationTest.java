@@ -21,8 +21,7 @@ class SimulationTest {
         .forEach(seed -> reachedPaths.addAll(runSeed(seed).getCounts().keySet()));
     Set<LogEvent> missedEvents = EnumSet.allOf(LogEvent.class);
     missedEvents.removeIf(event -> reachedPaths.contains("log." + event));
-    missedEvents.removeAll(
-        Set.of(LogEvent.WAL_CORRUPT, LogEvent.PRODUCERS_EVICTED, LogEvent.HANDOFF_REFUSED));
+    missedEvents.removeAll(Set.of(LogEvent.WAL_CORRUPT, LogEvent.PRODUCERS_EVICTED));
     assertEquals(Set.of(), missedEvents);
   }
 

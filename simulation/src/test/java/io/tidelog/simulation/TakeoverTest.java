@@ -5,10 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cloud.volume.service.FaultInjector;
+import io.tidelog.cloud.volume.service.VolumeFault;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.storage.log.LogEvent;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest {
@@ -119,6 +122,35 @@ class TakeoverTest {
               .await(writer.getLog().awaitTicket(writer.getLog().requestTicket())),
           "delayMs=" + delayMs);
     }
+  }
+
+  /** The flush's object is an orphan once its writer is fenced. */
+  @Test
+  void refusesADelayedFlushCommitWhoseObjectWasDeleted() {
+    var scenario =
+        new Scenario(
+            2,
+            1,
+            MIB,
+            Map.of("history.orphan.scan.interval.ms", "1000", "history.poll.interval.ms", "200"));
+    SimulatedCluster cluster = scenario.cluster;
+    String writerName = SimulatedBroker.getNodeName(0);
+    scenario.produceBytes(scenario.createProducer(100), 10_000, 1_000);
+    cluster.getNetwork().blockLink(writerName, SimulatedController.NODE_NAME);
+    cluster
+        .getVolumes()
+        .getFaults()
+        .setProbability(VolumeFault.READ_ERROR, FaultInjector.ALL_VOLUMES, 1);
+    BooleanSupplier hasLogObject =
+        () -> cluster.getObjects().getKeys().stream().anyMatch(key -> key.contains("/log/"));
+    scenario.runUntil(hasLogObject);
+    scenario.runUntil(() -> !hasLogObject.getAsBoolean());
+
+    cluster.getNetwork().unblockLink(writerName, SimulatedController.NODE_NAME);
+    cluster.getScheduler().runFor(100);
+    assertEquals(0, scenario.getPartition().tails().getFirst().startOffset());
+    cluster.getVolumes().getFaults().clearFaults();
+    FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
   }
 
   /** Returns the bytes read from the data ring until the partition takes appends again. */
