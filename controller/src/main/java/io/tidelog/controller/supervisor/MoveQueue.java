@@ -19,8 +19,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Begins planned moves in rounds. A partition is paused while its round runs, so each broker sends
- * and receives a bounded number at a time. Manual reassignments go first.
+ * Begins planned moves in rounds. Each broker sends and receives a bounded number at a time. Manual
+ * reassignments go first.
  */
 final class MoveQueue {
   private static final int MAX_COMMAND_MOVE_COUNT = 10_000;

@@ -57,10 +57,10 @@ public final class SupervisorSettings {
   public static final Setting<Integer> MOVES_PER_BROKER =
       Setting.ofInt(
           "balancer.moves.per.broker",
-          64,
+          256,
           1,
           10_000,
-          "The most planned moves in progress from one broker, and to one broker. More is faster, and lengthens each write pause.");
+          "The most planned moves in progress from one broker, and to one broker. More means fewer commits and fewer metadata refreshes by clients.");
   public static final Setting<Integer> AUTOSCALE_MIN_BROKERS =
       Setting.ofInt(
           "autoscale.min.brokers", 3, 1, 5_000, "The lower bound of the desired broker count.");

@@ -65,7 +65,7 @@ public final class BrokerLog implements Log {
     } else {
       update.partitions().forEach(partition -> reconcilePartition(partition.partitionId()));
     }
-    finishReconciliation(!update.partitions().isEmpty());
+    finishReconciliation();
     listeners.forEach(listener -> listener.onViewChanged(view));
   }
 
@@ -294,13 +294,10 @@ public final class BrokerLog implements Log {
     }
   }
 
-  private void finishReconciliation(boolean tailsChanged) {
+  private void finishReconciliation() {
     for (HeldWal held : List.copyOf(heldWalsByHolderEpoch.values())) {
       if (held.isReady()) {
-        held.startHandoffs();
-        if (tailsChanged) {
-          held.maintainBacklog();
-        }
+        held.finishReconciliation();
       }
     }
     publishChanges();
@@ -336,7 +333,7 @@ public final class BrokerLog implements Log {
     public void onReady() {
       if (activateWals()) {
         reconcileAllPartitions();
-        finishReconciliation(true);
+        finishReconciliation();
       }
     }
 

@@ -65,6 +65,7 @@ final class HeldWal implements WalOpener.Listener, HandoffSender.Source {
   /** The view version from which the tails are known to match the view. */
   private long readyVersion = Long.MAX_VALUE;
 
+  private boolean backlogShrank;
   private boolean writable;
   private boolean retired;
   private boolean closed;
@@ -155,6 +156,9 @@ final class HeldWal implements WalOpener.Listener, HandoffSender.Source {
     }
     for (WalTail tail : tails.getTails(partitionId)) {
       Tail bounds = partition == null ? null : partition.findTail(tail.key.leaderEpoch());
+      backlogShrank |=
+          (bounds == null || bounds.startOffset() > tail.getUploadedOffset())
+              && !tail.getUnuploadedRuns().isEmpty();
       if (partition != null && bounds != null && bounds.walEpoch() == wal.walEpoch()) {
         tail.applyBounds(bounds);
         if (tail.phase == WalTail.Phase.OPEN) {
@@ -174,13 +178,20 @@ final class HeldWal implements WalOpener.Listener, HandoffSender.Source {
     }
   }
 
-  /** Starts the handoffs that reconciliation queued. */
-  void startHandoffs() {
+  /**
+   * Starts the handoffs that reconciliation queued. The backlog takes O(tails) to compute, so after
+   * a mere handoff it waits for the next tick.
+   */
+  void finishReconciliation() {
     handoffSender.startTransfers();
+    if (backlogShrank) {
+      maintainBacklog();
+    }
   }
 
   /** Trims the WAL and starts a flush if one is due. */
-  void maintainBacklog() {
+  private void maintainBacklog() {
+    backlogShrank = false;
     Backlog backlog = Backlog.of(tails.getAllTails());
     if (appender != null) {
       appender.trimSegments(backlog.firstSegmentNumber());
