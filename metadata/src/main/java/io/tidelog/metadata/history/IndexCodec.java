@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Encodes one partition's entries, in offset order, as varint deltas from the previous entry. Index
- * pages, footers, commands and the controller's state share this encoding (docs/history.md).
+ * pages, footers, commands and the controller's state share this encoding (docs/history-format.md).
  * Decoding throws {@link CorruptDataException} on invalid input.
  */
 public final class IndexCodec {
