@@ -100,7 +100,7 @@ public final class S3Clients {
     }
   }
 
-  /** Returns a client that makes one attempt per call and does not hash object content. */
+  /** Returns a client that makes one attempt per call, for listings and deletions. */
   S3Client createS3Client(URI endpoint, SdkHttpClient httpClient) {
     return S3Client.builder()
         .endpointOverride(endpoint)
@@ -112,7 +112,7 @@ public final class S3Clients {
         .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-        .putAuthScheme(new UnsignedPayloadAuthScheme())
+
         // Older S3 implementations require Content-MD5 on DeleteObjects.
         .addPlugin(LegacyMd5Plugin.create())
         .overrideConfiguration(

@@ -1,5 +1,8 @@
 package io.tidelog.cloud.object;
 
+import static io.tidelog.common.Invariants.checkState;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.common.settings.Settings;
@@ -19,7 +22,6 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -40,23 +42,26 @@ public final class S3ObjectStore implements ObjectStore {
   private final String bucket;
   private final Duration timeout;
   private final ThreadPoolExecutor executor;
-  private final CompletableFuture<Connections> connections;
+  private final S3Clients factory;
   private final List<URI> endpoints;
-  private final RangeReader rangeReader;
+  private final TransferClient transfers;
   private volatile boolean closed;
 
+  @GuardedBy("this")
+  private @Nullable Connections connections;
+
   /**
-   * Returns at once; the SDK initializes in the background.
+   * Validates the settings, and connects to nothing yet.
    *
    * @param name the prefix of the thread names
-   * @param maxConcurrency the number of reads in flight to each endpoint, and of other requests
+   * @param maxConcurrency the number of transfers in flight to each endpoint, and of other requests
    */
   public S3ObjectStore(Settings settings, String name, int maxConcurrency) {
-    var factory = new S3Clients(settings);
+    factory = new S3Clients(settings);
     bucket = settings.get(ObjectStoreSettings.BUCKET);
     timeout = factory.getTimeout();
     endpoints = factory.getEndpoints();
-    rangeReader = new RangeReader(factory, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
+    transfers = new TransferClient(factory, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
     executor =
         new ThreadPoolExecutor(
             maxConcurrency,
@@ -66,51 +71,43 @@ public final class S3ObjectStore implements ObjectStore {
             new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
             Thread.ofPlatform().daemon().name(name + "-", 0).factory());
     executor.allowCoreThreadTimeOut(true);
-    connections =
-        CompletableFuture.supplyAsync(
-            () -> {
-              SdkHttpClient httpClient =
-                  factory.createHttpClient(maxConcurrency * factory.getEndpoints().size());
-              return new Connections(
-                  httpClient,
-                  factory.getEndpoints().stream()
-                      .map(endpoint -> factory.createS3Client(endpoint, httpClient))
-                      .toList());
-            },
-            executor);
   }
 
   @Override
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
-    return submitWrite(
-        "PUT key=" + key,
-        () ->
-            getClient(key)
-                .putObject(
-                    request ->
-                        request
-                            .bucket(bucket)
-                            .key(key)
-                            .overrideConfiguration(createDeadline(body.getSizeBytes())),
-                    RequestBody.fromContentProvider(
-                        body::openStream, body.getSizeBytes(), "application/octet-stream")));
+    return startTransfer(new ObjectUpload(key, body));
   }
 
   @Override
   public CompletableFuture<ByteBuf> readRange(String key, long position, int sizeBytes) {
-    return rangeReader.readRange(
-        endpoints.get(getEndpointIndex(key)), key, position, sizeBytes, computeTimeout(sizeBytes));
+    // S3 ignores a malformed range and returns the whole object.
+    return position < 0 || sizeBytes <= 0
+        ? CompletableFuture.failedFuture(
+            new ObjectStoreException(
+                Kind.INVALID_RANGE,
+                "Invalid range: position=" + position + ", sizeBytes=" + sizeBytes,
+                null))
+        : startTransfer(new RangeDownload(key, position, sizeBytes));
+  }
+
+  private <T> CompletableFuture<T> startTransfer(Transfer<T> transfer) {
+    return transfers.startTransfer(
+        endpoints.get(getEndpointIndex(transfer.key)),
+        transfer,
+        timeout.plusMillis(transfer.sizeBytes * 1000 / MIN_BYTES_PER_SECOND));
   }
 
   @Override
   public CompletableFuture<Void> deleteObjects(List<String> keys) {
     List<String> copiedKeys = List.copyOf(keys);
-    return submitWrite(
+    return submitRequest(
         "DELETE keyCount=" + keys.size(),
-        () ->
-            copiedKeys.stream()
-                .collect(Collectors.groupingBy(this::getClient))
-                .forEach(this::deleteFromEndpoint));
+        () -> {
+          copiedKeys.stream()
+              .collect(Collectors.groupingBy(this::getClient))
+              .forEach(this::deleteFromEndpoint);
+          return null;
+        });
   }
 
   private void deleteFromEndpoint(S3Client client, List<String> keys) {
@@ -122,7 +119,7 @@ public final class S3ObjectStore implements ObjectStore {
                 request ->
                     request
                         .bucket(bucket)
-                        .overrideConfiguration(createDeadline(0))
+                        .overrideConfiguration(createDeadline())
                         .delete(delete -> delete.objects(identifiers).quiet(true)))
             .errors();
     if (!errors.isEmpty()) {
@@ -142,7 +139,7 @@ public final class S3ObjectStore implements ObjectStore {
         () -> {
           var summaryByKey = new TreeMap<String, ObjectSummary>();
           String lastKey = null;
-          for (S3Client client : connections.join().clientByEndpoint()) {
+          for (S3Client client : getConnections().clientByEndpoint()) {
             ListObjectsV2Response page = listEndpoint(client, prefix, continuationToken);
             page.contents()
                 .forEach(
@@ -169,7 +166,7 @@ public final class S3ObjectStore implements ObjectStore {
             .bucket(bucket)
             .prefix(prefix)
             .startAfter(startAfter)
-            .overrideConfiguration(createDeadline(0));
+            .overrideConfiguration(createDeadline());
     ListObjectsV2Response page = client.listObjectsV2(request.build());
     while (page.isTruncated() && page.contents().isEmpty()) {
       page = client.listObjectsV2(request.continuationToken(page.nextContinuationToken()).build());
@@ -182,14 +179,33 @@ public final class S3ObjectStore implements ObjectStore {
   public void close() {
     closed = true;
     executor.shutdown();
-    rangeReader.close();
-    Connections openConnections = connections.join();
-    openConnections.clientByEndpoint().forEach(S3Client::close);
-    openConnections.httpClient().close();
+    transfers.close();
+    synchronized (this) {
+      if (connections != null) {
+        connections.clientByEndpoint().forEach(S3Client::close);
+        connections.httpClient().close();
+      }
+    }
+  }
+
+  /** Creates the SDK's clients on first use: a store that only transfers never needs them. */
+  private synchronized Connections getConnections() {
+    checkState(!closed, "The object store client is closed");
+    if (connections == null) {
+      SdkHttpClient httpClient =
+          factory.createHttpClient(executor.getMaximumPoolSize() * endpoints.size());
+      connections =
+          new Connections(
+              httpClient,
+              endpoints.stream()
+                  .map(endpoint -> factory.createS3Client(endpoint, httpClient))
+                  .toList());
+    }
+    return connections;
   }
 
   private S3Client getClient(String key) {
-    return connections.join().clientByEndpoint().get(getEndpointIndex(key));
+    return getConnections().clientByEndpoint().get(getEndpointIndex(key));
   }
 
   private int getEndpointIndex(String key) {
@@ -200,23 +216,8 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   /** The socket timeout covers neither a blocked write nor a body that arrives slowly. */
-  private AwsRequestOverrideConfiguration createDeadline(long sizeBytes) {
-    return AwsRequestOverrideConfiguration.builder()
-        .apiCallTimeout(computeTimeout(sizeBytes))
-        .build();
-  }
-
-  private Duration computeTimeout(long sizeBytes) {
-    return timeout.plusMillis(sizeBytes * 1000 / MIN_BYTES_PER_SECOND);
-  }
-
-  private CompletableFuture<Void> submitWrite(String description, Runnable request) {
-    return submitRequest(
-        description,
-        () -> {
-          request.run();
-          return null;
-        });
+  private AwsRequestOverrideConfiguration createDeadline() {
+    return AwsRequestOverrideConfiguration.builder().apiCallTimeout(timeout).build();
   }
 
   private <T> CompletableFuture<T> submitRequest(

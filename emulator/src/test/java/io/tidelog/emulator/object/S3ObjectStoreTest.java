@@ -13,6 +13,8 @@ import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreContract;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.cloud.object.S3ObjectStore;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -194,6 +196,35 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
     assertFailure(Kind.UNAVAILABLE, () -> readRange("a", 0, 10));
     service.start();
     assertArrayEquals(createContent(10), readRange("a", 0, 10));
+  }
+
+  @Test
+  void storesNothingOfABodyThatEndsEarly() {
+    var body =
+        new ObjectStore.ObjectBody() {
+          @Override
+          public long getSizeBytes() {
+            return 1 << 20;
+          }
+
+          @Override
+          public InputStream openStream() {
+            return new ByteArrayInputStream(createContent((1 << 20) - 1));
+          }
+        };
+    assertFailure(Kind.UNAVAILABLE, () -> awaitResult(store.putObject(prefix + "a", body)));
+    assertFailure(Kind.NOT_FOUND, () -> readRange("a", 0, 1));
+  }
+
+  @Test
+  void writesAgainAfterAPutWasRefusedBeforeItsBodyWasSent() {
+    byte[] content = createContent(20 << 20);
+    replaceStore(Map.of());
+    admin.setFaultProbability(ObjectFault.UNAVAILABLE, 1);
+    assertFailure(Kind.UNAVAILABLE, () -> putObject("a", content));
+    admin.setFaultProbability(ObjectFault.UNAVAILABLE, 0);
+    putObject("a", content);
+    assertArrayEquals(content, readRange("a", 0, content.length));
   }
 
   @Test

@@ -3,23 +3,18 @@ package io.tidelog.cloud.object;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.pool.AbstractChannelPoolHandler;
-import io.netty.channel.pool.ChannelHealthChecker;
 import io.netty.channel.pool.ChannelPool;
 import io.netty.channel.pool.FixedChannelPool;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
@@ -40,11 +35,11 @@ import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * Sends ranged GET requests, signed by the SDK, from one event loop. The SDK's own clients cost
- * milliseconds of CPU per request until the JIT has compiled them, so a replay would take the cores
- * of the producers (journal/cold-reads.md). Thread-safe.
+ * Sends GET and PUT requests, signed by the SDK, from one event loop. The SDK's own clients cost
+ * milliseconds of CPU per request until the JIT has compiled them, and write 8 KiB at a time
+ * (journal/cold-reads.md). Thread-safe.
  */
-final class RangeReader implements AutoCloseable {
+final class TransferClient implements AutoCloseable {
   private static final int MAX_HEAD_BYTES = 16 << 10;
   private static final int MAX_RECEIVE_BYTES = 256 << 10;
 
@@ -54,11 +49,11 @@ final class RangeReader implements AutoCloseable {
   private final Map<URI, ChannelPool> poolByEndpoint;
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
 
-  RangeReader(
+  TransferClient(
       S3Clients clients, String bucket, String name, int maxConnectionCount, int maxQueuedCount) {
     this.clients = clients;
     this.bucket = bucket;
-    group = Transport.createGroup(name + "-get", 1);
+    group = Transport.createGroup(name + "-transfer", 1);
     poolByEndpoint =
         clients.getEndpoints().stream()
             .distinct()
@@ -68,15 +63,8 @@ final class RangeReader implements AutoCloseable {
                     endpoint -> createPool(endpoint, maxConnectionCount, maxQueuedCount)));
   }
 
-  /** Implements {@link ObjectStore#readRange}, within {@code timeout} once it has a connection. */
-  CompletableFuture<ByteBuf> readRange(
-      URI endpoint, String key, long position, int sizeBytes, Duration timeout) {
-    var response = new RangeResponse(key, position, sizeBytes);
-    // S3 ignores a malformed range and returns the whole object.
-    if (position < 0 || sizeBytes <= 0) {
-      response.fail(Kind.INVALID_RANGE, "the range is empty or negative", null);
-      return response.getResult();
-    }
+  /** Runs {@code transfer}, within {@code timeout} once it has a connection. */
+  <T> CompletableFuture<T> startTransfer(URI endpoint, Transfer<T> transfer, Duration timeout) {
     ChannelPool pool = requireNonNull(poolByEndpoint.get(endpoint));
     try {
       group.execute(
@@ -86,18 +74,15 @@ final class RangeReader implements AutoCloseable {
                       acquisition -> {
                         if (acquisition.isSuccess()) {
                           sendRequest(
-                              pool, (Channel) acquisition.getNow(), endpoint, response, timeout);
+                              pool, (Channel) acquisition.getNow(), endpoint, transfer, timeout);
                         } else {
-                          response.fail(
-                              Kind.UNAVAILABLE,
-                              acquisition.cause().toString(),
-                              acquisition.cause());
+                          transfer.fail(acquisition.cause());
                         }
                       }));
-    } catch (RejectedExecutionException e) {
-      response.fail(Kind.UNAVAILABLE, "the client is closed", e);
+    } catch (RejectedExecutionException _) {
+      transfer.fail(Kind.UNAVAILABLE, "the client is closed");
     }
-    return response.getResult();
+    return transfer.result;
   }
 
   /** Fails the queued requests and those in flight. */
@@ -110,63 +95,65 @@ final class RangeReader implements AutoCloseable {
   }
 
   private void sendRequest(
-      ChannelPool pool, Channel channel, URI endpoint, RangeResponse response, Duration timeout) {
-    channel.pipeline().addBefore(ConnectionCloser.NAME, null, response);
+      ChannelPool pool, Channel channel, URI endpoint, Transfer<?> transfer, Duration timeout) {
     var deadline =
         channel
             .eventLoop()
             .schedule(
-                () ->
-                    response.fail(Kind.UNAVAILABLE, "no complete response within " + timeout, null),
+                () -> transfer.fail(Kind.UNAVAILABLE, "no complete response within " + timeout),
                 timeout.toMillis(),
                 TimeUnit.MILLISECONDS);
-    response.setFinishListener(
+    transfer.setFinishListener(
         reusable -> {
           deadline.cancel(false);
-          channel.pipeline().remove(response);
+          if (channel.pipeline().context(transfer) != null) {
+            channel.pipeline().remove(transfer);
+          }
           if (!reusable) {
             var _ = channel.close();
           }
           var _ = pool.release(channel);
         });
     try {
-      channel
-          .writeAndFlush(createRequest(endpoint, response))
-          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+      channel.pipeline().addBefore(ConnectionCloser.NAME, null, transfer);
+      transfer.sendRequest(channel, createRequest(endpoint, transfer));
     } catch (RuntimeException e) {
-      response.fail(Kind.UNAVAILABLE, e.toString(), e);
+      transfer.fail(e);
     }
   }
 
-  private HttpRequest createRequest(URI endpoint, RangeResponse response) {
+  /**
+   * Signs with UNSIGNED-PAYLOAD, since SHA-256 costs more than the transfer and blocks carry their
+   * own checksums. The SDK allows that only for https, so it is given that scheme.
+   */
+  private HttpRequest createRequest(URI endpoint, Transfer<?> transfer) {
     String path =
         SdkHttpUtils.appendUri(
             endpoint.getRawPath(),
-            bucket + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(response.getKey()));
+            bucket + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(transfer.key));
+    SdkHttpRequest unsigned =
+        SdkHttpRequest.builder()
+            .method(SdkHttpMethod.fromValue(transfer.method.name()))
+            .protocol("https")
+            .host(endpoint.getHost())
+            .port(endpoint.getPort())
+            .encodedPath(path)
+            .build();
     SdkHttpRequest signed =
         signer
             .sign(
                 request ->
                     request
                         .identity(clients.getCredentials().resolveCredentials())
-                        .request(
-                            SdkHttpRequest.builder()
-                                .method(SdkHttpMethod.GET)
-                                .uri(endpoint)
-                                .encodedPath(path)
-                                .build())
+                        .request(unsigned)
                         .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                         .putProperty(AwsV4HttpSigner.REGION_NAME, clients.getRegion().id())
+                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
                         .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
                         .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
             .request();
-    var request =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, HttpMethod.GET, path, Unpooled.EMPTY_BUFFER);
-    request
-        .headers()
-        .set("Host", endpoint.getRawAuthority())
-        .set("Range", "bytes=" + response.formatRange());
+    var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, transfer.method, path);
+    request.headers().set("Host", endpoint.getRawAuthority());
     signed.forEachHeader(request.headers()::set);
     return request;
   }
@@ -204,9 +191,6 @@ final class RangeReader implements AutoCloseable {
                 .addLast(ConnectionCloser.NAME, new ConnectionCloser());
           }
         },
-        ChannelHealthChecker.ACTIVE,
-        FixedChannelPool.AcquireTimeoutAction.FAIL,
-        timeoutMs,
         maxConnectionCount,
         maxQueuedCount);
   }
