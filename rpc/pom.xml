@@ -10,6 +10,24 @@
   <description>Framed, authenticated node-to-node RPC</description>
 
   <dependencies>
+    <!-- Netty uses BoringSSL if it loads, and otherwise the JDK's TLS; see journal/tls.md. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-classes</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <classifier>linux-x86_64</classifier>
+      <scope>runtime</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
       <artifactId>tidelog-common</artifactId>
