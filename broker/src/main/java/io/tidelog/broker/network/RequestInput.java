@@ -25,6 +25,7 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
   private final ByteBufAllocator allocator;
   private @Nullable ByteBuf backlog;
   private int accountedBytes;
+  private boolean grownWithoutPermission;
 
   RequestInput(ReadBuffers readBuffers, MemoryBudget memory, ByteBufAllocator allocator) {
     super(MAX_READS_PER_EVENT);
@@ -60,10 +61,9 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
     }
     if (received != backlog) {
       if (backlog.writableBytes() < received.readableBytes()) {
-        // Growing by no more than is needed leaves further growth to keepRemainder and the budget.
+        // These bytes have already been read, by TLS or after the client's FIN.
         backlog.discardReadBytes();
-        backlog.capacity(
-            Math.max(backlog.capacity(), backlog.writerIndex() + received.readableBytes()));
+        grownWithoutPermission |= backlog.writableBytes() < received.readableBytes();
       }
 
       backlog.writeBytes(received);
@@ -90,7 +90,10 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
     }
     boolean incomplete = remainingBytes < requiredBytes;
     if (source == backlog && (!incomplete || source.isWritable())) {
-      return incomplete;
+      if (incomplete && grownWithoutPermission) {
+        grownWithoutPermission = !memory.allowAllocation(this, 0);
+      }
+      return incomplete && !grownWithoutPermission;
     }
     int capacity = remainingBytes;
     if (incomplete) {
@@ -110,6 +113,7 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
       backlog.release();
     }
     backlog = replacement;
+    grownWithoutPermission = false;
     updateUsage();
     return replacement.isWritable();
   }
@@ -118,6 +122,7 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
     if (backlog != null) {
       backlog.release();
       backlog = null;
+      grownWithoutPermission = false;
       updateUsage();
       memory.endOvercommit(this);
     }

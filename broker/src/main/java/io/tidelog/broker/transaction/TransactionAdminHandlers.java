@@ -191,10 +191,12 @@ final class TransactionAdminHandlers {
   private CompletableFuture<DescribeProducersResponseData.PartitionResponse> describePartition(
       String topicName, int partitionIndex) {
     return Futures.captureApiException(
-            () ->
-                logAccess.callWhenActive(
-                    TopicLookup.getPartitionId(logAccess.getView(), topicName, partitionIndex),
-                    partition -> logAccess.confirmAnswer(partition, partition.describeProducers())))
+            () -> {
+              org.apache.kafka.common.internals.Topic.validate(topicName);
+              return logAccess.callWhenActive(
+                  TopicLookup.getPartitionId(logAccess.getView(), topicName, partitionIndex),
+                  partition -> logAccess.confirmAnswer(partition, partition.describeProducers()));
+            })
         .handleAsync(
             (producers, failure) -> {
               var response =

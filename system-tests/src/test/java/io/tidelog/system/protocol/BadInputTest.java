@@ -41,6 +41,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -63,6 +64,8 @@ class BadInputTest {
   private static final long SEED = Long.getLong("fuzz.seed", 1);
   private static final int MUTATION_COUNT = Integer.getInteger("fuzz.count", 1500);
   private static final long REQUEST_MEMORY_BYTES = 8 << 20;
+  private static final long RESPONSE_MEMORY_BYTES = 16 << 20;
+  private static final int MAX_CONNECTION_COUNT = 200;
   private static final int MAX_REQUEST_BYTES = 20 << 20;
 
   @AutoClose
@@ -72,6 +75,10 @@ class BadInputTest {
           Map.of(
               "kafka.request.memory.bytes",
               "" + REQUEST_MEMORY_BYTES,
+              "kafka.response.memory.bytes",
+              "" + RESPONSE_MEMORY_BYTES,
+              "kafka.max.connections",
+              "" + MAX_CONNECTION_COUNT,
               "kafka.request.max.bytes",
               "" + MAX_REQUEST_BYTES,
               "produce.decompressed.max.bytes",
@@ -160,6 +167,40 @@ class BadInputTest {
       }
       clients.forEach(WireClient::close);
     }
+  }
+
+  @Test
+  void boundsTheMemoryOfResponsesThatAreNeverRead() {
+    MemoryRecords batch = createBatch("x".repeat(100_000));
+    try (WireClient producer = FIXTURE.createTopic("unread", 1)) {
+      for (int offset = 0; offset < 80; offset++) {
+        assertAppended(offset, produceBatch(producer, "unread", batch));
+      }
+    }
+    FetchRequestData request = Batches.createFetchRequest("unread", 0, 1);
+    request.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(Integer.MAX_VALUE);
+    List<WireClient> clients = Stream.generate(() -> FIXTURE.connectTo(0)).limit(30).toList();
+    for (int round = 0; round < 10; round++) {
+      clients.forEach(client -> client.sendRequest(request, ProtocolFixture.FETCH_VERSION));
+      assertBystanderIsServed();
+      // The last large response may exceed the budget, and later ones have one batch.
+      double usedBytes = FIXTURE.getMetric(0, "tidelog_kafka_buffered_bytes");
+      assertTrue(
+          usedBytes <= RESPONSE_MEMORY_BYTES + (16 << 20) + clients.size() * (1L << 20),
+          "usedBytes=" + usedBytes);
+    }
+    clients.forEach(WireClient::close);
+  }
+
+  @Test
+  void closesConnectionsBeyondTheLimit() {
+    List<WireClient> clients =
+        Stream.generate(() -> FIXTURE.connectTo(0)).limit(MAX_CONNECTION_COUNT + 10).toList();
+    assertTrue(clients.getLast().isClosedByServer());
+    assertBystanderIsServed();
+    clients.forEach(WireClient::close);
+    TestCluster.waitUntil(
+        "the connections are closed", () -> FIXTURE.getMetric(0, "tidelog_kafka_connections") < 10);
   }
 
   @Test

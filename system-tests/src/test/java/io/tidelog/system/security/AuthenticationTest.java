@@ -12,6 +12,7 @@ import static io.tidelog.system.security.SecureCluster.issueCertificate;
 import static io.tidelog.system.security.SecureCluster.startWithSasl;
 import static io.tidelog.system.security.SecureCluster.writeFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -20,6 +21,7 @@ import io.netty.pkitesting.X509Bundle;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.Programs;
+import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.protocol.differential.Namespace;
 import io.tidelog.system.protocol.differential.RequestGenerator;
@@ -32,7 +34,10 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
@@ -255,6 +260,36 @@ class AuthenticationTest {
       assertEquals(Errors.UNSUPPORTED_SASL_MECHANISM.code(), response.errorCode());
       assertEquals(List.of("PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"), response.mechanisms());
       assertTrue(client.isClosedByServer());
+    }
+  }
+
+  @Test
+  void boundsTheMemoryOfEncryptedRequestsThatNeverEnd() {
+    int budgetBytes = 4 << 20;
+    int requestBytes = 8 << 20;
+    try (var secure =
+        new SecureCluster(1, true, Map.of("kafka.request.memory.bytes", "" + budgetBytes))) {
+      DoubleSupplier usedBytes =
+          () ->
+              assertDoesNotThrow(secure.cluster.getBroker(0)::scrapeMetrics)
+                  .getSum("tidelog_kafka_buffered_bytes");
+      byte[] start =
+          ByteBuffer.allocate(requestBytes - 100)
+              .putInt(requestBytes)
+              .putShort(ApiKeys.PRODUCE.id)
+              .array();
+      List<WireClient> clients = Stream.generate(() -> secure.connectTo(0)).limit(20).toList();
+      for (WireClient client : clients) {
+        var _ =
+            CompletableFuture.runAsync(() -> client.sendBytes(start), Thread::startVirtualThread);
+      }
+      TestCluster.waitUntil("the budget is used", () -> usedBytes.getAsDouble() > budgetBytes);
+      assertRoundTrip(secure.getProperties(), "small", List.of("value"));
+      // A buffer may double once before its connection stops reading.
+      double sample = usedBytes.getAsDouble();
+      assertTrue(
+          sample <= 2.0 * budgetBytes + requestBytes + clients.size() * (512L << 10),
+          "usedBytes=" + sample);
     }
   }
 

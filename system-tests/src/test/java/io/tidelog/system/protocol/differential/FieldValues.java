@@ -39,13 +39,13 @@ final class FieldValues {
     this.choices = choices;
     this.names = names;
     this.server = server;
-    // Group 0 uses the classic protocol, and group 1 that of KIP-848.
+    // Group 0 uses the classic protocol, and group 1 the consumer or the streams protocol.
     int groupIndex = choices.pickIndex(Namespace.NAME_COUNT);
     groupId =
         names.getGroup(
             switch (apiKey) {
               case JOIN_GROUP, SYNC_GROUP, HEARTBEAT, LEAVE_GROUP -> 0;
-              case CONSUMER_GROUP_HEARTBEAT -> 1;
+              case CONSUMER_GROUP_HEARTBEAT, STREAMS_GROUP_HEARTBEAT -> 1;
               default -> groupIndex;
             });
     boolean mayBeIdempotent = apiKey == ApiKeys.PRODUCE || apiKey == ApiKeys.INIT_PRODUCER_ID;
@@ -83,7 +83,12 @@ final class FieldValues {
               ? choices.pickValid(
                   CONFIG_NAMES.get(ordinal % CONFIG_NAMES.size()), "unknown.key" + ordinal)
               : owner.endsWith("Protocol") ? "range" : chooseTopic(ordinal);
-      case "topic", "topicName", "topicNames", "resourceName", "subscribedTopicNames" ->
+      case "topic",
+          "topicName",
+          "topicNames",
+          "resourceName",
+          "subscribedTopicNames",
+          "sourceTopics" ->
           chooseTopic(ordinal);
       // DeleteTopics and Metadata take either a name or an id.
       case "topicId" ->
@@ -167,7 +172,7 @@ final class FieldValues {
           apiKey == ApiKeys.INIT_PRODUCER_ID && !resumesProducer ? -1 : producer.epoch();
       // A group never gets a second member, whose arrival would make the results depend on timing.
       case "memberId" ->
-          apiKey == ApiKeys.CONSUMER_GROUP_HEARTBEAT
+          apiKey.name().endsWith("_GROUP_HEARTBEAT")
               ? "member"
               : apiKey == ApiKeys.OFFSET_FETCH
                   ? DEFAULT
@@ -176,6 +181,7 @@ final class FieldValues {
           choices.pickValid(anonymous ? -1 : member.epoch(), 1000);
       case "memberEpoch" ->
           apiKey == ApiKeys.OFFSET_FETCH ? DEFAULT : choices.pickValid(member.epoch(), -1, 1000);
+      case "processId", "subtopologyId" -> "0";
       case "protocolType" -> choices.pickValid("connect", "", "other");
       case "protocolName" -> choices.pickValid("range", "other", null);
       case "metadata", "assignment" -> new byte[] {(byte) choices.pickIndex(2)};
@@ -274,6 +280,10 @@ final class FieldValues {
                 ? MemoryRecords.withIdempotentRecords(
                     compression, producer.id(), producer.epoch(), sequence, records)
                 : MemoryRecords.withRecords(compression, records);
-    return content.isInvalid() ? choices.pickOne(BatchDefect.values()).applyTo(batch) : batch;
+    BatchDefect defect = choices.pickOne(BatchDefect.values());
+    // For this flag Kafka lists every record, which would look like a record that Tidelog
+    // overlooked.
+    boolean comparable = defect != BatchDefect.LOG_APPEND_TIME_FLAG || records.length == 1;
+    return content.isInvalid() && comparable ? defect.applyTo(batch) : batch;
   }
 }

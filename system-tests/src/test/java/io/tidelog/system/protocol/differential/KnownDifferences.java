@@ -27,6 +27,15 @@ final class KnownDifferences {
               ".*ALTER_CONFIGS .*Tidelog (TOPIC_AUTHORIZATION_FAILED|UNKNOWN_TOPIC_OR_PARTITION|INVALID_TOPIC_EXCEPTION), Kafka INVALID_(REQUEST|CONFIG)",
               "the topic is checked before its configs"),
           new Difference(
+              "PRODUCE .*Tidelog INVALID_RECORD, Kafka UNSUPPORTED_COMPRESSION_TYPE",
+              "the number of batches is checked before their codec"),
+          new Difference(
+              "SYNC_GROUP .*Tidelog GROUP_AUTHORIZATION_FAILED, Kafka INCONSISTENT_GROUP_PROTOCOL",
+              "access is checked before the request"),
+          new Difference(
+              "ALTER_USER_SCRAM_CREDENTIALS .*Tidelog NONE, Kafka DUPLICATE_RESOURCE",
+              "a request may alter both credentials of a user"),
+          new Difference(
               "WRITE_TXN_MARKERS .*Tidelog INVALID_PRODUCER_EPOCH, Kafka NONE",
               "a client's marker needs an open transaction"),
           new Difference(

@@ -6,7 +6,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -38,12 +39,18 @@ public final class RequestGenerator {
           "brokerIds",
           "replicas",
           "markers",
+          "subtopologies",
           "entries",
           "resourceTypes",
           "entity",
           "components",
           "filters",
           "typesFilter");
+
+  /** Lists of a heartbeat that describe a member's tasks and internal topics. They stay empty. */
+  private static final Pattern MEMBER_STATE_LISTS =
+      Pattern.compile(
+          "topicPartitions|.*Tasks|task.*Offsets|clientTags|sourceTopicRegex|stateChangelogTopics|repartition.*|copartitionGroups");
 
   private final Choices choices;
   private final FieldValues values;
@@ -99,9 +106,15 @@ public final class RequestGenerator {
       if (wireType == null) {
         continue;
       }
-      if (field.getName().equals("topicPartitions")
-          && message instanceof ConsumerGroupHeartbeatRequestData) {
-        MessageFields.setValue(message, field, values.isJoining() ? List.of() : null);
+      if (MEMBER_STATE_LISTS.matcher(field.getName()).matches()
+          && !(message instanceof ElectLeadersRequestData)) {
+        MessageFields.setValue(
+            message, field, values.isJoining() || !wireType.isNullable() ? List.of() : null);
+      } else if (field.getName().equals("topology")) {
+        MessageFields.setValue(
+            message,
+            field,
+            values.isJoining() ? createElement(field, field.getType(), ordinal) : null);
       } else if (wireType.isArray()) {
         boolean isNull =
             wireType.isNullable()
@@ -142,6 +155,7 @@ public final class RequestGenerator {
     for (int index = 0; index < count; index++) {
       elements.add(createElement(field, MessageFields.getElementType(field), firstOrdinal + index));
     }
+    elements.removeIf(FieldValues.DEFAULT::equals);
     return elements;
   }
 

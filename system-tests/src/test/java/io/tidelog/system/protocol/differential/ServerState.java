@@ -20,6 +20,8 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -96,11 +98,15 @@ public final class ServerState {
               ((JoinGroupRequestData) request).groupId(),
               new Member(join.memberId(), join.generationId()));
       case ConsumerGroupHeartbeatResponseData beat when beat.errorCode() == 0 ->
-          membersByGroup.put(
+          recordHeartbeat(
               ((ConsumerGroupHeartbeatRequestData) request).groupId(),
-              beat.memberEpoch() < 0
-                  ? new Member("", 0)
-                  : new Member(beat.memberId(), beat.memberEpoch()));
+              beat.memberId(),
+              beat.memberEpoch());
+      case StreamsGroupHeartbeatResponseData beat when beat.errorCode() == 0 ->
+          recordHeartbeat(
+              ((StreamsGroupHeartbeatRequestData) request).groupId(),
+              beat.memberId(),
+              beat.memberEpoch());
       case LeaveGroupResponseData leave when hasLeft(leave, (LeaveGroupRequestData) request) ->
           membersByGroup.remove(((LeaveGroupRequestData) request).groupId());
       case DeleteRecordsResponseData deletion ->
@@ -110,6 +116,10 @@ public final class ServerState {
       case ProduceResponseData produce -> recordSequences((ProduceRequestData) request, produce);
       default -> {}
     }
+  }
+
+  private void recordHeartbeat(String groupId, String memberId, int epoch) {
+    membersByGroup.put(groupId, epoch < 0 ? new Member("", 0) : new Member(memberId, epoch));
   }
 
   private static boolean hasLeft(LeaveGroupResponseData response, LeaveGroupRequestData request) {
