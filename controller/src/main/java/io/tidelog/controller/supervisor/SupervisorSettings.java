@@ -13,7 +13,7 @@ public final class SupervisorSettings {
           4L << 30,
           16L << 20,
           1L << 40,
-          "The size of each new WAL and of its volume. It bounds a broker's backlog.");
+          "The size of each new WAL and of its volume. It bounds a broker's backlog. Below 64 MiB it also limits a batch to less than 1/32 of it, which can be below max.message.bytes.");
   public static final Setting<Integer> STANDBY_COUNT =
       Setting.ofInt(
           "volume.standby.count",
