@@ -7,6 +7,7 @@ import io.tidelog.common.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the data ring as group commits, several in flight, and decides when each is confirmed.
@@ -17,7 +18,8 @@ import java.util.List;
  * probe block is. A commit without data is a probe, and its own success confirms it.
  *
  * <p>Commits are paced by a token bucket, so a light load waits for no timer and a heavy load costs
- * one write per interval. Confined to the scheduler.
+ * one write per interval. Until an expedited commit is confirmed, a shorter interval applies.
+ * Confined to the scheduler.
  *
  * @param <T> what the listener attaches to each commit
  */
@@ -54,6 +56,7 @@ public final class GroupCommitter<T> {
 
   private static final int MAX_IN_FLIGHT_COUNT = 8;
   private static final int BURST_COMMIT_COUNT = 6;
+  private static final long EXPEDITED_INTERVAL_NS = 250_000;
   private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 3;
 
   private final WalVolume volume;
@@ -82,7 +85,9 @@ public final class GroupCommitter<T> {
   private boolean ticketRequested;
 
   private int inFlightCount;
-  private boolean submitScheduled;
+  private Scheduler.@Nullable Timer submitTimer;
+  private long expeditedTicket;
+  private long lastSubmitTimeNs;
   private long nextTokenTimeNs;
 
   public GroupCommitter(
@@ -98,7 +103,9 @@ public final class GroupCommitter<T> {
     this.listener = listener;
     openTicket = firstTicket;
     confirmedTicket = firstTicket - 1;
+    expeditedTicket = confirmedTicket;
     nextTokenTimeNs = scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs;
+    lastSubmitTimeNs = nextTokenTimeNs;
   }
 
   /**
@@ -144,6 +151,17 @@ public final class GroupCommitter<T> {
     return openTicket;
   }
 
+  /** Has the open commit confirmed without waiting for the token bucket, at the cost of writes. */
+  public void expediteOpenCommit() {
+    boolean paced = expeditedTicket <= confirmedTicket;
+    expeditedTicket = openTicket;
+    if (paced && submitTimer != null) {
+      submitTimer.cancel();
+      submitTimer = null;
+      scheduleCommit();
+    }
+  }
+
   public long getConfirmedTicket() {
     return confirmedTicket;
   }
@@ -184,20 +202,28 @@ public final class GroupCommitter<T> {
   }
 
   private void scheduleCommit() {
-    if (submitScheduled || !needsCommit()) {
+    if (submitTimer != null || !needsCommit()) {
       return;
     }
-    submitScheduled = true;
+    long submitTimeNs =
+        expeditedTicket > confirmedTicket
+            ? Math.min(nextTokenTimeNs, lastSubmitTimeNs + EXPEDITED_INTERVAL_NS)
+            : nextTokenTimeNs;
     // A timer runs after the tasks that are queued with it. Those may complete writes, which this
     // commit then confirms.
-    scheduler.schedule(Math.max(0, nextTokenTimeNs - scheduler.getTimeNs()), submitTask);
+    submitTimer = scheduler.schedule(Math.max(0, submitTimeNs - scheduler.getTimeNs()), submitTask);
   }
 
   private void submitScheduledCommit() {
-    submitScheduled = false;
+    submitTimer = null;
     if (needsCommit()) {
+      lastSubmitTimeNs = scheduler.getTimeNs();
+      // An expedited commit borrows no token, which would delay the commits after it.
       nextTokenTimeNs =
-          Math.max(nextTokenTimeNs, scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs)
+          Math.clamp(
+                  nextTokenTimeNs,
+                  lastSubmitTimeNs - BURST_COMMIT_COUNT * intervalNs,
+                  lastSubmitTimeNs)
               + intervalNs;
       submitCommit(false);
     }
