@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log as the control plane uses it: bounded waits, appends and ownership checks. Thread-safe.
@@ -28,6 +29,9 @@ public final class LogAccess implements Log.Listener {
   private final Scheduler scheduler;
   // Confined to the scheduler. A connection has one request in progress, which bounds the size.
   private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+  // Guarded by the log's lock.
+  private long capacityEventCount;
 
   private final class Waiter {
     final BooleanSupplier condition;
@@ -69,7 +73,8 @@ public final class LogAccess implements Log.Listener {
 
   /**
    * Completes once {@code condition} holds or the timeout expires; the caller checks which. The
-   * condition runs under the log's lock after each change of the view or of a partition's status.
+   * condition runs under the log's lock after each change of the view, of a partition's status or
+   * of the WAL's free space.
    */
   public CompletableFuture<Void> waitUntil(BooleanSupplier condition, long timeoutMs) {
     synchronized (log.getLock()) {
@@ -163,6 +168,15 @@ public final class LogAccess implements Log.Listener {
    * stored nothing, if the partition is not ACTIVE or the WAL is full.
    */
   public AppendResult append(LeaderPartition partition, MemoryRecords batch) {
+    AppendResult result = tryAppend(partition, batch);
+    if (result == null) {
+      throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+    }
+    return result;
+  }
+
+  /** As {@link #append}, but returns null if the WAL is full. */
+  public @Nullable AppendResult tryAppend(LeaderPartition partition, MemoryRecords batch) {
     if (batch.sizeInBytes() > log.getMaxBatchSizeBytes()) {
       throw new RecordTooLargeException(
           "A batch of "
@@ -170,14 +184,24 @@ public final class LogAccess implements Log.Listener {
               + " bytes exceeds the WAL's limit of "
               + log.getMaxBatchSizeBytes());
     }
-    var result = new AppendResult();
-    if (isActive(partition)) {
-      partition.append(Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), result);
-      if (result.getStatus() != AppendResult.Status.WAL_FULL) {
-        return result;
-      }
+    if (!isActive(partition)) {
+      throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
-    throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+    var result = new AppendResult();
+    partition.append(Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), result);
+    return result.getStatus() == AppendResult.Status.WAL_FULL ? null : result;
+  }
+
+  /** Completes when an append that found the WAL full may succeed. Requires the log's lock. */
+  public CompletableFuture<Void> awaitCapacity(long timeoutMs) {
+    long knownCount = capacityEventCount;
+    return waitUntil(() -> capacityEventCount != knownCount, timeoutMs);
+  }
+
+  @Override
+  public void onCapacityAvailable() {
+    capacityEventCount++;
+    scheduleEvaluation();
   }
 
   @Override

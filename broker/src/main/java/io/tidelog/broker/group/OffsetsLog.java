@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
@@ -52,6 +54,8 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   private final Map<Integer, Listener> listeners = new HashMap<>();
   private final Map<VerificationGuard, Verification> verifications = new WeakHashMap<>();
   private volatile LogConfig config = new LogConfig(Map.of());
+  private boolean walFull;
+  private long walFullDeadlineMs;
 
   /** The producer's latest marker on a leader epoch when a verification began. */
   private record Verification(int leaderEpoch, int markerSequence) {
@@ -140,38 +144,40 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     return config;
   }
 
+  /**
+   * Blocks through brief backpressure, because clients take the error for a change of coordinator.
+   * Once the WAL has been full for {@link LogAccess#MAX_WAIT_MS}, fails at once instead, so that
+   * heartbeats are not delayed.
+   */
   @Override
-  @SuppressWarnings(
-      "FutureReturnValueIgnored") // If the ticket fails, the partition closes and the runtime fails
-  // its writes.
   public long append(
       TopicPartition topicPartition,
       VerificationGuard guard,
       MemoryRecords records,
       short transactionVersion) {
     RecordBatch batch = records.firstBatch();
-    synchronized (lock) {
-      LeaderPartition partition = getActivePartition(topicPartition);
-      if (batch.isControlBatch()) {
-        int sequence = EndTransactionMarker.deserialize(batch.iterator().next()).coordinatorEpoch();
-        if (transactionVersion == GroupService.DEDUPLICATED_MARKER
-            && Marker.isStored(partition, batch.producerId(), sequence)) {
-          throw Errors.INVALID_PRODUCER_EPOCH.exception();
+    while (true) {
+      CompletableFuture<Void> capacity;
+      synchronized (lock) {
+        LeaderPartition partition = getActivePartition(topicPartition);
+        checkTransaction(partition, batch, guard, transactionVersion);
+        checkStateSize(partition, batch);
+        AppendResult result = logAccess.tryAppend(partition, records);
+        if (result != null) {
+          walFull = false;
+          verifications.remove(guard);
+          Marker.throwIfRefused(result);
+          // If the ticket fails, the partition closes and the runtime fails its writes.
+          var _ =
+              logAccess
+                  .confirmTicket(result.getTicket(), result)
+                  .thenRun(() -> reportHighWatermark(topicPartition, partition));
+          return result.getBaseOffset() + requireNonNull(batch.countOrNull());
         }
-      } else if (batch.isTransactional()
-          && !Verification.capture(partition, batch.producerId())
-              .equals(verifications.remove(guard))) {
-        // A marker or a move has overtaken the verification, so the client must repeat the request.
-        throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+        capacity = awaitCapacity();
       }
-      checkCapacity(partition, batch);
-      AppendResult result = logAccess.append(partition, records);
-      Marker.throwIfRefused(result);
-      long endOffset = result.getBaseOffset() + requireNonNull(batch.countOrNull());
-      logAccess
-          .confirmTicket(result.getTicket(), endOffset)
-          .thenRun(() -> reportHighWatermark(topicPartition, partition));
-      return endOffset;
+      // The timeout also applies if the scheduler stops during a shutdown.
+      capacity.completeOnTimeout(null, LogAccess.MAX_WAIT_MS, TimeUnit.MILLISECONDS).join();
     }
   }
 
@@ -210,11 +216,41 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   @Override
   public void close() {}
 
+  private CompletableFuture<Void> awaitCapacity() {
+    long nowMs = Time.SYSTEM.hiResClockMs();
+    if (!walFull) {
+      walFull = true;
+      walFullDeadlineMs = nowMs + LogAccess.MAX_WAIT_MS;
+    }
+    if (nowMs >= walFullDeadlineMs) {
+      throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+    }
+    return logAccess.awaitCapacity(walFullDeadlineMs - nowMs);
+  }
+
+  private void checkTransaction(
+      LeaderPartition partition,
+      RecordBatch batch,
+      VerificationGuard guard,
+      short transactionVersion) {
+    if (batch.isControlBatch()) {
+      int sequence = EndTransactionMarker.deserialize(batch.iterator().next()).coordinatorEpoch();
+      if (transactionVersion == GroupService.DEDUPLICATED_MARKER
+          && Marker.isStored(partition, batch.producerId(), sequence)) {
+        throw Errors.INVALID_PRODUCER_EPOCH.exception();
+      }
+    } else if (batch.isTransactional()
+        && !Verification.capture(partition, batch.producerId()).equals(verifications.get(guard))) {
+      // A marker or a move has overtaken the verification, so the client must repeat the request.
+      throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+    }
+  }
+
   /**
    * Refuses a batch that would enlarge a state that is above its limit. The state is on the heap
    * and in the WAL's state ring, and exhausting either would stop each of its owners in turn.
    */
-  private void checkCapacity(LeaderPartition partition, RecordBatch batch) {
+  private void checkStateSize(LeaderPartition partition, RecordBatch batch) {
     long sizeBytes = 0;
     for (GroupShard shard : loadedShards.values()) {
       sizeBytes += shard.getPartition().getKeyedSizeBytes();
