@@ -22,15 +22,16 @@ get_read_bytes() {
   get_metric 'tidelog_history_object_bytes_total.*"get".*"(read|index)"'
 }
 
+# Runs `tidelog bench` on the topics $1-*, and writes its progress to $1.log.
 run_bench() {
-  "$tidelog" bench --dir "$directory" "$@" 2>>"$directory/progress.log"
+  "$tidelog" bench --dir "$directory" --topic-prefix "$@" 2>"$directory/$1.log"
 }
 
 # Writes GIGABYTES to the topics $1-*, and sets filled_bytes to the size of their batches.
 fill_topics() {
   local produced_bytes
   produced_bytes=$(get_metric tidelog_produce_bytes_total)
-  run_bench --topic-prefix "$@" --client light --groups 1 --rate $FILL_RATE --warmup 0 \
+  run_bench "$@" --client light --groups 1 --rate $FILL_RATE --warmup 0 \
     --duration $((gigabytes * 1000 / FILL_RATE)) >/dev/null
   filled_bytes=$(($(get_metric tidelog_produce_bytes_total) - produced_bytes))
 }
@@ -47,7 +48,7 @@ replay_topics() {
   local read_bytes cold_bytes
   read_bytes=$(get_read_bytes)
   cold_bytes=$(get_metric tidelog_fetch_cold_bytes_total)
-  run_bench --topic-prefix "$@" --replay-from "$start_time" --groups 1 --warmup 0 --duration 3600 |
+  run_bench "$@" --replay-from "$start_time" --groups 1 --warmup 0 --duration 3600 |
     grep -E '^(Throughput|Verification)' | sed 's/^/Replay /'
   awk -v read=$(($(get_read_bytes) - read_bytes)) -v filled="$filled_bytes" \
     -v cold=$(($(get_metric tidelog_fetch_cold_bytes_total) - cold_bytes)) \
@@ -55,26 +56,35 @@ replay_topics() {
 }
 
 run_fleet_load() {
-  run_bench --topic-prefix live --rate $FLEET_RATE --warmup $WARMUP_SECONDS --duration "$1" |
+  run_bench live --rate $FLEET_RATE --warmup $WARMUP_SECONDS --duration "$1" |
     grep -E '^(Acknowledgement|End to end|CPU server|Verification)'
 }
 
 # Runs the fleet load for $1 seconds, and a replay with the remaining options from its start.
 run_load_and_replay() {
-  : >"$directory/progress.log"
+  : >"$directory/live.log"
   run_fleet_load "$1" &
-  until grep -q "^ *$((WARMUP_SECONDS - 2)) s " "$directory/progress.log"; do kill -0 $! && sleep 0.1; done
+  until grep -q "^ *$((WARMUP_SECONDS - 2)) s " "$directory/live.log"; do kill -0 $! && sleep 0.1; done
   replay_topics old "${@:2}"
   wait $!
+  awk -v seconds="$1" '$2 == "s" && $1 <= seconds { sum += $7; count++ }
+    END { printf "Replay beside the load: %.0f MB/s for %d s\n", sum / count, count }' "$directory/old.log"
 }
 
-# Seeks to 50%, 20% and 80% of the time range of the partition, whose first timestamp is $1.
+# Prints the timestamp of the busy partition's record at $1, which is an offset of kcat.
+read_timestamp() {
+  kcat -b "127.0.0.1:$port" -C -t busy-0000 -p 0 -c 1 -e -q -f %T -o "$1"
+}
+
+# Empties the caches, and seeks to 50%, 20% and 80% of the busy partition's time range.
 measure_seeks() {
-  local percent start_ns
+  local first_ms last_ms percent start_ns
+  first_ms=$(read_timestamp beginning)
+  last_ms=$(read_timestamp -1)
+  empty_caches
   for percent in 50 20 80; do
     start_ns=$(date +%s%N)
-    kcat -b "127.0.0.1:$port" -C -t busy-0000 -p 0 -c 1 -q -f '' \
-      -o "s@$(($1 + gigabytes * 10000 * percent / FILL_RATE))"
+    [[ -n $(read_timestamp "s@$((first_ms + (last_ms - first_ms) * percent / 100))") ]]
     echo "Seek: first record after $((($(date +%s%N) - start_ns) / 1000000)) ms"
   done
 }
@@ -96,9 +106,7 @@ for scenario in ${scenarios//,/ }; do
     unthrottled) run_load_and_replay $((gigabytes * 1000 / 250)) ;;
     partition)
       fill_topics busy --shape bulk --partitions 1 --producers 4
-      first_timestamp=$(kcat -b "127.0.0.1:$port" -C -t busy-0000 -p 0 -c 1 -q -f %T -o beginning)
-      empty_caches
-      measure_seeks "$first_timestamp"
+      measure_seeks
       replay_topics busy --shape bulk --partitions 1 --consumers 1
       ;;
     *) echo "Unknown scenario: $scenario" >&2 && exit 2 ;;
