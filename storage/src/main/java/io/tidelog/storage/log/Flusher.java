@@ -48,7 +48,9 @@ final class Flusher {
     flushSegmentCount = Math.max(1, flushBytes / ring.segmentSizeBytes());
     intervalNs = TimeUnit.MILLISECONDS.toNanos(context.getSetting(LogSettings.FLUSH_INTERVAL_MS));
     lastFlushTimeNs = context.scheduler.getTimeNs();
-    retryTimeNs = lastFlushTimeNs;
+    // After a takeover, the handoffs and then the consumers' reads of the newest segments go first.
+    boolean recovered = wal.phase() == Wal.Phase.REVOKED;
+    retryTimeNs = lastFlushTimeNs + (recovered ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0);
   }
 
   /**

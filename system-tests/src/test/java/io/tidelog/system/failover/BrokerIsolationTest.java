@@ -7,12 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.system.VerifiedTopic;
+import io.tidelog.system.compatibility.WireClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Map;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +65,20 @@ class BrokerIsolationTest {
     }
     topic.verifyRecords();
     assertNotEquals(wal.walEpoch(), fixture.getWal(2).wal().walEpoch());
+  }
+
+  @Test
+  void closesIdleBootstrapConnectionOfJavaClient() {
+    try (var client = new WireClient(Address.parse(fixture.cluster.getBootstrap()))) {
+      client.sendRequest(
+          new ApiVersionsRequestData()
+              .setClientSoftwareName("apache-kafka-java")
+              .setClientSoftwareVersion("4.4.0"),
+          3);
+      client.receiveResponse();
+
+      assertTrue(client.isClosedByServer());
+    }
   }
 
   @ParameterizedTest
