@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.protocol.Errors;
@@ -92,7 +93,7 @@ public final class TopicCreator {
   /** Creates validated topics, and returns an error for each in order. */
   CompletableFuture<List<ApiError>> createTopics(List<NewTopic> topics, int timeoutMs) {
     List<List<NewTopic>> chunks =
-        topics.stream().gather(java.util.stream.Gatherers.windowFixed(TOPICS_PER_COMMAND)).toList();
+        topics.stream().gather(Gatherers.windowFixed(TOPICS_PER_COMMAND)).toList();
     return Futures.mapConcurrently(chunks, chunk -> createChunk(chunk, timeoutMs))
         .thenApply(errors -> errors.stream().flatMap(List::stream).toList());
   }

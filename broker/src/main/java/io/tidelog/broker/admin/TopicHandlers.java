@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
@@ -90,9 +91,7 @@ final class TopicHandlers {
           response.responses().add(result);
         });
     List<List<DeletableTopicResult>> chunks =
-        accepted.stream()
-            .gather(java.util.stream.Gatherers.windowFixed(TOPICS_PER_COMMAND))
-            .toList();
+        accepted.stream().gather(Gatherers.windowFixed(TOPICS_PER_COMMAND)).toList();
     return Futures.mapConcurrently(chunks, chunk -> deleteChunk(chunk, body.data().timeoutMs()))
         .thenApply(_ -> response);
   }

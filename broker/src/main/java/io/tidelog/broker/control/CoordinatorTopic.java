@@ -3,6 +3,7 @@ package io.tidelog.broker.control;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 
 /** The internal topics. The owner of a partition coordinates the keys that hash to it. */
 public enum CoordinatorTopic {
@@ -26,7 +27,7 @@ public enum CoordinatorTopic {
   }
 
   public static int getPartitionIndex(String key) {
-    return org.apache.kafka.common.utils.Utils.abs(key.hashCode()) % PARTITION_COUNT;
+    return Utils.abs(key.hashCode()) % PARTITION_COUNT;
   }
 
   public String getTopicName() {

@@ -121,39 +121,25 @@ public final class GroupApis {
 
   private CompletableFuture<DescribeGroupsResponseData> describeGroups(KafkaRequest request) {
     List<String> groupIds = request.getBody(DescribeGroupsRequest.class).data().groups();
-    return Futures.mapConcurrently(
-            new LinkedHashSet<>(groupIds),
-            groupId ->
-                service
-                    .readCoordinator(
-                        groupId,
-                        coordinator ->
-                            coordinator.describeGroups(request.context(), List.of(groupId)))
-                    .thenApply(List::getFirst)
-                    .exceptionally(
-                        failure ->
-                            DescribeGroupsResponse.groupError(
-                                groupId, Errors.forException(failure))))
+    return service
+        .describeGroups(
+            groupIds,
+            (coordinator, ids) -> coordinator.describeGroups(request.context(), ids),
+            DescribeGroupsResponse::groupError)
         .thenApply(groups -> new DescribeGroupsResponseData().setGroups(groups));
   }
 
   private CompletableFuture<ConsumerGroupDescribeResponseData> describeConsumerGroups(
       KafkaRequest request) {
     List<String> groupIds = request.getBody(ConsumerGroupDescribeRequest.class).data().groupIds();
-    return Futures.mapConcurrently(
-            new LinkedHashSet<>(groupIds),
-            groupId ->
-                service
-                    .readCoordinator(
-                        groupId,
-                        coordinator ->
-                            coordinator.consumerGroupDescribe(request.context(), List.of(groupId)))
-                    .thenApply(List::getFirst)
-                    .exceptionally(
-                        failure ->
-                            new ConsumerGroupDescribeResponseData.DescribedGroup()
-                                .setGroupId(groupId)
-                                .setErrorCode(Errors.forException(failure).code())))
+    return service
+        .describeGroups(
+            groupIds,
+            (coordinator, ids) -> coordinator.consumerGroupDescribe(request.context(), ids),
+            (groupId, error) ->
+                new ConsumerGroupDescribeResponseData.DescribedGroup()
+                    .setGroupId(groupId)
+                    .setErrorCode(error.code()))
         .thenApply(groups -> new ConsumerGroupDescribeResponseData().setGroups(groups));
   }
 

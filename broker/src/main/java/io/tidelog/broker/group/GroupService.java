@@ -11,6 +11,7 @@ import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.Log;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Plugin;
@@ -109,6 +111,20 @@ public final class GroupService implements Log.Listener, AutoCloseable {
                     operation
                         .apply(coordinator.join())
                         .thenCompose(answer -> logAccess.confirmAnswer(partition, answer))));
+  }
+
+  /** Describes each distinct group through {@link #readCoordinator}, or else its error. */
+  <T> CompletableFuture<List<T>> describeGroups(
+      List<String> groupIds,
+      BiFunction<GroupCoordinator, List<String>, CompletableFuture<List<T>>> operation,
+      BiFunction<String, Errors, T> describeError) {
+    return Futures.mapConcurrently(
+        new LinkedHashSet<>(groupIds),
+        groupId ->
+            readCoordinator(groupId, owner -> operation.apply(owner, List.of(groupId)))
+                .thenApply(List::getFirst)
+                .exceptionally(
+                    failure -> describeError.apply(groupId, Errors.forException(failure))));
   }
 
   /** Runs {@code operation}, which reads every shard, once they are loaded. */

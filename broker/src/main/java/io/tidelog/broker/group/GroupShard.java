@@ -3,6 +3,7 @@ package io.tidelog.broker.group;
 import io.tidelog.broker.control.ShardTable;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.storage.api.LeaderPartition;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 
@@ -32,7 +33,7 @@ final class GroupShard implements ShardTable.Shard {
   @Override
   public void close() {
     coordinator.onResignation(
-        PartitionIds.getPartitionIndex(partition.getPartitionId()), java.util.OptionalInt.empty());
+        PartitionIds.getPartitionIndex(partition.getPartitionId()), OptionalInt.empty());
     loading.complete(null);
   }
 }

@@ -5,6 +5,8 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -34,10 +36,7 @@ record RequestedTopic(String name, Uuid topicId, int partitionCount, Errors miss
   /**
    * Returns the partitions that exist, and passes the index of each other one to {@code onMissing}.
    */
-  <P> List<P> selectExisting(
-      List<P> partitions,
-      java.util.function.ToIntFunction<P> getIndex,
-      java.util.function.IntConsumer onMissing) {
+  <P> List<P> selectExisting(List<P> partitions, ToIntFunction<P> getIndex, IntConsumer onMissing) {
     List<P> existing = new ArrayList<>(partitions.size());
     for (P partition : partitions) {
       int index = getIndex.applyAsInt(partition);

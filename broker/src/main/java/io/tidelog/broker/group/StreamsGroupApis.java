@@ -2,11 +2,9 @@ package io.tidelog.broker.group;
 
 import io.tidelog.broker.admin.CreateTopicsHandler;
 import io.tidelog.broker.control.CoordinatorTopic;
-import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -108,23 +106,16 @@ public record StreamsGroupApis(
   private CompletableFuture<StreamsGroupDescribeResponseData> describeGroups(KafkaRequest request) {
     StreamsGroupDescribeRequestData data =
         request.getBody(StreamsGroupDescribeRequest.class).data();
-    return Futures.mapConcurrently(
-            new LinkedHashSet<>(data.groupIds()),
-            groupId ->
-                service
-                    .readCoordinator(
-                        groupId,
-                        coordinator ->
-                            coordinator.streamsGroupDescribe(
-                                request.context(),
-                                List.of(groupId),
-                                data.includeTopologyDescription()))
-                    .thenApply(List::getFirst)
-                    .exceptionally(
-                        failure ->
-                            new StreamsGroupDescribeResponseData.DescribedGroup()
-                                .setGroupId(groupId)
-                                .setErrorCode(Errors.forException(failure).code())))
+    return service
+        .describeGroups(
+            data.groupIds(),
+            (coordinator, ids) ->
+                coordinator.streamsGroupDescribe(
+                    request.context(), ids, data.includeTopologyDescription()),
+            (groupId, error) ->
+                new StreamsGroupDescribeResponseData.DescribedGroup()
+                    .setGroupId(groupId)
+                    .setErrorCode(error.code()))
         .thenApply(groups -> new StreamsGroupDescribeResponseData().setGroups(groups));
   }
 }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
@@ -111,9 +112,7 @@ final class TransactionTable {
     AppendResult result =
         logAccess.append(
             partition,
-            MemoryRecords.withRecords(
-                org.apache.kafka.common.compress.Compression.NONE,
-                records.toArray(SimpleRecord[]::new)));
+            MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new)));
     Marker.throwIfRefused(result);
     return result.getTicket();
   }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.system.protocol.Batches;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,12 +44,16 @@ import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.junit.jupiter.api.AutoClose;
@@ -207,6 +212,32 @@ class AdminApiTest {
       assertEquals(
           List.of(0, 2, 3),
           result.recordErrors().stream().map(error -> error.batchIndex()).toList());
+    }
+  }
+
+  @Test
+  void storesRecordsWithTheTopicsCodecAndTimestampType() {
+    FIXTURE.createTopic(
+        "converted",
+        1,
+        Map.of("compression.type", "zstd", "message.timestamp.type", "LogAppendTime"));
+    FIXTURE.moveTopics(0, "converted");
+    long appendTimeMs;
+    try (var producer = FIXTURE.createProducer(Map.of("compression.type", "gzip"))) {
+      appendTimeMs =
+          getResult(producer.send(new ProducerRecord<>("converted", 0, 1L, "key", "value")))
+              .timestamp();
+    }
+
+    try (WireClient client = FIXTURE.connectTo(0)) {
+      FetchResponseData response = client.call(Batches.createFetchRequest("converted", 0, 1), 12);
+      var partition = Batches.getOnlyResult(response);
+      RecordBatch batch = ((MemoryRecords) partition.records()).firstBatch();
+      assertEquals(List.of("value"), Batches.readValues(partition));
+      assertEquals(CompressionType.ZSTD, batch.compressionType());
+      assertEquals(TimestampType.LOG_APPEND_TIME, batch.timestampType());
+      assertEquals(appendTimeMs, batch.maxTimestamp());
+      assertNotEquals(1, appendTimeMs);
     }
   }
 
