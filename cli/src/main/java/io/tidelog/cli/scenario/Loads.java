@@ -16,11 +16,13 @@ import picocli.CommandLine;
 record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> overrides) {
   static final String TOPIC_PREFIX = "day-";
 
-  /** Older than the hot cache holds at 25 MB/s, and younger than the retention. */
-  private static final int REPLAY_AGE_SECONDS = 60;
+  /** A replay starts this far back in each broker's data, which is beyond the default hot cache. */
+  private static final double REPLAY_DISTANCE_MB = 1200;
 
-  private static final int REPLAY_SECONDS = 50;
-  private static final int RETENTION_SECONDS = 90;
+  private static final int MIN_REPLAY_AGE_SECONDS = 45;
+  private static final int MAX_REPLAY_AGE_SECONDS = 150;
+  private static final int REPLAY_SECONDS = 40;
+  private static final int REPLAY_SETUP_SECONDS = 10;
   private static final int RATE_STEP_SECONDS = 5;
   private static final int FULL_TOPIC_COUNT = 1500;
   private static final int LIGHT_PRODUCER_COUNT = 1000;
@@ -30,6 +32,9 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
 
   BenchOptions createOptions(Part part, int generatorIndex) {
     var arguments = new ArrayList<String>();
+    int replayAgeSeconds = (int) Math.clamp(REPLAY_DISTANCE_MB * plan.peakBrokerCount() / plan.peakMbPerSecond(), MIN_REPLAY_AGE_SECONDS, MAX_REPLAY_AGE_SECONDS);
+    // The replay's first record outlives the replay, however slowly it reads.
+    int retentionSeconds = replayAgeSeconds + REPLAY_SETUP_SECONDS + REPLAY_SECONDS;
     int topicCount =
         Math.max(
             3,
@@ -42,7 +47,7 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
         "--warmup 0 --duration %d --commit-interval-ms 5000 --topic-config retention.ms=%d",
         plan.scaleSeconds(Phase.END.getStartSecond()),
         // A shortened run keeps the retention, so that a paused consumer does not fall below it.
-        1000 * Math.max(RETENTION_SECONDS, plan.scaleSeconds(RETENTION_SECONDS)));
+        1000 * Math.max(retentionSeconds, plan.scaleSeconds(retentionSeconds)));
     if (part == Part.JAVA || part == Part.LIBRDKAFKA) {
       addArguments(
           arguments,
@@ -71,7 +76,7 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
           arguments,
           "--groups 1 --rate %f --replay-from %s --duration %d",
           generatorMbPerSecond,
-          plan.getTime(Phase.REPLAY.getStartSecond() - REPLAY_AGE_SECONDS),
+          plan.getTime(Phase.REPLAY.getStartSecond() - replayAgeSeconds),
           plan.scaleSeconds(REPLAY_SECONDS));
     } else {
       addArguments(arguments, "--start-time %s", plan.getTime(0));

@@ -58,8 +58,8 @@ public final class ScenarioCommand implements Callable<Integer> {
       names = "--stock-rate",
       paramLabel = "MB/S",
       description =
-          "The additional, constant rate of each stock client library. Default: ${DEFAULT-VALUE}")
-  private double stockMbPerSecond = 2;
+          "The additional, constant rate of each stock client library. Default: 1 per 60 brokers")
+  private @Nullable Double stockMbPerSecond;
 
   @Option(names = "--partitions", paramLabel = "N", description = "Default: 333 per broker")
   private @Nullable Integer partitionCount;
@@ -205,7 +205,7 @@ public final class ScenarioCommand implements Callable<Integer> {
   }
 
   private Loads createLoads(Plan plan) {
-    return new Loads(plan, runId, stockMbPerSecond, benchArguments);
+    return new Loads(plan, runId, Objects.requireNonNullElse(stockMbPerSecond, peakBrokerCount / 60.0), benchArguments);
   }
 
   private void validateOptions() {
