@@ -1,5 +1,7 @@
 package io.tidelog.bench;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidelog.bench.client.ClusterClient;
 import io.tidelog.bench.light.LightClientPool;
 import io.tidelog.bench.workload.TopicLayout;
@@ -54,6 +56,7 @@ public final class Benchmark {
               coordinator,
               listener);
       Workload workload = options.createWorkload(layout, brokerCount);
+      checkFileLimit(options, workload, brokerCount);
       if (options.idleProducerCount > 0) {
         listener.onStep(
             "Writing to every partition with " + options.idleProducerCount + " producer ids");
@@ -87,6 +90,16 @@ public final class Benchmark {
               cluster.countBrokers(),
               new RunCoordinator(cluster, "", 0, 1),
               listener);
+    }
+  }
+
+  private static void checkFileLimit(BenchOptions options, Workload workload, int brokerCount) {
+    long connectionCount = (long) brokerCount * (workload.producerCount() + options.groupCount * options.consumersPerGroup);
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        && connectionCount > system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount()) {
+      throw new ConfigurationException(
+          "The clients need %d connections to %d brokers, but this process may open %d files. Lower --producers or --consumers, use --processes, or raise ulimit -n."
+              .formatted(connectionCount, brokerCount, system.getMaxFileDescriptorCount()));
     }
   }
 

@@ -135,7 +135,10 @@ final class BrokerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   void close() {
     closed = true;
-    var _ = channel.close();
+    // A socket that could not be created, such as at the limit of open files, has no event loop.
+    if (channel.isRegistered()) {
+      var _ = channel.close();
+    }
     for (PendingRequest request = requests.poll(); request != null; request = requests.poll()) {
       request.handler().onResponse(null);
     }

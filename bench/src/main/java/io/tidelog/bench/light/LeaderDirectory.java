@@ -89,7 +89,7 @@ final class LeaderDirectory {
 
   /** Refreshes now, unless a refresh is in flight or ended within the retry backoff. */
   void requestRefresh() {
-    if (!refreshPending.get() && !refreshPending.getAndSet(true)) {
+    if (!refreshPending.get() && !loop.isShuttingDown() && !refreshPending.getAndSet(true)) {
       loop.execute(this::sendMetadataRequest);
     }
   }

@@ -27,6 +27,9 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
   private static final int FULL_TOPIC_COUNT = 1500;
   private static final int LIGHT_PRODUCER_COUNT = 1000;
 
+  /** Each producer connects to every broker, and a process has a limited number of open files. */
+  private static final int MAX_GENERATOR_CONNECTION_COUNT = 6000;
+
   /** Each stock library has one in this many of the topics and partitions. */
   private static final int STOCK_SHARE_DIVISOR = 30;
 
@@ -85,7 +88,7 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
       addArguments(
           arguments,
           "--producers %d --rate %f",
-          Math.ceilDiv(LIGHT_PRODUCER_COUNT, plan.generatorCount()),
+          Math.min(Math.ceilDiv(LIGHT_PRODUCER_COUNT, plan.generatorCount()), MAX_GENERATOR_CONNECTION_COUNT / plan.peakBrokerCount()),
           generatorMbPerSecond * Plan.getLoadShare(0));
       for (int second = RATE_STEP_SECONDS;
           second < Phase.END.getStartSecond();
