@@ -210,7 +210,7 @@ public final class BenchOptions {
       names = "--start-time",
       paramLabel = "TIME",
       description =
-          "Starts the load at this instant, and fails if the clients are not ready by then. Default: once they are ready")
+          "Starts the load at this instant, and fails if the clients are not ready by then. A replay looks up its offsets then. Default: once they are ready")
   @Nullable Instant startTime;
 
   @Option(
@@ -278,10 +278,14 @@ public final class BenchOptions {
         "--run-id and --topic-prefix take 1 to 100 letters, digits, dots, underscores or hyphens");
   }
 
-  /** Returns the indexes of the partitions that this process consumes and verifies. */
-  List<Integer> listConsumedIndexes(TopicLayout layout) {
+  /**
+   * Returns the partitions that this process consumes for a group. The groups read a partition from
+   * different processes, so that a hot one does not saturate one link.
+   */
+  List<Integer> listConsumedIndexes(TopicLayout layout, int groupIndex) {
+    int shift = groupIndex * Math.max(1, processCount / Math.max(1, groupCount));
     return IntStream.range(0, layout.getPartitionCount())
-        .filter(index -> index % processCount == processIndex)
+        .filter(index -> (index + shift) % processCount == processIndex)
         .boxed()
         .toList();
   }

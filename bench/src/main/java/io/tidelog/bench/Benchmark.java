@@ -1,12 +1,12 @@
 package io.tidelog.bench;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidelog.bench.client.ClusterClient;
 import io.tidelog.bench.light.LightClientPool;
 import io.tidelog.bench.workload.TopicLayout;
 import io.tidelog.bench.workload.Workload;
 import io.tidelog.common.settings.ConfigurationException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -45,8 +45,13 @@ public final class Benchmark {
         new ClusterClient(
             options.loadClientConfig(bootstrap), Duration.ofSeconds(options.timeoutSeconds))) {
       int brokerCount = cluster.countBrokers();
+      // The processes of a replay have no results to combine.
       var coordinator =
-          new RunCoordinator(cluster, runId, options.processIndex, options.processCount);
+          new RunCoordinator(
+              cluster,
+              runId,
+              options.processIndex,
+              options.replayStart == null ? options.processCount : 1);
       TopicLayout layout =
           prepareTopics(
               cluster,
@@ -94,9 +99,12 @@ public final class Benchmark {
   }
 
   private static void checkFileLimit(BenchOptions options, Workload workload, int brokerCount) {
-    long connectionCount = (long) brokerCount * (workload.producerCount() + options.groupCount * options.consumersPerGroup);
+    long connectionCount =
+        (long) brokerCount
+            * (workload.producerCount() + options.groupCount * options.consumersPerGroup);
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        && connectionCount > system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount()) {
+        && connectionCount
+            > system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount()) {
       throw new ConfigurationException(
           "The clients need %d connections to %d brokers, but this process may open %d files. Lower --producers or --consumers, use --processes, or raise ulimit -n."
               .formatted(connectionCount, brokerCount, system.getMaxFileDescriptorCount()));

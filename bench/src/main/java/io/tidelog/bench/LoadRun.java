@@ -61,7 +61,17 @@ final class LoadRun {
     isReplay = options.replayStart != null;
     warmupSeconds = isReplay ? 0 : options.warmupSeconds;
     metrics = RunMetrics.create(layout.getPartitionCount(), options.groupCount, new Violations());
-    consumedIndexes = options.listConsumedIndexes(layout);
+    // Without groups, the end offsets are still verified.
+    consumedIndexes =
+        IntStream.range(0, Math.max(1, options.groupCount))
+            .boxed()
+            .flatMap(groupIndex -> options.listConsumedIndexes(layout, groupIndex).stream())
+            .distinct()
+            .toList();
+    if (isReplay) {
+      waitForStartTime();
+    }
+    long lookupStartNs = System.nanoTime();
     initialEndOffsets = cluster.listOffsets(layout, consumedIndexes, OffsetSpec.latest());
     long[] startOffsets = initialEndOffsets.clone();
     if (options.replayStart != null) {
@@ -73,6 +83,9 @@ final class LoadRun {
       Arrays.setAll(
           startOffsets,
           index -> foundOffsets[index] < 0 ? initialEndOffsets[index] : foundOffsets[index]);
+      listener.onStep(
+          "Found the offsets of %d partitions in %d ms"
+              .formatted(consumedIndexes.size(), (System.nanoTime() - lookupStartNs) / 1_000_000));
     }
     groups =
         IntStream.range(0, options.groupCount)
@@ -87,6 +100,7 @@ final class LoadRun {
                         index,
                         workload,
                         metrics,
+                        options.listConsumedIndexes(layout, index),
                         startOffsets))
             .toList();
   }
@@ -97,7 +111,6 @@ final class LoadRun {
             workload,
             metrics,
             groups,
-            consumedIndexes,
             options.consumersPerGroup,
             options.commitIntervalMs,
             this::mayConsume);
@@ -112,7 +125,9 @@ final class LoadRun {
               + " consumer groups");
       clients.startClients();
       coordinator.waitForProcesses("clients");
-      waitForStartTime();
+      if (!isReplay) {
+        waitForStartTime();
+      }
       timeline = new Timeline(metrics, pidsByName);
       sampleLoad(clients, timeline);
       listener.onStep("Verifying");
@@ -216,7 +231,7 @@ final class LoadRun {
     return groups.stream()
         .allMatch(
             group ->
-                consumedIndexes.stream()
+                group.getConsumedIndexes().stream()
                     .allMatch(
                         index ->
                             group.getNextOffset(index)
@@ -224,12 +239,14 @@ final class LoadRun {
   }
 
   private void verifyPartitions(RecordDigests acknowledged) {
-    List<TopicPartition> partitions = consumedIndexes.stream().map(layout::getPartition).toList();
     for (GroupLedger group : groups) {
       Map<TopicPartition, OffsetAndMetadata> committed =
-          cluster.readCommittedOffsets(group.getGroupId(), partitions);
-      consumedIndexes.forEach(
-          index -> group.verifyCommit(index, committed.get(layout.getPartition(index))));
+          cluster.readCommittedOffsets(
+              group.getGroupId(),
+              group.getConsumedIndexes().stream().map(layout::getPartition).toList());
+      group
+          .getConsumedIndexes()
+          .forEach(index -> group.verifyCommit(index, committed.get(layout.getPartition(index))));
     }
     if (isReplay) {
       return;
@@ -254,8 +271,10 @@ final class LoadRun {
                     + ", expected "
                     + expectedEndOffset);
       }
-      for (GroupLedger group : groups) {
-        group.verifyPosition(index, expectedEndOffset);
+    }
+    for (GroupLedger group : groups) {
+      for (int index : group.getConsumedIndexes()) {
+        group.verifyPosition(index, initialEndOffsets[index] + acknowledged.getRecordCount(index));
         group.verifyContent(index, acknowledged);
       }
     }

@@ -12,19 +12,18 @@ public interface ClientPool extends AutoCloseable {
   /**
    * What the clients work on.
    *
-   * @param consumedIndexes the partitions that this process consumes
    * @param mayConsume false while the consumers must wait, to limit the rate of a replay
    */
   record Assignment(
       Workload workload,
       RunMetrics metrics,
       List<GroupLedger> groups,
-      List<Integer> consumedIndexes,
       int consumersPerGroup,
       int commitIntervalMs,
       BooleanSupplier mayConsume) {
     /** Returns one consumer's share of the partitions under manual assignment. */
-    public List<Integer> getConsumerIndexes(int consumerNumber) {
+    public List<Integer> getConsumerIndexes(GroupLedger group, int consumerNumber) {
+      List<Integer> consumedIndexes = group.getConsumedIndexes();
       return IntStream.range(0, consumedIndexes.size())
           .filter(index -> index % consumersPerGroup == consumerNumber)
           .mapToObj(consumedIndexes::get)

@@ -61,7 +61,8 @@ public final class StockClientPool implements ClientPool {
           "Starting the clients failed: " + e + (e.getCause() == null ? "" : ": " + e.getCause()),
           e);
     }
-    int expectedCount = assignment.groups().size() * assignment.consumedIndexes().size();
+    int expectedCount =
+        assignment.groups().stream().mapToInt(group -> group.getConsumedIndexes().size()).sum();
     cluster
         .startStep("Joining the consumer groups")
         .waitUntil(
@@ -76,18 +77,18 @@ public final class StockClientPool implements ClientPool {
       TopicLayout layout = assignment.workload().layout();
       cluster.commitOffsets(
           group.getGroupId(),
-          assignment.consumedIndexes().stream()
+          group.getConsumedIndexes().stream()
               .collect(
                   Collectors.toMap(
                       layout::getPartition,
                       index -> new OffsetAndMetadata(group.getNextOffset(index)))));
     }
     for (int number = 0;
-        number < Math.min(assignment.consumersPerGroup(), assignment.consumedIndexes().size());
+        number < Math.min(assignment.consumersPerGroup(), group.getConsumedIndexes().size());
         number++) {
       var consumer = factory.createConsumer(assignment, group);
       if (manualAssignment) {
-        consumer.assignPartitions(assignment.getConsumerIndexes(number));
+        consumer.assignPartitions(assignment.getConsumerIndexes(group, number));
       } else {
         consumer.joinGroup();
       }

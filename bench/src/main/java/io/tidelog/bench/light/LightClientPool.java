@@ -82,7 +82,6 @@ public final class LightClientPool implements ClientPool {
             idleWorkload,
             RunMetrics.create(partitionCount, 0, violations),
             List.of(),
-            List.of(),
             1,
             1,
             () -> true);
@@ -121,7 +120,7 @@ public final class LightClientPool implements ClientPool {
     for (GroupLedger group : assignment.groups()) {
       for (int number = 0; number < assignment.consumersPerGroup(); number++) {
         EventLoop loop = loops.get(loops.size() - 1 - consumerCount++ % loops.size());
-        List<Integer> partitionIndexes = assignment.getConsumerIndexes(number);
+        List<Integer> partitionIndexes = assignment.getConsumerIndexes(group, number);
         loop.execute(
             () ->
                 new LightConsumer(loop, directory, assignment, group, fetchInterval)
@@ -172,7 +171,7 @@ public final class LightClientPool implements ClientPool {
   private void commitPositions(GroupLedger group) {
     long startTimeNs = System.nanoTime();
     Map<TopicPartition, OffsetAndMetadata> offsets =
-        assignment.consumedIndexes().stream()
+        group.getConsumedIndexes().stream()
             .collect(
                 Collectors.toMap(
                     assignment.workload().layout()::getPartition,

@@ -4,6 +4,7 @@ import io.tidelog.bench.measure.Violations.Kind;
 import io.tidelog.bench.workload.TelemetryRecord;
 import io.tidelog.bench.workload.Workload;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -17,13 +18,20 @@ public final class GroupLedger {
   private final int groupIndex;
   private final Workload workload;
   private final RunMetrics metrics;
+  private final List<Integer> consumedIndexes;
   private final RecordDigests delivered;
   private final AtomicLongArray nextOffsets;
   private final AtomicLongArray committedOffsets;
   private final AtomicLong redeliveredCount = new AtomicLong();
 
   public GroupLedger(
-      String groupId, int groupIndex, Workload workload, RunMetrics metrics, long[] startOffsets) {
+      String groupId,
+      int groupIndex,
+      Workload workload,
+      RunMetrics metrics,
+      List<Integer> consumedIndexes,
+      long[] startOffsets) {
+    this.consumedIndexes = consumedIndexes;
     this.groupId = groupId;
     this.groupIndex = groupIndex;
     this.workload = workload;
@@ -35,6 +43,11 @@ public final class GroupLedger {
 
   public String getGroupId() {
     return groupId;
+  }
+
+  /** Returns the partitions that this process consumes for the group. */
+  public List<Integer> getConsumedIndexes() {
+    return consumedIndexes;
   }
 
   public long getNextOffset(int partitionIndex) {

@@ -8,6 +8,7 @@ import io.tidelog.bench.workload.RecordSizes;
 import io.tidelog.bench.workload.TopicLayout;
 import io.tidelog.bench.workload.Workload;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
@@ -37,7 +38,7 @@ final class GroupLedgerTest {
             CompressionType.NONE);
     generator = new RecordGenerator(workload);
     generator.generateRecord(0, 0, 100);
-    ledger = new GroupLedger("g", 0, workload, metrics, new long[2]);
+    ledger = new GroupLedger("g", 0, workload, metrics, List.of(0, 1), new long[2]);
   }
 
   private void deliverRecord(int partitionIndex, long offset) {

@@ -22,7 +22,7 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
   private static final int MIN_REPLAY_AGE_SECONDS = 45;
   private static final int MAX_REPLAY_AGE_SECONDS = 150;
   private static final int REPLAY_SECONDS = 40;
-  private static final int REPLAY_SETUP_SECONDS = 10;
+  private static final int REPLAY_SETUP_SECONDS = 20;
   private static final int RATE_STEP_SECONDS = 5;
   private static final int FULL_TOPIC_COUNT = 1500;
   private static final int LIGHT_PRODUCER_COUNT = 1000;
@@ -35,7 +35,12 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
 
   BenchOptions createOptions(Part part, int generatorIndex) {
     var arguments = new ArrayList<String>();
-    int replayAgeSeconds = (int) Math.clamp(REPLAY_DISTANCE_MB * plan.peakBrokerCount() / plan.peakMbPerSecond(), MIN_REPLAY_AGE_SECONDS, MAX_REPLAY_AGE_SECONDS);
+    int replayAgeSeconds =
+        (int)
+            Math.clamp(
+                REPLAY_DISTANCE_MB * plan.peakBrokerCount() / plan.peakMbPerSecond(),
+                MIN_REPLAY_AGE_SECONDS,
+                MAX_REPLAY_AGE_SECONDS);
     // The replay's first record outlives the replay, however slowly it reads.
     int retentionSeconds = replayAgeSeconds + REPLAY_SETUP_SECONDS + REPLAY_SECONDS;
     int topicCount =
@@ -81,14 +86,18 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
           generatorMbPerSecond,
           plan.getTime(Phase.REPLAY.getStartSecond() - replayAgeSeconds),
           plan.scaleSeconds(REPLAY_SECONDS));
-    } else {
-      addArguments(arguments, "--start-time %s", plan.getTime(0));
     }
+    addArguments(
+        arguments,
+        "--start-time %s",
+        plan.getTime(part == Part.REPLAY ? Phase.REPLAY.getStartSecond() : 0));
     if (part == Part.LIGHT) {
       addArguments(
           arguments,
           "--producers %d --rate %f",
-          Math.min(Math.ceilDiv(LIGHT_PRODUCER_COUNT, plan.generatorCount()), MAX_GENERATOR_CONNECTION_COUNT / plan.peakBrokerCount()),
+          Math.min(
+              Math.ceilDiv(LIGHT_PRODUCER_COUNT, plan.generatorCount()),
+              MAX_GENERATOR_CONNECTION_COUNT / plan.peakBrokerCount()),
           generatorMbPerSecond * Plan.getLoadShare(0));
       for (int second = RATE_STEP_SECONDS;
           second < Phase.END.getStartSecond();

@@ -68,7 +68,7 @@ final class Operator {
     }
   }
 
-  static void sleepUntil(Instant time) {
+  private static void sleepUntil(Instant time) {
     Duration delay = Duration.between(Instant.now(), time);
     if (delay.isPositive()) {
       Polling.sleep(delay);

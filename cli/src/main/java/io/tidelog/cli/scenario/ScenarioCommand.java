@@ -175,9 +175,6 @@ public final class ScenarioCommand implements Callable<Integer> {
         recording.failures().forEach(System.err::println);
         return recording.failures().isEmpty();
       }
-      if (part == Part.REPLAY) {
-        Operator.sleepUntil(plan.getTime(Phase.REPLAY.getStartSecond()));
-      }
       BenchResult result =
           Benchmark.run(
               bootstrap,
@@ -205,7 +202,11 @@ public final class ScenarioCommand implements Callable<Integer> {
   }
 
   private Loads createLoads(Plan plan) {
-    return new Loads(plan, runId, Objects.requireNonNullElse(stockMbPerSecond, peakBrokerCount / 60.0), benchArguments);
+    return new Loads(
+        plan,
+        runId,
+        Objects.requireNonNullElse(stockMbPerSecond, peakBrokerCount / 60.0),
+        benchArguments);
   }
 
   private void validateOptions() {
