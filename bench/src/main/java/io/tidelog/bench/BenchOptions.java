@@ -190,7 +190,7 @@ public final class BenchOptions {
       names = "--light-fetch-interval-ms",
       paramLabel = "MS",
       description =
-          "The shortest time between a light consumer's Fetch requests to one broker. Above 0, it also lifts the limit of 1 MiB per partition. Default: ${DEFAULT-VALUE}")
+          "The shortest time between a light consumer's Fetch requests to one broker. Above 0, it also doubles the limit of 1 MiB per partition. Default: ${DEFAULT-VALUE}")
   int lightFetchIntervalMs;
 
   @Option(

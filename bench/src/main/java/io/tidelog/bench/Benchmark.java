@@ -72,7 +72,6 @@ public final class Benchmark {
       BenchResult result =
           new LoadRun(cluster, options, workload, runId, coordinator, listener)
               .measureLoad(brokerCount, pidsByName);
-      coordinator.waitForProcesses("verification");
       // The topics of a failed run are the evidence.
       if (options.topicPrefix == null && options.processCount == 1 && result.verified()) {
         cluster.deleteTopics(layout.getTopicNames());

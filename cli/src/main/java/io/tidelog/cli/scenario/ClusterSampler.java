@@ -57,7 +57,7 @@ final class ClusterSampler implements AutoCloseable {
           PRODUCE_REQUESTS,
           FETCH_RESPONSES,
           COLD_BYTES,
-          "tidelog_produce_batches_total");
+          "tidelog_produce_batches_total", "tidelog_produce_latency_seconds_sum", "tidelog_produce_latency_seconds_count");
   private static final String RESIDENT_BYTES = "process_resident_memory_bytes";
   private static final int INTERVAL_MS = 1000;
   private static final int PROBE_INTERVAL_MS = 50;

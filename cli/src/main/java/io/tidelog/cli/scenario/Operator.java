@@ -83,7 +83,7 @@ final class Operator {
         plan.listAddedBrokerIds().stream()
             .filter(id -> id != failingId && !drainingIds.contains(id))
             .toList();
-    return List.of(
+    return Stream.of(
         createMachineStep(
             Phase.GROWTH.getStartSecond(),
             "start brokers " + formatRange(plan.listAddedBrokerIds()),
@@ -122,7 +122,7 @@ final class Operator {
         new Step(
             Plan.SHRINK_SECOND,
             "drain brokers " + formatRange(remainingIds),
-            () -> drainBrokers(remainingIds)));
+            () -> drainBrokers(remainingIds))).sorted(Comparator.comparingInt(Step::second)).toList();
   }
 
   private Step createMachineStep(int second, String description, Consumer<LocalCluster> action) {
