@@ -105,7 +105,8 @@ final class LightConsumer {
                 new FetchRequestData.FetchPartition()
                     .setPartition(partitionIndex - topic.firstIndex())
                     .setFetchOffset(ledger.getNextOffset(partitionIndex))
-                    .setPartitionMaxBytes(fetchIntervalNs == 0 ? MAX_PARTITION_BYTES : 2 * MAX_PARTITION_BYTES)
+                    .setPartitionMaxBytes(
+                        fetchIntervalNs == 0 ? MAX_PARTITION_BYTES : 2 * MAX_PARTITION_BYTES)
                     .setCurrentLeaderEpoch(
                         requireNonNull(leaderEpochByPartition.get(partitionIndex))));
       }

@@ -50,6 +50,7 @@ final class ClusterSampler implements AutoCloseable {
   static final String PRODUCE_REQUESTS = "tidelog_produce_requests_total";
   static final String FETCH_RESPONSES = "tidelog_fetch_responses_total";
   static final String COLD_BYTES = "tidelog_fetch_cold_bytes_total";
+  static final String PRODUCE_LATENCY_SECONDS = "tidelog_produce_latency_seconds_sum";
   private static final List<String> BROKER_COUNTERS =
       List.of(
           CPU_SECONDS,
@@ -57,7 +58,7 @@ final class ClusterSampler implements AutoCloseable {
           PRODUCE_REQUESTS,
           FETCH_RESPONSES,
           COLD_BYTES,
-          "tidelog_produce_batches_total", "tidelog_produce_latency_seconds_sum", "tidelog_produce_latency_seconds_count");
+          PRODUCE_LATENCY_SECONDS);
   private static final String RESIDENT_BYTES = "process_resident_memory_bytes";
   private static final int INTERVAL_MS = 1000;
   private static final int PROBE_INTERVAL_MS = 50;

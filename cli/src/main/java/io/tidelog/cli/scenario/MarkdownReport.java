@@ -48,6 +48,7 @@ final class MarkdownReport {
         "Replay MB/s",
         "Produce/s",
         "Fetch/s",
+        "Mean Produce time in a broker ms",
         "Broker cores",
         "Broker CPU s/GB",
         "Leader cores",
@@ -61,7 +62,7 @@ final class MarkdownReport {
         double cores = computeCounterRate(samples, CPU_SECONDS);
         int leaderId = samples.getLast().leaderId();
         appendLine(
-            "| %s | %d | %,.0f | %,.0f | %,.0f | %,.0f | %,.0f | %.1f | %.1f | %.2f | %,.0f |",
+            "| %s | %d | %,.0f | %,.0f | %,.0f | %,.0f | %,.0f | %.0f | %.1f | %.1f | %.2f | %,.0f |",
             phase.getTitle(),
             samples.getLast().brokerCount(),
             inMbPerSecond,
@@ -69,6 +70,9 @@ final class MarkdownReport {
             run.computeRate(List.of(Part.REPLAY), interval, BenchResult.Sample::outMbPerSecond),
             computeCounterRate(samples, PRODUCE_REQUESTS),
             computeCounterRate(samples, FETCH_RESPONSES),
+            1e3
+                * computeCounterRate(samples, ClusterSampler.PRODUCE_LATENCY_SECONDS)
+                / computeCounterRate(samples, PRODUCE_REQUESTS),
             cores,
             cores * 1e3 / inMbPerSecond,
             computeRate(

@@ -84,45 +84,49 @@ final class Operator {
             .filter(id -> id != failingId && !drainingIds.contains(id))
             .toList();
     return Stream.of(
-        createMachineStep(
-            Phase.GROWTH.getStartSecond(),
-            "start brokers " + formatRange(plan.listAddedBrokerIds()),
-            cluster -> cluster.scale(plan.peakBrokerCount())),
-        new Step(
-            Phase.BACKLOG.getStartSecond(),
-            "assign %d partitions to broker %d"
-                .formatted(plan.getFailingPartitionCount(), failingId),
-            this::pinPartitions),
-        new Step(
-            Plan.ISOLATION_SECOND, "cut broker " + failingId + " off from the object store", null),
-        new Step(
-            Phase.POWER_LOSS.getStartSecond(),
-            "drain brokers " + formatRange(drainingIds),
-            () -> drainBrokers(drainingIds)),
-        createMachineStep(
-            Plan.POWER_LOSS_SECOND,
-            "cut the power of broker " + failingId,
-            cluster -> cluster.getNode(Role.BROKER, failingId).kill()),
-        new Step(
-            Phase.FREEZE.getStartSecond() - 10,
-            "cancel the assignments to broker " + failingId,
-            () -> reassignPartitions(Broker.NO_BROKER)),
-        createMachineStep(
-            Phase.FREEZE.getStartSecond(),
-            "freeze broker " + frozenId,
-            cluster -> cluster.getNode(Role.BROKER, frozenId).pause()),
-        createMachineStep(
-            Plan.RESUME_SECOND,
-            "resume broker " + frozenId,
-            cluster -> cluster.getNode(Role.BROKER, frozenId).resume()),
-        createMachineStep(
-            Phase.CONTROLLER_LOSS.getStartSecond(),
-            "kill the controller leader",
-            cluster -> cluster.getNode(Role.CONTROLLER, leaderId.getAsInt()).kill()),
-        new Step(
-            Plan.SHRINK_SECOND,
-            "drain brokers " + formatRange(remainingIds),
-            () -> drainBrokers(remainingIds))).sorted(Comparator.comparingInt(Step::second)).toList();
+            createMachineStep(
+                Phase.GROWTH.getStartSecond(),
+                "start brokers " + formatRange(plan.listAddedBrokerIds()),
+                cluster -> cluster.scale(plan.peakBrokerCount())),
+            new Step(
+                Phase.BACKLOG.getStartSecond(),
+                "assign %d partitions to broker %d"
+                    .formatted(plan.getFailingPartitionCount(), failingId),
+                this::pinPartitions),
+            new Step(
+                Plan.ISOLATION_SECOND,
+                "cut broker " + failingId + " off from the object store",
+                null),
+            new Step(
+                Phase.POWER_LOSS.getStartSecond(),
+                "drain brokers " + formatRange(drainingIds),
+                () -> drainBrokers(drainingIds)),
+            createMachineStep(
+                Plan.POWER_LOSS_SECOND,
+                "cut the power of broker " + failingId,
+                cluster -> cluster.getNode(Role.BROKER, failingId).kill()),
+            new Step(
+                Phase.FREEZE.getStartSecond() - 10,
+                "cancel the assignments to broker " + failingId,
+                () -> reassignPartitions(Broker.NO_BROKER)),
+            createMachineStep(
+                Phase.FREEZE.getStartSecond(),
+                "freeze broker " + frozenId,
+                cluster -> cluster.getNode(Role.BROKER, frozenId).pause()),
+            createMachineStep(
+                Plan.RESUME_SECOND,
+                "resume broker " + frozenId,
+                cluster -> cluster.getNode(Role.BROKER, frozenId).resume()),
+            createMachineStep(
+                Phase.CONTROLLER_LOSS.getStartSecond(),
+                "kill the controller leader",
+                cluster -> cluster.getNode(Role.CONTROLLER, leaderId.getAsInt()).kill()),
+            new Step(
+                Plan.SHRINK_SECOND,
+                "drain brokers " + formatRange(remainingIds),
+                () -> drainBrokers(remainingIds)))
+        .sorted(Comparator.comparingInt(Step::second))
+        .toList();
   }
 
   private Step createMachineStep(int second, String description, Consumer<LocalCluster> action) {
