@@ -1,7 +1,11 @@
 package io.tidelog.system;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class ScenarioTest {
   @Test
   void runsShortDayWithEveryClientAndReportsIt(@TempDir Path output) throws IOException {
+    // Installing kcat installs librdkafka.
+    Programs.requireProgram("kcat");
     try (TestCluster cluster = TestCluster.start(2, 3, Map.of())) {
       String report =
           CommandRun.runCommand(
@@ -32,9 +38,14 @@ final class ScenarioTest {
               .getOutput();
 
       assertTrue(report.contains("Verification passed."), report);
-      assertTrue(report.contains("| takeover |"), report);
+      assertFalse(cluster.getBroker(2).isRunning(), "the broker that lost power");
+      assertEquals(
+          2,
+          cluster.getCluster().getNodes(Role.CONTROLLER).stream()
+              .filter(LocalNode::isRunning)
+              .count());
       assertTrue(report.matches("(?s).*\\| librdkafka \\| 1 \\| [1-9].*"), report);
-      assertTrue(Files.readString(output.resolve("timeline.svg")).contains(">takeover<"));
+      assertTrue(Files.readString(output.resolve("timeline.svg")).contains("<polyline"));
 
       Files.delete(output.resolve("light-0.json.gz"));
       String incompleteReport = CommandRun.runCommand(1, "scenario", "report", output).getOutput();

@@ -8,6 +8,8 @@ import org.junit.jupiter.api.Test;
 final class SharedBenchTest {
   @Test
   void processesWithDifferentClientsVerifyEachOthersRecords() {
+    // Installing kcat installs librdkafka.
+    Programs.requireProgram("kcat");
     try (TestCluster cluster = TestCluster.start(1, Map.of());
         CommandRun first = startProcess(cluster, 0, "light");
         CommandRun second = startProcess(cluster, 1, "librdkafka")) {

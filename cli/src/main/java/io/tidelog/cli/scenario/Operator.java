@@ -31,7 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Operator {
   /** An entry of the timetable. {@code action} is null if the owner of the machines must act. */
-  private record Step(int second, String description, @Nullable Runnable action) {}
+  private record Step(
+      int second, String description, @Nullable Runnable action, boolean runsInBackground) {
+    Step(int second, String description, @Nullable Runnable action) {
+      this(second, description, action, false);
+    }
+  }
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
 
@@ -59,7 +64,7 @@ final class Operator {
         for (Step step : listSteps(sampler::getLeaderId)) {
           sleepUntil(plan.getTime(step.second()));
           System.err.println(">>> " + formatStep(step));
-          executor.execute(() -> runStep(step));
+          runStep(step, executor);
         }
         sleepUntil(plan.getTime(Phase.END.getStartSecond()));
       }
@@ -97,10 +102,7 @@ final class Operator {
                 Plan.ISOLATION_SECOND,
                 "cut broker " + failingId + " off from the object store",
                 null),
-            new Step(
-                Phase.POWER_LOSS.getStartSecond(),
-                "drain brokers " + formatRange(drainingIds),
-                () -> drainBrokers(drainingIds)),
+            createDrainStep(Phase.POWER_LOSS.getStartSecond(), drainingIds),
             createMachineStep(
                 Plan.POWER_LOSS_SECOND,
                 "cut the power of broker " + failingId,
@@ -121,12 +123,14 @@ final class Operator {
                 Phase.CONTROLLER_LOSS.getStartSecond(),
                 "kill the controller leader",
                 cluster -> cluster.getNode(Role.CONTROLLER, leaderId.getAsInt()).kill()),
-            new Step(
-                Plan.SHRINK_SECOND,
-                "drain brokers " + formatRange(remainingIds),
-                () -> drainBrokers(remainingIds)))
+            createDrainStep(Plan.SHRINK_SECOND, remainingIds))
         .sorted(Comparator.comparingInt(Step::second))
         .toList();
+  }
+
+  private Step createDrainStep(int second, List<Integer> brokerIds) {
+    return new Step(
+        second, "drain brokers " + formatRange(brokerIds), () -> drainBrokers(brokerIds), true);
   }
 
   private Step createMachineStep(int second, String description, Consumer<LocalCluster> action) {
@@ -142,7 +146,16 @@ final class Operator {
             step.description());
   }
 
-  private void runStep(Step step) {
+  /** A step that is late delays the following ones, which depend on it. Drains overlap them. */
+  private void runStep(Step step, ExecutorService executor) {
+    if (step.runsInBackground()) {
+      executor.execute(() -> runAction(step));
+    } else {
+      runAction(step);
+    }
+  }
+
+  private void runAction(Step step) {
     try {
       if (step.action() != null) {
         step.action().run();
