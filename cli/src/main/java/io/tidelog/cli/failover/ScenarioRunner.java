@@ -62,6 +62,10 @@ final class ScenarioRunner implements Benchmark.Listener, Scenario.Figures {
                       Map.of(),
                       owners.subList(0, count)))));
     }
+    if (options.idlePartitionCount > 0) {
+      // The first event should not find the brokers still creating these partitions.
+      runLoad(target, "--warmup 0 --duration 10 --idle-producers 0");
+    }
   }
 
   void runScenario(Testbed target) {

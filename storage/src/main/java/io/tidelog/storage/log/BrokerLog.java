@@ -12,6 +12,7 @@ import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.Log;
 import io.tidelog.storage.wal.WalLayout;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,9 +61,11 @@ public final class BrokerLog implements Log {
     context.setView(view);
     // A fenced WAL must stop before any of its partitions follows the new view.
     reconcileWals(brokerEpoch, view);
-    if (activateWals() || update.full() || !update.deletedTopicNumbers().isEmpty()) {
-      reconcileAllPartitions();
+    List<HeldWal> activated = activateWals();
+    if (update.full() || !update.deletedTopicNumbers().isEmpty()) {
+      reconcileWalPartitions(heldWalsByHolderEpoch.values());
     } else {
+      reconcileWalPartitions(activated);
       update.partitions().forEach(partition -> reconcilePartition(partition.partitionId()));
     }
     finishReconciliation();
@@ -211,19 +214,25 @@ public final class BrokerLog implements Log {
     }
   }
 
-  /** Returns whether a WAL became ready. */
-  private boolean activateWals() {
-    boolean activated = false;
+  /** Returns the WALs that became ready. */
+  private List<HeldWal> activateWals() {
+    List<HeldWal> activated = new ArrayList<>();
     for (HeldWal held : heldWalsByHolderEpoch.values()) {
-      activated |= held.becomeReady();
+      if (held.becomeReady()) {
+        activated.add(held);
+      }
     }
     return activated;
   }
 
-  private void reconcileAllPartitions() {
+  /** Reconciles each partition that has a tail in one of {@code wals}, in memory or in the view. */
+  private void reconcileWalPartitions(Collection<HeldWal> wals) {
+    if (wals.isEmpty()) {
+      return;
+    }
     Set<Long> partitionIds = new LinkedHashSet<>();
     Set<Long> walEpochs = new HashSet<>();
-    for (HeldWal held : heldWalsByHolderEpoch.values()) {
+    for (HeldWal held : wals) {
       walEpochs.add(held.getWal().walEpoch());
       held.getTails().getAllTails().forEach(tail -> partitionIds.add(tail.key.partitionId()));
     }
@@ -331,8 +340,9 @@ public final class BrokerLog implements Log {
 
     @Override
     public void onReady() {
-      if (activateWals()) {
-        reconcileAllPartitions();
+      List<HeldWal> activated = activateWals();
+      if (!activated.isEmpty()) {
+        reconcileWalPartitions(activated);
         finishReconciliation();
       }
     }

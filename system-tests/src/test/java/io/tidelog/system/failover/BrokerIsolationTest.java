@@ -50,7 +50,8 @@ class BrokerIsolationTest {
     var topic = new VerifiedTopic(fixture.cluster.getBootstrap(), "frozen", 9);
     Wal wal = fixture.getWal(2).wal();
     try (var _ = topic.startLoad(SEND_INTERVAL)) {
-      waitForProgress(topic);
+      // That takes 3 s, in which the producer loses its bootstrap connection.
+      waitUntil("1,500 records are acknowledged", () -> topic.getAcknowledgedCount() >= 1500);
       fixture.getBroker(2).pause();
       try {
         fixture.waitUntilEvacuated(wal);
