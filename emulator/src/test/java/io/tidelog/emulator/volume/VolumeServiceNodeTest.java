@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the contract on two service nodes with real sockets and files. */
 class VolumeServiceNodeTest extends VolumeContractTest {
-  private static final int NODE_COUNT = 2;
+  private static final int SERVICE_COUNT = 2;
 
   @TempDir Path directory;
   private final EventLoopGroup group = Transport.createGroup("volume-test", 1);
@@ -49,7 +49,7 @@ class VolumeServiceNodeTest extends VolumeContractTest {
 
   @Override
   protected VolumeManager startService(Map<String, String> modelSettings) {
-    while (ports.size() < NODE_COUNT) {
+    while (ports.size() < SERVICE_COUNT) {
       try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         ports.add(socket.getLocalPort());
       } catch (IOException e) {
