@@ -98,7 +98,9 @@ final class ReferenceState {
   void checkTransferredState(LeaderPartition owner) {
     Map<Long, ProducerDescription> actualById =
         owner.describeProducers().stream()
-            .collect(Collectors.toMap(ProducerDescription::producerId, producer -> producer));
+            .collect(
+                Collectors.toMap(
+                    ProducerDescription::producerId, producer -> producer, (first, _) -> first));
     producersById.forEach(
         (producerId, expected) -> {
           ProducerDescription actual = actualById.get(producerId);

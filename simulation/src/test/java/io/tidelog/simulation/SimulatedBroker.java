@@ -37,6 +37,7 @@ final class SimulatedBroker {
   private final FakeVolumeService.FakeHost volumeHost;
   private final ControllerSession session;
   private final BrokerLog log;
+  private long nextWorkerDelayNs;
   private long dataRingOffset;
   private long dataRingReadBytes;
 
@@ -56,8 +57,7 @@ final class SimulatedBroker {
             controller,
             this::measureLoad,
             this::applyUpdate);
-    Executor worker =
-        task -> process.schedule(cluster.getRandom().nextLong(MAX_WORKER_DELAY_NS), task);
+    Executor worker = this::runWorkerTask;
     ObjectStore store = process.bindService(ObjectStore.class, cluster.getObjects());
     ObjectHistory history =
         ObjectHistory.start(
@@ -122,6 +122,10 @@ final class SimulatedBroker {
         : null;
   }
 
+  void delayNextWorkerTask(long delayMs) {
+    nextWorkerDelayNs = delayMs * 1_000_000;
+  }
+
   void killProcess(boolean powerLoss) {
     if (process.isKilled()) {
       return;
@@ -155,6 +159,11 @@ final class SimulatedBroker {
     return cluster
         .getNetwork()
         .call(process, peer.process, timeoutMs, () -> peer.log.handlePeerRequest(received));
+  }
+
+  private void runWorkerTask(Runnable task) {
+    process.schedule(nextWorkerDelayNs + cluster.getRandom().nextLong(MAX_WORKER_DELAY_NS), task);
+    nextWorkerDelayNs = 0;
   }
 
   private BrokerLoad measureLoad() {

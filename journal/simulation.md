@@ -1,0 +1,60 @@
+# The deterministic simulation
+
+## Problem
+
+The log was written without ever running, and its failures need several faults within milliseconds of each other. The
+fault test on real processes injects about one fault per second and cannot repeat a run.
+
+## Choices
+
+| Question | Options | Chosen |
+|---|---|---|
+| Where to cut | Whole brokers with the Kafka listener; or the `Log` interface | `Log`. The listener needs Netty loops and Kafka's coordinator has threads. The cost: handlers that misuse `Log` are left to the fault test |
+| Consensus | Ratis; or an ideal log | An ideal log with leader changes, lost suffixes, snapshots and a stale supervisor. Ratis owns threads and a clock; `RaftMemberTest` and the model cover it |
+| Oracle | Check a recorded history at the end; or a reference log checked after every event | The reference log. It stops at the event that breaks a promise, so the trace's last 30 lines explained every bug below |
+| Fault timing | Random times; or also just after protocol steps | Both. A handoff lasts 5 ms of a 12 s run, so random times almost never hit one |
+| Fault mix | Every fault in every run; or a random subset | A subset. With frequent kills no WAL lives long enough to wrap |
+| WAL size | The minimum of 16 MiB; or less | 0.5 to 2 MiB, by rewriting the capacity in updates, so that a run of 400 batches wraps both rings |
+
+A seed has about 15,000 events and takes 55 ms on an idle core. Its profile is flat (no method above 3%), so nothing was
+optimized.
+
+## Bugs found
+
+The rate is from the run that found the bug.
+
+| Bug | Rate | Fix | Regression test |
+|---|---|---|---|
+| **Acknowledged writes were lost.** Where a detach drops the reservation, the controller detached the recoverer before the old writer, whose confirming write then succeeded | 8 in 15,000 | Detach the writer's host first | `TakeoverTest.keepsAPausedWriterFencedUntilItsHostIsDetached`; `WITHOUT_DETACH_ORDER` |
+| A standby kept a sealed tail that had been removed, and stopped when it recovered that WAL. A real cluster showed it at the same time | With the next, 16 in 2,000 | Brokers without a role get no tails | `TakeoverTest.recoversAWalWhoseSealedTail...` |
+| A broker that lost two WALs in one update reconciled the second with the new view before closing it, and stopped | | Drop all lost WALs first | None. The fix above also hides it: with this fix reverted, 2,000 seeds pass |
+| A dead process's delayed open invalidated the recoverer's handle, which was never replaced. With no other standby the partitions stayed offline | Up to 3 in 2,000 | `ReopeningVolume` | `TakeoverTest.reopensAVolume...` |
+| A segment that was trimmed and overwritten during its read was reported as corruption | 14 in 15,000 | A retriable error | `TailReadTest` |
+| DescribeProducers showed no sequence after a retirement had undone five batches | 7 in 300 | Keep the last sequence | The fixed seeds |
+| Fuzzing: a WAL that lacked a tail stopped each recoverer in turn | 1 in 44 damaged blocks | The WAL stays offline and is reported | `WalRecoveryFuzzTest` |
+| Fuzzing: **damage to the last frame of a snapshot rotation looked like the ring's end**, and a partition that had never been uploaded came back empty | 1 in 219 | A further frame follows each rotation | `WalRecoveryFuzzTest` |
+| Fuzzing: a negative batch size behind a valid checksum reached the uploader | 1 in 45 | Validate entry sizes | `WalRecoveryFuzzTest` |
+
+## What the simulation missed
+
+The fault test on real processes found two bugs in classes that the simulation runs. Both were gaps in the oracle:
+
+- An undone marker left its producer epoch behind. The state check tolerated a higher epoch, on the wrong guess that it is
+  always harmless. It is now exact for transactional producers.
+- A cold read listed an aborted transaction whose marker compaction had removed, so a consumer dropped committed records.
+  The check compared sets of transactions, and no compacted topic had transactions. The reader now filters as a
+  `read_committed` consumer does, and the compacted topic has a transactional producer.
+
+Removing the epoch check from `FleetTable` failed none of 1,500 seeds at first. A stale handoff is also stopped by the
+abort of its attempt, and `HistoryState` checks a flush again. Without both checks, harm still needs an orphan scan between
+a flush's upload and its commit. That sequence is now a directed test, and accepting a stale commit is an invariant of its
+own, which 30 of 1,500 seeds violate without the first check.
+
+The first network reordered every message, so half of all appends were sequence errors and few batches were pipelined.
+Now 95% of messages keep their order.
+
+## Models
+
+The gate's model with 3 terms and an extra restart passed 7 GB without finishing, and so did ownership with 2 WALs,
+3 attempts and 3 appends at 16 GB. Each is now checked in two smaller configurations. The ownership model had not found
+the lost write above because it treated a fence as permanent: a model checks only the environment that its author imagined.
