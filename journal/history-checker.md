@@ -30,7 +30,7 @@ change every 4,000 value ids, and the final read checks the last record of each.
 
 | # | Seen as | Cause | Fix and test |
 |---|---|---|---|
-| 1 | A controller never started again, after 87 faults | With a full disk, Ratis renames its empty temporary file over `raft-meta` | The controller rebuilds that file at start-up |
+| 1 | A controller never started again, after 87 faults | With a full disk, Ratis renames its empty temporary file over `raft-meta` | The controller rebuilds that file at start-up. `RaftMemberTest` |
 | 2 | librdkafka 2.0.2 ended with a fatal sequence error, after 60 faults | After a leader change it sent a batch ahead of one that it was retrying, and counted the earlier one as acknowledged (its issue 4438, fixed in 2.3). Kafka's answer would be the same, but Tidelog changes leaders far more often, and Debian 12 ships that version | On a partition that has moved, a connection's first sequence gap gets a retriable error. `SequenceGapTest` |
 | 3 | `ABORTED_READ` in runs of 151 and 401 faults; in the second also two committed records missing | A broker whose volume fails hands off at its confirmed end. That undid unconfirmed transaction markers in the transaction index, but not their epochs in the producer table. The next owner dropped the repeated marker as a duplicate, and took the still open transaction for the producer's next one, which it therefore never added at the coordinator. The records shared the outcome of a later transaction | Truncation restores the producer's entry. `MarkerTruncationTest` |
 | 4 | `WRONG_COMPACTION`, after 12 faults on 2 cores; none of them was needed | A read from objects added the aborted transactions that the owner keeps for its hot cache. Once key compaction had removed such a marker, a `read_committed` consumer never saw the abort end, and skipped that producer's committed records | Uploaded offsets take aborted transactions only from the objects. `CompactedAbortMarkerTest` |
