@@ -16,7 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
-/** Creates the {@link StartupCache} from a {@link TrainingRun} in a second JVM. */
+/** Creates each {@link StartupCache} from a {@link TrainingRun} in a second JVM. */
 @Command(
     name = "optimize",
     description =
@@ -33,26 +33,32 @@ public final class OptimizeCommand implements Callable<Integer> {
       TrainingRun.runCluster(trainingDirectory);
       return ExitCode.OK;
     }
-    Path cache =
-        StartupCache.findPath()
-            .orElseThrow(() -> new OperationException("The class path must be tidelog.jar alone."));
-    Path directory;
-    try {
-      directory = Files.createTempDirectory(cache.getParent(), "training-");
-    } catch (IOException e) {
-      throw new OperationException("Cannot write beside " + cache + ": " + e);
+    for (StartupCache cache : StartupCache.values()) {
+      replaceCache(cache);
     }
-    try {
-      // Running JVMs have mapped the previous file, so it is replaced instead of overwritten.
-      Files.move(createCache(directory), cache, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Utils.delete(directory.toFile());
-    }
-    System.out.println("Wrote " + cache + ".");
     return ExitCode.OK;
   }
 
-  private static Path createCache(Path directory) throws IOException, InterruptedException {
+  private static void replaceCache(StartupCache cache) throws IOException, InterruptedException {
+    Path path =
+        cache.findPath()
+            .orElseThrow(() -> new OperationException("The class path must be tidelog.jar alone."));
+    Path directory;
+    try {
+      directory = Files.createTempDirectory(path.getParent(), "training-");
+    } catch (IOException e) {
+      throw new OperationException("Cannot write beside " + path + ": " + e);
+    }
+    try {
+      // Running JVMs have mapped the previous file, so it is replaced instead of overwritten.
+      Files.move(createCache(cache, directory), path, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Utils.delete(directory.toFile());
+    }
+    System.out.println("Wrote " + path + ".");
+  }
+
+  private static Path createCache(StartupCache cache, Path directory) throws IOException, InterruptedException {
     Path output = directory.resolve("cache");
     Path log = directory.resolve("training.log");
     List<String> options = new ArrayList<>(StartupCache.SHARED_OPTIONS);
@@ -60,7 +66,7 @@ public final class OptimizeCommand implements Callable<Integer> {
         List.of(
             "-XX:AOTCacheOutput=" + output,
             "-Xlog:aot=error",
-            "-XX:+UseG1GC",
+            cache.getCollectorOption(),
             "-XX:TieredStopAtLevel=1",
             "-XX:+UnlockDiagnosticVMOptions",
             // Cached machine code is specific to this CPU, and an image runs on others.
