@@ -42,8 +42,13 @@ public enum StartupCache {
         .map(classPath -> Path.of(classPath).toAbsolutePath().resolveSibling(fileName));
   }
 
+  /** Returns the JVM options that use the default collector's cache if it exists. */
+  public static List<String> getOptions() {
+    return G1.getCacheOptions();
+  }
+
   /** Returns the JVM options that use the cache if it exists. */
-  public List<String> getOptions() {
+  public List<String> getCacheOptions() {
     return findPath().filter(Files::exists).stream().map(path -> "-XX:AOTCache=" + path).toList();
   }
 }

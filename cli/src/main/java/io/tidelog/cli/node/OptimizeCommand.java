@@ -41,7 +41,8 @@ public final class OptimizeCommand implements Callable<Integer> {
 
   private static void replaceCache(StartupCache cache) throws IOException, InterruptedException {
     Path path =
-        cache.findPath()
+        cache
+            .findPath()
             .orElseThrow(() -> new OperationException("The class path must be tidelog.jar alone."));
     Path directory;
     try {
@@ -58,7 +59,8 @@ public final class OptimizeCommand implements Callable<Integer> {
     System.out.println("Wrote " + path + ".");
   }
 
-  private static Path createCache(StartupCache cache, Path directory) throws IOException, InterruptedException {
+  private static Path createCache(StartupCache cache, Path directory)
+      throws IOException, InterruptedException {
     Path output = directory.resolve("cache");
     Path log = directory.resolve("training.log");
     List<String> options = new ArrayList<>(StartupCache.SHARED_OPTIONS);

@@ -47,7 +47,9 @@ class ArchiveTest {
     try (TestCluster reservation = TestCluster.reserve()) {
       runLauncher(0, reservation.createUpArguments("--detach", "--brokers", 2, "--controllers", 1));
       for (LocalNode node : reservation.getCluster().getNodes()) {
-        assertTrue(Files.readString(Path.of("/proc/" + node.getPid() + "/maps")).contains(".aot"), node + " uses no start-up cache");
+        assertTrue(
+            Files.readString(Path.of("/proc/" + node.getPid() + "/maps")).contains(".aot"),
+            node + " uses no start-up cache");
       }
       LocalNode broker = reservation.getBroker(0);
       var topic = new VerifiedTopic(reservation.getBootstrap(), "telemetry", 8);

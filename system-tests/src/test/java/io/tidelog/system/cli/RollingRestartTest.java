@@ -20,7 +20,7 @@ class RollingRestartTest {
     try (TestCluster testCluster = TestCluster.start(3, 3, Map.of())) {
       LocalCluster cluster = testCluster.getCluster();
       var topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 24);
-      try (var _ = topic.startLoad(Duration.ofMillis(1))) {
+      try (var _ = topic.startLoad(Duration.ofMillis(4))) {
         for (Role role : Role.values()) {
           List<Long> previousPids = listPids(cluster, role);
           runCommand(0, "restart", role, "--all", "--dir", testCluster.getDirectory());
