@@ -28,8 +28,8 @@ and Kafka's handlers use the same collections.
 
 | Option | Result |
 |---|---|
-| A generator per API | Not built: 58 APIs and 241 versions |
-| Walk each version's schema, and choose values by field name | Chosen. About 500 lines, which also feed the fuzz test and the test that every API checks ACLs |
+| A generator per API | Not built: 241 API versions |
+| Walk each version's schema, and choose values by field name | Chosen. About 750 lines, which also feed the fuzz test and the test that every API checks ACLs |
 
 The first run had 3,751 requests. Tidelog's own faults among the differences of all runs:
 
@@ -42,3 +42,8 @@ The first run had 3,751 requests. Tidelog's own faults among the differences of 
 
 A fixed 60 ms wait after administrative requests gave false differences on a busy machine, because Kafka's broker
 applies a change after its controller has confirmed it. The test now writes a quota and waits until it is visible, twice.
+
+A run of 750 s had two sequences in which an empty group existed on only one side. The first guess was that a refused
+TxnOffsetCommit rolled the coordinator's state back. The times showed otherwise: one sequence began 10 minutes after
+Tidelog's coordinator had loaded, and the other about 60 minutes after Kafka's, and both delete empty groups every 10
+minutes. One similar difference in an earlier run fits neither timer and did not recur with its seed.

@@ -81,6 +81,7 @@ final class TransactionAdminHandlers {
                       .setUnknownStateFilters(
                           data.stateFilters().stream()
                               .filter(name -> !STATE_NAMES.contains(name))
+                              .distinct()
                               .toList());
               for (Map.Entry<String, TransactionRecord> entry : entries) {
                 TransactionRecord record = entry.getValue();

@@ -86,7 +86,10 @@ class DifferentialTest {
                     "auto.create.topics.enable",
                     "false",
                     "group.initial.rebalance.delay.ms",
-                    "0"));
+                    "0",
+                    // Records in objects arrive in a later response, so none is uploaded.
+                    "flush.interval.ms",
+                    "86400000"));
         var tidelog = new ServerUnderTest(cluster.getBootstrap());
         var kafka = new ServerUnderTest(System.getProperty("kafka.reference"))) {
       List<ApiVersionsResponseData.ApiVersion> apis = new ArrayList<>();

@@ -36,6 +36,9 @@ final class KnownDifferences {
               "ALTER_USER_SCRAM_CREDENTIALS .*Tidelog NONE, Kafka DUPLICATE_RESOURCE",
               "a request may alter both credentials of a user"),
           new Difference(
+              "DESCRIBE_PRODUCERS .*Tidelog TOPIC_AUTHORIZATION_FAILED, Kafka INVALID_TOPIC_EXCEPTION",
+              "access is checked before the request"),
+          new Difference(
               "WRITE_TXN_MARKERS .*Tidelog INVALID_PRODUCER_EPOCH, Kafka NONE",
               "a client's marker needs an open transaction"),
           new Difference(
