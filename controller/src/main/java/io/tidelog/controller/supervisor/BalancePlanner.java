@@ -9,6 +9,7 @@ import io.tidelog.metadata.state.PartitionTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,12 +22,14 @@ import java.util.SplittableRandom;
  * Plans the moves that empty the draining WALs and minimize the sum of the targets' squared
  * normalized loads, by local search. That objective moves traffic away from a hot partition.
  *
- * <p>The first pass moves only from above the mean to below it and fills one target at a time, so
- * it needs few moves and few pairs of brokers. Later passes accept any move with a clear gain. The
- * work is split into short steps, so that a large plan does not delay a takeover. Ownership may
- * change between steps; a move that has become stale is dropped when it is dispatched.
+ * <p>Hot partitions are separated first. The next pass moves only from above the mean to below it
+ * and fills one target at a time, so it needs few moves and few pairs of brokers. Later passes
+ * accept any move with a clear gain. The work is split into short steps, so that a large plan does
+ * not delay a takeover. Ownership may change between steps; a move that has become stale is dropped
+ * when it is dispatched.
  */
 final class BalancePlanner {
+  private static final int HOT_PASS_INDEX = -1;
   private static final int PASS_COUNT = 5;
   private static final int STEP_PARTITION_COUNT = 2_000;
 
@@ -39,6 +42,12 @@ final class BalancePlanner {
    * moved for balance.
    */
   private static final double COORDINATOR_SHARE_FACTOR = 1.5;
+
+  /** The normalized rate from which a partition is hot. */
+  private static final double HOT_RATE = 0.1;
+
+  /** The most that a broker's hot partitions should carry, since its other ones are not idle. */
+  private static final double MAX_HOT_LOAD = 0.8;
 
   private static final class Item {
     final long partitionId;
@@ -67,7 +76,7 @@ final class BalancePlanner {
   private final boolean balancing;
   private Load mean = Load.ZERO;
   private Bin fillingTarget;
-  private int passIndex;
+  private int passIndex = HOT_PASS_INDEX;
   private int itemIndex;
   private boolean passChanged;
 
@@ -102,7 +111,9 @@ final class BalancePlanner {
     }
     for (; remainingCount > 0 && itemIndex < items.size(); remainingCount--) {
       Item item = items.get(itemIndex++);
-      if (passIndex == 0) {
+      if (passIndex == HOT_PASS_INDEX) {
+        separateHotItem(item);
+      } else if (passIndex == 0) {
         fillTargets(item);
       } else if (passIndex < PASS_COUNT) {
         improvePlacement(item);
@@ -114,7 +125,7 @@ final class BalancePlanner {
       if (passIndex == PASS_COUNT) {
         return true;
       }
-      passIndex = passIndex == 0 || passChanged ? passIndex + 1 : PASS_COUNT;
+      passIndex = passIndex <= 0 || passChanged ? passIndex + 1 : PASS_COUNT;
       passChanged = false;
       itemIndex = 0;
     }
@@ -146,6 +157,7 @@ final class BalancePlanner {
     for (Long partitionId : partitions.getOwnedIds(bin.walEpoch)) {
       Load load = loads.getPartitionLoad(partitionId).divide(unit);
       bin.load = bin.load.add(load);
+      bin.hotLoad += getHotRate(load);
       Integer remainingKeptCount =
           remainingKeptCounts.computeIfPresent(
               PartitionIds.getTopicNumber(partitionId), (_, count) -> count - 1);
@@ -163,9 +175,31 @@ final class BalancePlanner {
     return items.size() - firstIndex;
   }
 
+  /**
+   * Ignores the other partitions, which later passes move out of the way. Counting them, no single
+   * move of a hot partition would gain, and two of them could stay together.
+   */
+  private void separateHotItem(Item item) {
+    double rate = getHotRate(item.load);
+    if (rate > 0 && item.bin.hotLoad > MAX_HOT_LOAD) {
+      Bin target = Collections.min(targets, Comparator.comparingDouble(bin -> bin.hotLoad));
+      if (item.bin.hotLoad - target.hotLoad - rate > HOT_RATE) {
+        moveItem(item, target);
+      }
+    }
+  }
+
+  private static double getHotRate(Load load) {
+    double rate = load.withPartitions(0).computeMaxMagnitude();
+    return rate >= HOT_RATE ? rate : 0;
+  }
+
   private void fillTargets(Item item) {
     boolean draining = drainingWalEpochs.contains(item.bin.walEpoch);
     double halfSquare = item.load.computeProduct(item.load) / 2;
+    if (!draining && item.bin != item.origin) {
+      return; // A separated hot partition stays, and the others make room for it.
+    }
     if (draining || item.bin.load.subtract(mean).computeProduct(item.load) > halfSquare) {
       if (mean.subtract(fillingTarget.load).computeProduct(item.load) <= halfSquare) {
         fillingTarget = Bin.chooseBestFit(targets, item.load);
@@ -184,6 +218,10 @@ final class BalancePlanner {
   }
 
   private static boolean hasClearGain(Item item, Bin target) {
+    double hotRate = getHotRate(item.load);
+    if (hotRate > 0 && target.hotLoad + hotRate > Math.max(MAX_HOT_LOAD, item.bin.hotLoad)) {
+      return false;
+    }
     double square = item.load.computeProduct(item.load);
     return item.bin.load.subtract(target.load).computeProduct(item.load) - square
         > MIN_MARGIN * Math.sqrt(square);
@@ -192,6 +230,8 @@ final class BalancePlanner {
   private void moveItem(Item item, Bin target) {
     item.bin.load = item.bin.load.subtract(item.load);
     target.load = target.load.add(item.load);
+    item.bin.hotLoad -= getHotRate(item.load);
+    target.hotLoad += getHotRate(item.load);
     item.bin = target;
     passChanged = true;
   }

@@ -7,6 +7,9 @@ final class Bin {
   final long walEpoch;
   Load load;
 
+  /** The sum of the normalized rates of its hot partitions. */
+  double hotLoad;
+
   Bin(long walEpoch, Load load) {
     this.walEpoch = walEpoch;
     this.load = load;

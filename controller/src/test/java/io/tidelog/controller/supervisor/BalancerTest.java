@@ -46,6 +46,19 @@ class BalancerTest {
   }
 
   @Test
+  void separatesHotPartitionsThatTogetherExceedTheMean() {
+    var fleet = new SimulatedFleet(1, 8, Map.of());
+    List<Long> hotIds = fleet.createTopic(2, 0);
+    List<Long> warmIds = fleet.createTopic(700, 1, 2, 3, 4, 5, 6, 7);
+    fleet.createTopic(98, 0);
+    fleet.bytesPerSecondByPartitionId =
+        id -> hotIds.contains(id) ? 6e6 : warmIds.contains(id) ? 68e6 / 700 : 0;
+
+    fleet.scheduler.runFor(60_000);
+    assertTrue(fleet.computeImbalance() < 0.1, () -> "imbalance=" + fleet.computeImbalance());
+  }
+
+  @Test
   void keepsReassignedPartitionsAndBalancesTheOthers() {
     var fleet = new SimulatedFleet(1, 3, Map.of());
     List<Long> pinnedIds = fleet.createTopic(30);
