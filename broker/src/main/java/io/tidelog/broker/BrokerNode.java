@@ -6,7 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.broker.network.ApiRegistry;
-import io.tidelog.broker.network.PacedIoHandler;
+import io.tidelog.broker.network.NetworkLoops;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.cloud.object.ObjectStore;
@@ -62,7 +62,7 @@ public final class BrokerNode implements Node {
   private final ExecutorService logWorker = createWorkers("log-worker");
   private final ExecutorService historyWorker = createWorkers("history-worker");
   private final int brokerId;
-  private final EventLoopGroup networkLoops;
+  private final NetworkLoops networkLoops;
   private final Scheduler scheduler;
   private final RpcControllerClient controller;
   private final RpcServer rpcServer;
@@ -82,12 +82,8 @@ public final class BrokerNode implements Node {
     brokerId = settings.get(NodeSettings.NODE_ID);
     security = new BrokerSecurity(settings, this::getView, metrics);
     var pacer = new Pacer(settings, System.nanoTime());
-    networkLoops =
-        Transport.createGroup(
-            "network",
-            settings.get(BrokerSettings.NETWORK_THREADS),
-            PacedIoHandler.createFactory(pacer));
-    EventLoop logLoop = networkLoops.next();
+    networkLoops = new NetworkLoops(settings, pacer);
+    EventLoop logLoop = networkLoops.getFirstLoop();
     scheduler = new EventLoopScheduler(logLoop, lock);
     controller = new RpcControllerClient(settings, rpcLoop.next());
     rpcServer = new RpcServer(rpcLoop, settings);

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -26,14 +25,8 @@ public final class Transport {
 
   /** Returns a group of daemon threads whose names start with {@code name}. */
   public static EventLoopGroup createGroup(String name, int threadCount) {
-    return createGroup(name, threadCount, EpollIoHandler.newFactory());
-  }
-
-  /** Returns such a group with other I/O handlers, which must accept epoll channels. */
-  public static EventLoopGroup createGroup(
-      String name, int threadCount, IoHandlerFactory handlerFactory) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory(name, true), handlerFactory);
+        threadCount, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
   }
 
   /** Closes the group's channels and waits for its threads. Must not be called from one of them. */

@@ -69,13 +69,27 @@ public final class ListenerSettings {
           1024,
           128 << 20,
           "The most record bytes in one Fetch response, unless its first batch is larger.");
+  public static final Setting<Integer> NETWORK_THREADS =
+      Setting.ofInt(
+          "network.threads",
+          2,
+          1,
+          64,
+          "The number of threads that serve Kafka connections. One handles about 15,000 requests or 120 MB of records a second.");
+  public static final Setting<Integer> FIRST_THREAD_CONNECTIONS =
+      Setting.ofInt(
+          "network.first.thread.connections",
+          100,
+          0,
+          1_000_000,
+          "The connections that the first network thread takes before the others get any, which saves CPU. Set it to 0 if fewer connections saturate a thread.");
   public static final Setting<Integer> PACING_MAX_MS =
       Setting.ofInt(
           "network.pacing.max.ms",
-          8,
+          6,
           0,
           100,
-          "The interval at which a busy broker reads its clients. It adds up to one interval to an acknowledgement and two more to a delivery. Longer saves CPU; 0 disables pacing.");
+          "The interval at which a busy broker reads its clients. It adds up to one interval to an acknowledgement and three more to a delivery. Longer saves CPU; 0 disables pacing.");
   public static final Setting<Integer> PAUSE_MAX_MS =
       Setting.ofInt(
           "partition.pause.max.ms",

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  * between it runs tasks and timers, and waits on a second epoll set that has only its other
  * channels, such as the volume's. Confined to the loop, except for {@link #wakeup}.
  */
-public final class PacedIoHandler implements IoHandler {
+final class PacedIoHandler implements IoHandler {
   /** One channel's registration in both epoll sets. */
   private record DualRegistration(IoRegistration first, IoRegistration second)
       implements IoRegistration {
@@ -58,7 +58,7 @@ public final class PacedIoHandler implements IoHandler {
     unpacedChannels = EpollIoHandler.newFactory().newHandler(eventLoop);
   }
 
-  public static IoHandlerFactory createFactory(Pacer pacer) {
+  static IoHandlerFactory createFactory(Pacer pacer) {
     return eventLoop -> new PacedIoHandler((EventExecutor) eventLoop, pacer);
   }
 

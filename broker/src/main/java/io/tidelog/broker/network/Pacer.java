@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Trades latency for CPU when the broker is busy. A wake-up, a group commit and a response cost
  * about the same for one batch as for a hundred, so the broker works in cycles: it reads its
- * clients, commits, acknowledges, and answers tail consumers in every second cycle. At light load
+ * clients, commits, acknowledges, and answers tail consumers in every third cycle. At light load
  * nothing is delayed. Any thread may read the times.
  */
 public final class Pacer {
@@ -17,6 +17,7 @@ public final class Pacer {
   // A cycle with more work than this saves little more, and the work itself adds latency.
   private static final double MAX_CYCLE_BYTES = 512 << 10;
   private static final double MAX_CYCLE_REQUEST_COUNT = 128;
+  private static final int CYCLES_PER_FETCH = 3;
 
   private final int maxCycleMs;
   private volatile long sampleTimeNs;
@@ -56,7 +57,8 @@ public final class Pacer {
    */
   public long getNextFetchTimeNs(long lastResponseNs, long nowNs) {
     long currentCycleNs = getCycleNs(nowNs);
-    return roundUp(lastResponseNs - currentCycleNs / 2, 2 * currentCycleNs) + currentCycleNs / 2;
+    return roundUp(lastResponseNs - currentCycleNs / 2, CYCLES_PER_FETCH * currentCycleNs)
+        + currentCycleNs / 2;
   }
 
   private long computeCycleMs(double elapsedMs) {

@@ -12,7 +12,7 @@ class PacerTest {
   private static final long MS = 1_000_000;
   private static final long SECOND = 1000 * MS;
 
-  private final Pacer pacer = new Pacer(new Settings(Map.of()), 0);
+  private final Pacer pacer = new Pacer(new Settings(Map.of("network.pacing.max.ms", "8")), 0);
 
   @ParameterizedTest
   @CsvSource({
@@ -30,11 +30,11 @@ class PacerTest {
   }
 
   @Test
-  void releasesFetchesInTheMiddleOfEverySecondCycle() {
+  void releasesFetchesInTheMiddleOfEveryThirdCycle() {
     applyLoad(4000, 6, 6000);
 
     assertEquals(1012 * MS, pacer.getNextFetchTimeNs(SECOND, SECOND));
-    assertEquals(1028 * MS, pacer.getNextFetchTimeNs(1012 * MS, 1013 * MS));
+    assertEquals(1036 * MS, pacer.getNextFetchTimeNs(1012 * MS, 1013 * MS));
   }
 
   @Test

@@ -18,15 +18,22 @@ public final class JvmOptions {
    */
   private static final long BROKER_BUFFER_BYTES = 2048 * MIB;
 
+  /** G1's pauses would delay more than 1% of the acknowledgements. See journal/data-path.md. */
+  private static final List<String> BROKER_COLLECTOR_OPTIONS =
+      List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=448m", "-XX:-ZProactive");
+
   private JvmOptions() {}
 
   public static List<String> forNode(Role role, Settings settings) {
     List<String> options = new ArrayList<>(StartupCache.SHARED_OPTIONS);
-    options.addAll(StartupCache.getOptions());
+    options.addAll(
+        role == Role.BROKER
+            ? BROKER_COLLECTOR_OPTIONS
+            : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+    // The cache needs compressed object pointers, which ZGC does not have.
+    options.addAll(role == Role.BROKER ? List.of() : StartupCache.getOptions());
     options.addAll(
         List.of(
-            "-XX:+UseG1GC",
-            "-XX:MaxGCPauseMillis=10",
             // Thread counts that follow the core count waste CPU on these small heaps.
             "-XX:ParallelGCThreads=2",
             "-XX:ConcGCThreads=1",
@@ -40,10 +47,7 @@ public final class JvmOptions {
         switch (role) {
           case BROKER ->
               List.of(
-                  "-Xmx768m",
-                  "-XX:+UseTransparentHugePages",
-                  // What survives one collection indexes the hot cache, and lives for many more.
-                  "-XX:MaxTenuringThreshold=1",
+                  "-Xmx1g",
                   "-XX:MaxDirectMemorySize=" + (getCacheBytes(settings) + BROKER_BUFFER_BYTES));
           case CONTROLLER -> List.of("-Xmx2g");
           case VOLUME_SERVICE, OBJECT_SERVICE -> List.of("-Xmx1g", "-XX:MaxDirectMemorySize=4g");
