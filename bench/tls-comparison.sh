@@ -66,7 +66,7 @@ start_tidelog() {
 }
 
 "start_$system" "${@:3}"
-for load in "fleet ${FLEET_RATE:-$((25 * broker_count))} 25" "bulk ${BULK_RATE:-$((100 * broker_count))} 10"; do
+for load in "fleet ${FLEET_RATE:-$((25 * broker_count))} 60" "bulk ${BULK_RATE:-$((100 * broker_count))} 10"; do
   read -r shape rate warmup <<<"$load"
   ./tidelog bench "${target[@]}" --client-config "$directory/client.properties" --shape "$shape" --rate "$rate" \
     --warmup "$warmup" --duration 15 --json "$directory/$shape.json"

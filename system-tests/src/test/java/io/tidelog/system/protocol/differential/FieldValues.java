@@ -54,13 +54,19 @@ final class FieldValues {
             ? null
             : names.getTransactionalId(choices.pickOne(0, 0, 0, 1));
     ServerState.Producer known = server.getProducer(transactionalId);
+    // Kafka aborts the transaction on InitProducerId with any epoch, so a retry would match the
+    // next one.
     producer =
         new ServerState.Producer(
             known.id(),
             (short)
                 (int)
                     choices.pickValid(
-                        (int) known.epoch(), known.epoch() + 1, Math.max(0, known.epoch() - 1)));
+                        (int) known.epoch(),
+                        apiKey == ApiKeys.INIT_PRODUCER_ID
+                            ? known.epoch() + 100
+                            : known.epoch() + 1,
+                        Math.max(0, known.epoch() - 1)));
     findsTransaction = choices.pickOne(true, false);
     resumesProducer = choices.pickOne(true, false, false);
   }

@@ -42,6 +42,9 @@ final class KnownDifferences {
               "WRITE_TXN_MARKERS .*Tidelog INVALID_PRODUCER_EPOCH, Kafka NONE",
               "a client's marker needs an open transaction"),
           new Difference(
+              "WRITE_TXN_MARKERS .*Kafka TRANSACTION_COORDINATOR_FENCED",
+              "the coordinator epoch counts transactions"),
+          new Difference(
               "DESCRIBE_PRODUCERS .*coordinatorEpoch: .*",
               "the coordinator epoch counts transactions"),
           new Difference(

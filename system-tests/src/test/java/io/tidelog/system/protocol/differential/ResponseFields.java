@@ -14,12 +14,14 @@ import java.util.regex.Pattern;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * Flattens a response into paths and values. It leaves out what servers are free to choose: the
@@ -56,6 +58,16 @@ public final class ResponseFields {
   }
 
   private void addMessage(String path, Message message) {
+    if (message instanceof FetchResponseData.PartitionData partition
+        && partition.abortedTransactions() != null) {
+      // Kafka may also list transactions that begin after the returned records.
+      long endOffset =
+          FetchResponse.recordsOrFail(partition)
+              .lastBatch()
+              .map(RecordBatch::nextOffset)
+              .orElse(0L);
+      partition.abortedTransactions().removeIf(aborted -> aborted.firstOffset() >= endOffset);
+    }
     for (Field field : MessageFields.listFields(message)) {
       String name = field.getName();
       Object value = MessageFields.getValue(message, field);
