@@ -42,13 +42,8 @@ public enum StartupCache {
         .map(classPath -> Path.of(classPath).toAbsolutePath().resolveSibling(fileName));
   }
 
-  /** Returns the JVM options that use the default collector's cache if it exists. */
-  public static List<String> getOptions() {
-    return G1.getCacheOptions();
-  }
-
   /** Returns the JVM options that use the cache if it exists. */
-  public List<String> getCacheOptions() {
+  public List<String> getOptions() {
     return findPath().filter(Files::exists).stream().map(path -> "-XX:AOTCache=" + path).toList();
   }
 }

@@ -30,8 +30,7 @@ public final class JvmOptions {
         role == Role.BROKER
             ? BROKER_COLLECTOR_OPTIONS
             : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
-    // The cache needs compressed object pointers, which ZGC does not have.
-    options.addAll(role == Role.BROKER ? List.of() : StartupCache.getOptions());
+    options.addAll((role == Role.BROKER ? StartupCache.ZGC : StartupCache.G1).getOptions());
     options.addAll(
         List.of(
             // Thread counts that follow the core count waste CPU on these small heaps.
