@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
@@ -25,6 +26,9 @@ final class RaftEndpoints {
   private final RecoveryGate gate;
   private final StorageSync storageSync;
   private final Executor executor;
+
+  /** The index of the last snapshot that was received, or -1. Confined to the executor. */
+  private long receivedSnapshotIndex = -1;
 
   RaftEndpoints(
       RaftServer.Division division, RecoveryGate gate, StorageSync storageSync, Executor executor) {
@@ -92,8 +96,17 @@ final class RaftEndpoints {
   private byte[] handleSnapshotRequest(byte[] bytes) throws IOException {
     var request = InstallSnapshotRequestProto.parseFrom(bytes);
     verifyLeader(request.getServerRequest(), request.getLeaderTerm());
+    // Ratis never loads a snapshot that arrives while it is loading another one.
+    if (receivedSnapshotIndex >= 0
+        && !((RaftStateMachine) division.getStateMachine())
+            .hasFinishedLoading(receivedSnapshotIndex)) {
+      throw new IOException("The snapshot at index=" + receivedSnapshotIndex + " is still loading");
+    }
     var reply = division.getRaftServer().installSnapshot(request);
     if (request.getSnapshotChunk().getDone()) {
+      if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
+        receivedSnapshotIndex = request.getSnapshotChunk().getTermIndex().getIndex();
+      }
       StorageSync.syncTree(division.getRaftStorage().getStorageDir().getRoot().toPath());
     }
     return reply.toByteArray();

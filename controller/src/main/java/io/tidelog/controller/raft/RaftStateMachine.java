@@ -45,6 +45,7 @@ final class RaftStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
   private volatile @Nullable Throwable logFailure;
+  private volatile @Nullable Thread loadingThread;
 
   /** {@code onTermApplied} runs once the first entry of a term has been applied. */
   RaftStateMachine(
@@ -77,6 +78,19 @@ final class RaftStateMachine extends BaseStateMachine {
     return logFailure;
   }
 
+  /**
+   * Returns whether Ratis has finished with the received snapshot at {@code index}. It reports no
+   * such event, but its thread then either applies a later entry or waits for one.
+   */
+  boolean hasFinishedLoading(long index) {
+    long appliedIndex = getLastAppliedTermIndex().getIndex();
+    Thread thread = loadingThread;
+    return appliedIndex > index
+        || (appliedIndex == index
+            && thread != null
+            && thread.getState() == Thread.State.TIMED_WAITING);
+  }
+
   @Override
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
       throws IOException {
@@ -100,6 +114,7 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public void reinitialize() throws IOException {
     lifeCycleState = LifeCycle.State.RUNNING;
+    loadingThread = Thread.currentThread();
     SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
     if (snapshot == null) {
       return;

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
@@ -36,6 +37,10 @@ final class TestQuorum implements AutoCloseable {
     final AtomicInteger loadedSnapshotCount = new AtomicInteger();
     final EventLoopGroup group = Transport.createGroup("test-member", 1);
     final RpcServer server;
+
+    /** A test takes the permit to delay the loading of a snapshot. */
+    final Semaphore loadPermit = new Semaphore(1);
+
     final RaftMember raft;
 
     Member(Settings settings) {
@@ -57,6 +62,8 @@ final class TestQuorum implements AutoCloseable {
 
     @Override
     public void loadSnapshot(InputStream snapshot) throws IOException {
+      loadPermit.acquireUninterruptibly();
+      loadPermit.release();
       keys.clear();
       keys.addAll(
           List.of(new String(snapshot.readAllBytes(), StandardCharsets.UTF_8).split(",", -1)));
