@@ -16,7 +16,7 @@ fault test on real processes injects about one fault per second and cannot repea
 | Fault mix | Every fault in every run; or a random subset | A subset. With frequent kills no WAL lives long enough to wrap |
 | WAL size | The minimum of 16 MiB; or less | 0.5 to 2 MiB, by rewriting the capacity in updates, so that a run of 400 batches wraps both rings |
 
-A seed has about 15,000 events and takes 55 ms on an idle core. Its profile is flat (no method above 3%), so nothing was
+A seed has about 15,000 events and took 55 to 150 ms of one thread on the shared machine, depending on its load. Its profile is flat (no method above 3%), so nothing was
 optimized.
 
 ## Bugs found
