@@ -1,5 +1,8 @@
 package io.tidelog.broker.transaction;
 
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * a former owner can neither mislead a client nor end a transaction differently from its successor.
  */
 final class TransactionShard implements ShardTable.Shard {
+  private static final Logger LOG = LoggerFactory.getLogger(TransactionShard.class);
   private static final long RETRY_DELAY_MS = 20;
   private static final long MAX_EXPIRY_INTERVAL_MS = 600_000;
 
@@ -63,7 +67,7 @@ final class TransactionShard implements ShardTable.Shard {
     Map<String, TransactionRecord> loaded = new LinkedHashMap<>(table.getRecords());
     scheduler.execute(
         () -> {
-          loaded.forEach(this::advanceTransaction);
+          loaded.forEach((id, record) -> advanceTransaction(id, record, getRemainingMs(record)));
           expireIds();
         });
   }
@@ -94,6 +98,10 @@ final class TransactionShard implements ShardTable.Shard {
     try {
       next = transition.apply(current);
     } catch (ApiException refusal) {
+      if (refusal instanceof InvalidTxnStateException) {
+        // The response has no message, and the error is fatal for the producer.
+        LOG.info("Refused to end transactionalId={} in its state: {}", transactionalId, current);
+      }
       return logAccess
           .confirmAnswer(partition, refusal)
           .thenCompose(CompletableFuture::failedFuture);
@@ -168,23 +176,24 @@ final class TransactionShard implements ShardTable.Shard {
     if (!record.state().isIdle()) {
       // A failed ticket closes the partition, and its next owner continues from the confirmed
       // state.
-      scheduler.onCompletion(durability, _ -> advanceTransaction(transactionalId, record), _ -> {});
+      scheduler.onCompletion(durability, _ -> advanceTransaction(transactionalId, record, record.timeoutMs()), _ -> {});
     }
     return durability;
   }
 
+  /** Only a loaded transaction's timeout depends on the wall clock, which may jump. */
+  private long getRemainingMs(TransactionRecord loaded) {
+    return Math.clamp(
+        loaded.startTimeMs() + loaded.timeoutMs() - scheduler.getWallTimeMs(), 0, loaded.timeoutMs());
+  }
+
   /** Starts the timeout of an ongoing transaction, or the markers of a prepared one. */
-  private void advanceTransaction(String transactionalId, TransactionRecord confirmed) {
-    if (isClosed() || confirmed.state().isIdle()) {
+  private void advanceTransaction(String transactionalId, TransactionRecord confirmed, long remainingMs) {
+    // The records of one ticket are confirmed in any order, and only the latest may start anything.
+    if (isClosed() || confirmed.state().isIdle() || !confirmed.equals(table.findRecord(transactionalId))) {
       return;
     }
     if (confirmed.state() == TransactionRecord.State.ONGOING) {
-      // The start time may come from another broker's clock.
-      long remainingMs =
-          Math.clamp(
-              confirmed.startTimeMs() + confirmed.timeoutMs() - scheduler.getWallTimeMs(),
-              0,
-              confirmed.timeoutMs());
       timeoutsById.computeIfAbsent(
           transactionalId,
           _ -> scheduler.scheduleMs(remainingMs, () -> abortTransaction(transactionalId)));
@@ -233,6 +242,7 @@ final class TransactionShard implements ShardTable.Shard {
     }
     try {
       storeRecord(transactionalId, context.rules().abortAfterTimeout(current));
+      LOG.info("Aborting transactionalId={} after timeoutMs={}", transactionalId, current.timeoutMs());
     } catch (ApiException e) {
       // The partition is paused or the WAL is full, so the retry applies.
     }
