@@ -78,9 +78,6 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
       result.set(AppendResult.Status.WAL_FULL, -1, 0);
       return;
     }
-    if (tail.state.isCoordinationStep(source, sourceIndex)) {
-      committer.expediteOpenCommit();
-    }
     long baseOffset = tail.state.getEndOffset();
     int batchIndex =
         DataEntries.writeEntry(

@@ -114,19 +114,6 @@ public final class PartitionState {
     return keyedRecords != null || RecordBatches.isControl(buffer, index);
   }
 
-  /**
-   * Returns whether a batch that is not yet applied is a coordinator's, a marker, or the first of a
-   * transaction. A client waits for several of these in sequence, and cannot pipeline them.
-   */
-  public boolean isCoordinationStep(ByteBuf buffer, int index) {
-    return keyedRecords != null
-        || (RecordBatches.isTransactional(buffer, index)
-            && (RecordBatches.isControl(buffer, index)
-                || !hasOpenTransaction(
-                    RecordBatches.getProducerId(buffer, index),
-                    RecordBatches.getProducerEpoch(buffer, index))));
-  }
-
   /** Sets {@code result} to APPENDED if the batch may be appended, and otherwise to the answer. */
   public void checkBatch(ByteBuf buffer, int index, AppendResult result) {
     long producerId = RecordBatches.getProducerId(buffer, index);

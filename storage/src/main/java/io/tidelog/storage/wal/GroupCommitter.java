@@ -7,7 +7,6 @@ import io.tidelog.common.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the data ring as group commits, several in flight, and decides when each is confirmed.
@@ -18,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * probe block is. A commit without data is a probe, and its own success confirms it.
  *
  * <p>Commits are paced by a token bucket, so a light load waits for no timer and a heavy load costs
- * one write per interval. Until an expedited commit is confirmed, a shorter interval applies.
- * Confined to the scheduler.
+ * one write per interval. Confined to the scheduler.
  *
  * @param <T> what the listener attaches to each commit
  */
@@ -56,7 +54,6 @@ public final class GroupCommitter<T> {
 
   private static final int MAX_IN_FLIGHT_COUNT = 8;
   private static final int BURST_COMMIT_COUNT = 6;
-  private static final long EXPEDITED_INTERVAL_NS = 250_000;
   private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 3;
 
   private final WalVolume volume;
@@ -85,9 +82,7 @@ public final class GroupCommitter<T> {
   private boolean ticketRequested;
 
   private int inFlightCount;
-  private Scheduler.@Nullable Timer submitTimer;
-  private long expeditedTicket;
-  private long lastSubmitTimeNs;
+  private boolean submitScheduled;
   private long nextTokenTimeNs;
 
   public GroupCommitter(
@@ -103,9 +98,7 @@ public final class GroupCommitter<T> {
     this.listener = listener;
     openTicket = firstTicket;
     confirmedTicket = firstTicket - 1;
-    expeditedTicket = confirmedTicket;
     nextTokenTimeNs = scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs;
-    lastSubmitTimeNs = nextTokenTimeNs;
   }
 
   /**
@@ -151,17 +144,6 @@ public final class GroupCommitter<T> {
     return openTicket;
   }
 
-  /** Has the open commit confirmed without waiting for the token bucket, at the cost of writes. */
-  public void expediteOpenCommit() {
-    boolean paced = expeditedTicket <= confirmedTicket;
-    expeditedTicket = openTicket;
-    if (paced && submitTimer != null) {
-      submitTimer.cancel();
-      submitTimer = null;
-      scheduleCommit();
-    }
-  }
-
   public long getConfirmedTicket() {
     return confirmedTicket;
   }
@@ -202,28 +184,20 @@ public final class GroupCommitter<T> {
   }
 
   private void scheduleCommit() {
-    if (submitTimer != null || !needsCommit()) {
+    if (submitScheduled || !needsCommit()) {
       return;
     }
-    long submitTimeNs =
-        expeditedTicket > confirmedTicket
-            ? Math.min(nextTokenTimeNs, lastSubmitTimeNs + EXPEDITED_INTERVAL_NS)
-            : nextTokenTimeNs;
+    submitScheduled = true;
     // A timer runs after the tasks that are queued with it. Those may complete writes, which this
     // commit then confirms.
-    submitTimer = scheduler.schedule(Math.max(0, submitTimeNs - scheduler.getTimeNs()), submitTask);
+    scheduler.schedule(Math.max(0, nextTokenTimeNs - scheduler.getTimeNs()), submitTask);
   }
 
   private void submitScheduledCommit() {
-    submitTimer = null;
+    submitScheduled = false;
     if (needsCommit()) {
-      lastSubmitTimeNs = scheduler.getTimeNs();
-      // An expedited commit borrows no token, which would delay the commits after it.
       nextTokenTimeNs =
-          Math.clamp(
-                  nextTokenTimeNs,
-                  lastSubmitTimeNs - BURST_COMMIT_COUNT * intervalNs,
-                  lastSubmitTimeNs)
+          Math.max(nextTokenTimeNs, scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs)
               + intervalNs;
       submitCommit(false);
     }
