@@ -1,8 +1,5 @@
 package io.tidelog.broker.transaction;
 
-import org.apache.kafka.common.errors.InvalidTxnStateException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -17,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Coordinates the transactional ids of one partition during one leader epoch. Guarded by the log's
@@ -176,7 +176,10 @@ final class TransactionShard implements ShardTable.Shard {
     if (!record.state().isIdle()) {
       // A failed ticket closes the partition, and its next owner continues from the confirmed
       // state.
-      scheduler.onCompletion(durability, _ -> advanceTransaction(transactionalId, record, record.timeoutMs()), _ -> {});
+      scheduler.onCompletion(
+          durability,
+          _ -> advanceTransaction(transactionalId, record, record.timeoutMs()),
+          _ -> {});
     }
     return durability;
   }
@@ -184,13 +187,18 @@ final class TransactionShard implements ShardTable.Shard {
   /** Only a loaded transaction's timeout depends on the wall clock, which may jump. */
   private long getRemainingMs(TransactionRecord loaded) {
     return Math.clamp(
-        loaded.startTimeMs() + loaded.timeoutMs() - scheduler.getWallTimeMs(), 0, loaded.timeoutMs());
+        loaded.startTimeMs() + loaded.timeoutMs() - scheduler.getWallTimeMs(),
+        0,
+        loaded.timeoutMs());
   }
 
   /** Starts the timeout of an ongoing transaction, or the markers of a prepared one. */
-  private void advanceTransaction(String transactionalId, TransactionRecord confirmed, long remainingMs) {
+  private void advanceTransaction(
+      String transactionalId, TransactionRecord confirmed, long remainingMs) {
     // The records of one ticket are confirmed in any order, and only the latest may start anything.
-    if (isClosed() || confirmed.state().isIdle() || !confirmed.equals(table.findRecord(transactionalId))) {
+    if (isClosed()
+        || confirmed.state().isIdle()
+        || !confirmed.equals(table.findRecord(transactionalId))) {
       return;
     }
     if (confirmed.state() == TransactionRecord.State.ONGOING) {
@@ -242,7 +250,8 @@ final class TransactionShard implements ShardTable.Shard {
     }
     try {
       storeRecord(transactionalId, context.rules().abortAfterTimeout(current));
-      LOG.info("Aborting transactionalId={} after timeoutMs={}", transactionalId, current.timeoutMs());
+      LOG.info(
+          "Aborting transactionalId={} after timeoutMs={}", transactionalId, current.timeoutMs());
     } catch (ApiException e) {
       // The partition is paused or the WAL is full, so the retry applies.
     }

@@ -74,8 +74,7 @@ class ConsumerGroupTest {
   @Test
   void acknowledgesEveryCommitOfAConcurrentBurst() {
     FIXTURE.createTopic("burst", 1);
-    int coordinatorId = FIXTURE.findCoordinator(CoordinatorType.GROUP, "burst");
-    FIXTURE.moveTopics(coordinatorId, Topic.CONSUMER_OFFSETS);
+    int coordinatorId = pinCoordinator("burst");
     List<WireClient> clients =
         Stream.generate(() -> FIXTURE.connectTo(coordinatorId)).limit(16).toList();
     try {
@@ -128,7 +127,7 @@ class ConsumerGroupTest {
   @Test
   void reportsCoordinatorErrorOnEveryPartitionOfOffsetFetchVersion1() {
     FIXTURE.createTopic("old-fetch", 2);
-    int otherBrokerId = (FIXTURE.findCoordinator(CoordinatorType.GROUP, "old-fetch") + 1) % 3;
+    int otherBrokerId = (pinCoordinator("old-fetch") + 1) % 3;
     try (WireClient client = FIXTURE.connectTo(otherBrokerId)) {
       OffsetFetchResponseData response =
           client.call(buildOffsetFetch("old-fetch", List.of(0, 1)), 1);
@@ -149,8 +148,7 @@ class ConsumerGroupTest {
             .setSessionTimeoutMs(500)
             .setRebalanceTimeoutMs(3_600_000);
     join.protocols().add(new JoinGroupRequestProtocol().setName("only"));
-    try (WireClient client =
-        FIXTURE.connectTo(FIXTURE.findCoordinator(CoordinatorType.GROUP, "pending"))) {
+    try (WireClient client = FIXTURE.connectTo(pinCoordinator("pending"))) {
       JoinGroupResponseData abandoned = client.call(join, 5);
       JoinGroupResponseData assigned = client.call(join, 5);
       assertEquals(Errors.MEMBER_ID_REQUIRED, Errors.forCode(abandoned.errorCode()));
@@ -261,6 +259,13 @@ class ConsumerGroupTest {
     }
     FIXTURE.getBroker(1).waitUntilReady();
     assertEquals(2, FIXTURE.fetchCommittedOffsets("stale").get(partition).offset());
+  }
+
+  /** Returns the group's coordinator, once no move that an earlier test caused can change it. */
+  private static int pinCoordinator(String groupId) {
+    int brokerId = FIXTURE.findCoordinator(CoordinatorType.GROUP, groupId);
+    FIXTURE.moveTopics(brokerId, Topic.CONSUMER_OFFSETS);
+    return brokerId;
   }
 
   /** Returns the offsets of the next response, or none if the broker closed the connection. */
