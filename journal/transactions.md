@@ -3,7 +3,7 @@
 **Problem.** Kafka's coordinator is Scala and tied to its replica manager, so it cannot be embedded as the group
 coordinator is. Ours must also stay correct while partitions move far more often than in Kafka.
 
-These choices come from reading Kafka 4.4.0's source. None has been timed.
+These choices come from reading Kafka 4.4.0's source. Their total is timed in [transaction-latency.md](transaction-latency.md).
 
 | Question | Options | Choice |
 |---|---|---|

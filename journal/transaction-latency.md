@@ -1,0 +1,24 @@
+# Latency of transactions and offset commits
+
+**Problem.** On an idle 32-core machine a transaction cost a sixth of Kafka's CPU, but took 13.3 ms at the median against
+7.6 ms, and an offset commit took 5.0 ms against 1.7 ms. Kafka answers from the memory of three brokers. We wait for a
+confirmation, which is two volume writes, and under load the WAL starts one write per 2 ms. A transaction needs three
+confirmations in sequence: its partitions at the coordinator, its records, and the decision. The floor is six writes of
+at least 0.5 ms, plus the network hops.
+
+| Option | Result |
+|---|---|
+| Paced commits (kept) | The figures above. Three runs agreed within 0.3 ms |
+| Expedite coordinator batches, markers and a transaction's first batch, at one write per 250 us (commit `22799c2`, reverted) | Slower. Transactions 16.8 and 25.1 ms, offset commits 17.4, 19.9 and 121 ms, at 1.8 times the CPU. That host was also slower for Kafka (12 to 3,400 ms; 2.4 to 18 ms), and the brokers' network loop had changed in between. On a busy machine with one build, offset commits took 26 ms with it and 8.5 ms without |
+| Expedite only when no write is in flight (not committed) | Three pairs on a busy machine: transactions 31, 2,853 and 46 ms with it, and 19, 66 and 23 ms without. Offset commits 6.2, 642 and 16 ms against 9.2, 15 and 10 ms. No gain shown |
+| Append the records while the coordinator adds the partition | Not built. If the coordinator loses that record, the partition has a transaction that nobody ends |
+| Carry a transaction's partitions over to the next one | Not built. A new coordinator could not tell an idle producer from one with an open transaction, and would fence it at the timeout |
+
+The wrong guess was that a volume write takes a fixed 0.5 ms. The volume service syncs every write to one disk, so more
+writes probably make each slower. The second variant deserves a run on an idle machine, or on real cloud volumes.
+
+**An unexplained failure.** In the run with the most stolen CPU time, on the build with expedited commits, a producer
+got `INVALID_TXN_STATE`. The brokers' logs were not kept. Eight runs on four contended cores and two with brokers and
+the volume service paused at random did not repeat it. Reading the code found two ways to abort a transaction early,
+after which a commit gets that error: a forward jump of the wall clock, and a timer that outlived its transaction. Both
+are fixed, and neither is known to be the cause. The coordinator now logs its state whenever it returns that error.
