@@ -34,10 +34,39 @@ change every 4,000 value ids, and the final read checks the last record of each.
 | 2 | librdkafka 2.0.2 ended with a fatal sequence error, after 60 faults | After a leader change it sent a batch ahead of one that it was retrying, and counted the earlier one as acknowledged (its issue 4438, fixed in 2.3). Kafka's answer would be the same, but Tidelog changes leaders far more often, and Debian 12 ships that version | On a partition that has moved, a connection's first sequence gap gets a retriable error. `SequenceGapTest` |
 | 3 | `ABORTED_READ` in runs of 151 and 401 faults; in the second also two committed records missing | A broker whose volume fails hands off at its confirmed end. That undid unconfirmed transaction markers in the transaction index, but not their epochs in the producer table. The next owner dropped the repeated marker as a duplicate, and took the still open transaction for the producer's next one, which it therefore never added at the coordinator. The records shared the outcome of a later transaction | Truncation restores the producer's entry. `MarkerTruncationTest` |
 | 4 | `WRONG_COMPACTION`, after 12 faults on 2 cores; none of them was needed | A read from objects added the aborted transactions that the owner keeps for its hot cache. Once key compaction had removed such a marker, a `read_committed` consumer never saw the abort end, and skipped that producer's committed records | Uploaded offsets take aborted transactions only from the objects. `CompactedAbortMarkerTest` |
+| 5 | `NO_PROGRESS` after 152 faults: a controller with an empty disk never caught up | The leader took a snapshot just after sending one, and sent that too, 44 ms later. Ratis ends a reload by overwriting its flag for the next one, so the second snapshot was never loaded. Over 2,000 earlier faults had not met this | A follower refuses a snapshot until the previous one is loaded. `SnapshotInstallationTest` |
 
 Bug 3 was found by counting offsets: between two of another producer's transactions there was room for only one marker.
 A first guess for bug 2, that the broker had lost producer state, was wrong: the client's message put the earlier batch's
 failure 6 ms before, less than its retry backoff, so that batch could not have been resent yet.
+
+## Runs
+
+All on a shared 32-core machine with a load average of 25 to 130. "Fixes" lists those in the build.
+
+| Seed | Faults | Variant | Fixes | Result |
+|---|---|---|---|---|
+| 1 | 22 | | | Passed |
+| 2 | 87 | | | Bug 1 |
+| 3 | 60 | | | Bug 2, and `INVALID_TIMESTAMP` (below) |
+| 3 | 151 | No full controller disk | | Bug 3 |
+| 5 | 401 | The same | 2 | Bug 3 |
+| 1 | 12 | On 2 cores | 2, 3 | Bug 4 |
+| 5 | 501 | No full controller disk; librdkafka 2.14.1 | 2, 3 | Passed |
+| 2 | 500 | | 1 to 4 | Passed |
+| 8 | 251 | `--rate 6000`, 16 MiB WALs, other reservation semantics | 1 to 4 | Failed: such a WAL refuses batches above 512 KiB. librdkafka lost those sends, started a new epoch and duplicated records that it was retrying. The limit is now in the setting's description |
+| 8 | 305 | The same with the usual 64 MiB | 1 to 4 | Passed |
+| 10 | 401 | Only faults of brokers and volume writes; librdkafka 2.14.1 | 1 to 4 | Passed |
+| 11 | 602 | | 1 to 4 | Passed |
+| 12 | 152 | | 1 to 4 | Bug 5 |
+
+Two things were seen and not explained in full. A librdkafka 2.14.1 group with 6 s sessions stalled for up to 36 s, 30 s
+of them after the faults had ended; the likely cause is that each of the test's frequent coordinator moves restarts the
+session timer of a member that has already rejoined under a new id. A transactional librdkafka producer was fenced a few
+times without a successor; a clock jump or a delayed `InitProducerId` can do that, and its transactions stayed atomic.
+
+In rounds with 8 to 10 faults at a time the cluster is mostly unavailable, so those faults meet few writes. Rounds with
+1 to 4 are the ones that reach races.
 
 ## One change of the test
 
