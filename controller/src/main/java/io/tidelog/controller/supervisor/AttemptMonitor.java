@@ -27,7 +27,10 @@ final class AttemptMonitor {
   /** How long after an abort its target is avoided. */
   private static final long TARGET_BACKOFF_MS = 2_000;
 
-  /** How long a takeover avoids it, unless it accepts another handoff. One attempt takes 3 s. */
+  /**
+   * How long a takeover or a drain avoids it, unless it accepts another handoff. One attempt takes
+   * 3 s.
+   */
   private static final long TAKEOVER_BACKOFF_MS = 30_000;
 
   /** How long a takeover's attempts keep planned moves from competing for their targets. */

@@ -31,6 +31,7 @@ final class Balancer {
   private final LeaderContext context;
   private final FailureDetector detector;
   private final LoadTracker loads;
+  private final AttemptMonitor attempts;
   private final MoveQueue queue;
   private final boolean enabled;
   private List<Long> knownTargets = List.of();
@@ -41,7 +42,13 @@ final class Balancer {
 
   private long imbalanceDeadlineMs = NEVER;
 
-  Balancer(LeaderContext context, FailureDetector detector, LoadTracker loads, MoveQueue queue) {
+  Balancer(
+      LeaderContext context,
+      FailureDetector detector,
+      LoadTracker loads,
+      AttemptMonitor attempts,
+      MoveQueue queue) {
+    this.attempts = attempts;
     this.context = context;
     this.detector = detector;
     this.loads = loads;
@@ -83,7 +90,18 @@ final class Balancer {
     targetChangeTimeMs = NEVER;
     imbalanceDeadlineMs = NEVER;
     planning = true;
-    runPlanner(new BalancePlanner(context, loads, targets, draining, enabled), !draining.isEmpty());
+    List<Long> plannedTargets = draining.isEmpty() ? targets : excludeFailingTargets(targets);
+    runPlanner(
+        new BalancePlanner(context, loads, plannedTargets, draining, enabled), !draining.isEmpty());
+  }
+
+  /**
+   * A target that refuses handoffs stays the emptiest, so every plan of a drain would choose it.
+   */
+  private List<Long> excludeFailingTargets(List<Long> targets) {
+    List<Long> workingTargets =
+        targets.stream().filter(walEpoch -> !attempts.hasTargetFailedRecently(walEpoch)).toList();
+    return workingTargets.isEmpty() ? targets : workingTargets;
   }
 
   /** Leaves out the WALs that have no standby yet, unless no WAL has one. */

@@ -72,7 +72,7 @@ public final class Supervisor implements AutoCloseable {
     volumeDriver = new VolumeDriver(context, volumeManager);
     volumeAuditor = new VolumeAuditor(context, volumeManager);
     moveQueue = new MoveQueue(context, detector, attempts);
-    balancer = new Balancer(context, detector, loads, moveQueue);
+    balancer = new Balancer(context, detector, loads, attempts, moveQueue);
     autoscaler = new Autoscaler(context, loads, provisioner);
   }
 

@@ -100,6 +100,20 @@ class BalancerTest {
   }
 
   @Test
+  void drainsToOtherBrokersWhileOneTargetIsTooSlow() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.createTopic(120);
+    fleet.getBroker(0).storesNoState = true;
+    fleet.drainBrokers(List.of(3));
+
+    assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(3) == 0) <= 10_000);
+    assertEquals(30, fleet.getPartitionCount(0));
+
+    fleet.getBroker(0).storesNoState = false;
+    fleet.runUntil(() -> fleet.getPartitionCount(0) == 40);
+  }
+
+  @Test
   void keepsDrainingBrokerUntilItsTailsAreUploaded() {
     var fleet = new SimulatedFleet(1, 3, Map.of());
     fleet.createTopic(60);
