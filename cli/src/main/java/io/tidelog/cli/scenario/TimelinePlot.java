@@ -18,7 +18,7 @@ final class TimelinePlot {
 
   private static final List<String> COLORS = List.of("#1f77b4", "#ff7f0e", "#2ca02c");
   private static final int LEFT = 60;
-  private static final int TOP = 95;
+  private static final int TOP = 110;
   private static final int WIDTH = 1000;
   private static final int PANEL_HEIGHT = 150;
   private static final int PANEL_GAP = 35;
