@@ -28,6 +28,7 @@ an empty or an older disk. A takeover needs four commits in sequence, so commit 
 | No fsync of directories, received snapshots, or entries that an earlier process wrote | `StorageSync` |
 | A long pause closes the server | The threshold is 100 years |
 | A full disk publishes an empty `raft-meta`, and the controller never starts again. The fault test found this | `RaftDirectory.repairMetadata` rebuilds the term from the last entry and drops the vote, which is an older disk |
+| A snapshot that arrives while the previous one is loading is never loaded. The fault test found this | `RaftEndpoints` refuses it meanwhile |
 | An unformatted directory is cleared, snapshot included | See `controller-backup.md` |
 
 For the empty `raft-meta`, a hard link to the last good file was considered. The link can fail on the same full disk, and
