@@ -144,6 +144,19 @@ class BalancerTest {
     assertTrue(shrinkMs <= 60_000, () -> "shrinkMs=" + shrinkMs);
   }
 
+  @Test
+  void takesOverBrokerWhileRebalancing400000Partitions() {
+    var fleet = new SimulatedFleet(1, 10, Map.of());
+    IntStream.range(0, 40).forEach(_ -> fleet.createTopic(10_000, 0, 1, 2, 3, 4, 5, 6, 7));
+    fleet.createTopic(500, 9);
+
+    fleet.runUntil(() -> fleet.committedMoveCount > 0);
+    fleet.getBroker(9).killProcess();
+    assertTrue(fleet.runUntil(fleet::isAvailable) <= 100);
+    fleet.runUntil(() -> fleet.getPartitionCount(8) > 42_000);
+    assertTrue(isBalanced(fleet, 9));
+  }
+
   private static boolean isBalanced(SimulatedFleet fleet, int brokerCount) {
     return fleet.getRunningBrokers().size() == brokerCount
         && fleet.state.getFleet().getTargetWals().size() == brokerCount
