@@ -39,3 +39,7 @@ averages of 40 to 130. Tidelog's CPU time is that of its brokers and controllers
 
 These runs verified every record and settle little else. The machine was starved of CPU, Kafka fell behind on the fleet
 shape, and its JIT compiler was probably still at work.
+
+The comparison in `docs/security.md` was then made at commit cd96e0a on machines that ran nothing else, with 60 s of
+warm-up. Eight cores were too few: on the fleet shape the Java clients alone took four to five. A run at 25 MB/s per
+broker with spare cores is still missing.
