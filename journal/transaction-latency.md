@@ -17,8 +17,11 @@ at least 0.5 ms, plus the network hops.
 The wrong guess was that a volume write takes a fixed 0.5 ms. The volume service syncs every write to one disk, so more
 writes probably make each slower. The second variant deserves a run on an idle machine, or on real cloud volumes.
 
-**An unexplained failure.** In the run with the most stolen CPU time, on the build with expedited commits, a producer
-got `INVALID_TXN_STATE`. The brokers' logs were not kept. Eight runs on four contended cores and two with brokers and
-the volume service paused at random did not repeat it. Reading the code found two ways to abort a transaction early,
-after which a commit gets that error: a forward jump of the wall clock, and a timer that outlived its transaction. Both
-are fixed, and neither is known to be the cause. The coordinator now logs its state whenever it returns that error.
+**A fatal `INVALID_TXN_STATE`.** It ended the run with the most stolen CPU time. Ten runs with contended cores or paused
+processes did not repeat it. We suspected an early abort, and fixed two ways to get one: a forward jump of the wall
+clock, and a timer that outlived its transaction. Neither was the cause. With a new log line, the client matrix hit it
+on an overloaded machine: the coordinator had an EndTxn for an epoch without any partition, 2 ms after the previous
+transaction completed, and the producer then aborted batches that were still incomplete. Java 4.4's sender calls
+`nextRequest(accumulator.hasIncomplete())`. If it is descheduled between the two calls while the application sends and
+commits, EndTxn overtakes the records. Before KIP-890, AddPartitionsToTxn came first and hid that. Accepting such a commit
+would report success for records that are not in it, so we refuse it, and our clients call `flush()` first.

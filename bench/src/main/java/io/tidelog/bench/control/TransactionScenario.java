@@ -66,6 +66,8 @@ final class TransactionScenario {
       // The commit fails if a send does.
       var _ = producer.send(new ProducerRecord<>(topicName, partition, null, value));
     }
+    // Java 4.4 can otherwise send EndTxn ahead of the records; see docs/compatibility.md.
+    producer.flush();
     producer.commitTransaction();
   }
 

@@ -46,6 +46,8 @@ final class JavaClientMain {
           String next = input.readLine();
           var _ = producer.send(new ProducerRecord<>(topic, next, next));
         }
+        // Java 4.4 can otherwise send EndTxn ahead of the records; see docs/compatibility.md.
+        producer.flush();
         producer.commitTransaction();
       }
     }
