@@ -187,6 +187,10 @@ class DifferentialTest {
         examplesByDifference.putIfAbsent(difference, exchange);
       }
     }
+    if (apiKey == ApiKeys.INIT_PRODUCER_ID
+        && expected.get("errorCode").matches("INVALID_PRODUCER_EPOCH|PRODUCER_FENCED")) {
+      return false; // Kafka has aborted any open transaction although it refused the request.
+    }
     return READ_ONLY_API.matcher(apiKey.name()).matches()
         || listSuccesses(actual).equals(listSuccesses(expected));
   }
