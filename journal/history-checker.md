@@ -61,6 +61,7 @@ All on a shared 32-core machine with a load average of 25 to 130. "Fixes" lists 
 | 12 | 152 | | 1 to 4 | Bug 5 |
 | 12 | 1,002 | | All | Passed |
 | 1 | 232 | At `06a3828`, after later changes to group commits and transactions | All | Passed |
+| 12 | 1,000 | At `2c2d54c` | All | Passed |
 
 Two things were seen and not explained in full. A librdkafka 2.14.1 group with 6 s sessions stalled for up to 36 s, 30 s
 of them after the faults had ended; the likely cause is that each of the test's frequent coordinator moves restarts the
