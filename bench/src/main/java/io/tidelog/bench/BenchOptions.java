@@ -1,5 +1,8 @@
 package io.tidelog.bench;
 
+import static io.tidelog.bench.OptionChecks.checkOption;
+import static io.tidelog.bench.OptionChecks.checkRange;
+
 import io.tidelog.bench.workload.RecordSizes;
 import io.tidelog.bench.workload.Shape;
 import io.tidelog.bench.workload.TelemetryRecord;
@@ -8,7 +11,6 @@ import io.tidelog.bench.workload.Workload;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.IOException;
 import java.io.Reader;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -23,11 +25,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
-/**
- * The options of a run, as a picocli mixin. A null or zero count stands for the shape's default.
- */
+/** The options of a run, as a picocli mixin. A null count selects the shape's default. */
 public final class BenchOptions {
   /** The implementation of the producers and consumers. */
   public enum Client {
@@ -239,6 +240,16 @@ public final class BenchOptions {
           "The limit of each step before and after the load, such as the consumers catching up. Default: ${DEFAULT-VALUE}")
   int timeoutSeconds = 130;
 
+  /** Parses options of {@code tidelog bench}. A later argument overrides an earlier one. */
+  public static BenchOptions parseArguments(String... arguments) {
+    var options = new BenchOptions();
+    new CommandLine(options)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOverwrittenOptionsAllowed(true)
+        .parseArgs(arguments);
+    return options;
+  }
+
   /** Throws a ConfigurationException that names the first invalid option. */
   public void validate() {
     checkRange("--rate", mbPerSecond, 1e-4, 1e6);
@@ -344,29 +355,5 @@ public final class BenchOptions {
             Map.of("bootstrap.servers", bootstrap, "enable.metrics.push", "false"));
     properties.stringPropertyNames().forEach(key -> config.put(key, properties.getProperty(key)));
     return config;
-  }
-
-  private static void checkRange(String option, @Nullable Number value, double min, double max) {
-    if (value != null && !(value.doubleValue() >= min && value.doubleValue() <= max)) {
-      throw new ConfigurationException(
-          "Invalid "
-              + option
-              + " "
-              + value
-              + ": expected "
-              + formatLimit(min)
-              + " to "
-              + formatLimit(max));
-    }
-  }
-
-  private static String formatLimit(double limit) {
-    return BigDecimal.valueOf(limit).stripTrailingZeros().toPlainString();
-  }
-
-  private static void checkOption(boolean condition, String message) {
-    if (!condition) {
-      throw new ConfigurationException(message);
-    }
   }
 }

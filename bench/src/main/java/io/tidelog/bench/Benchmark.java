@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 
 /** Prepares the topics of a run on any Kafka cluster, runs the load, and cleans up. */
 public final class Benchmark {
-  /** Observes a run, on the thread that called {@link #run}. */
+  /** Observes a run, on the thread that called {@link #runLoad}. */
   public interface Listener {
     void onStep(String description);
 
@@ -33,7 +33,7 @@ public final class Benchmark {
    * @param pidsByName the local processes whose CPU time is reported, in named groups
    * @throws BenchException if the cluster does not let the run start or finish
    */
-  public static BenchResult run(
+  public static BenchResult runLoad(
       String bootstrap,
       BenchOptions options,
       Map<String, Supplier<List<Long>>> pidsByName,

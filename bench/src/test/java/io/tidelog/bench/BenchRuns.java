@@ -1,7 +1,6 @@
 package io.tidelog.bench;
 
 import java.util.Map;
-import picocli.CommandLine;
 
 /** Runs short benchmarks from a command line. */
 final class BenchRuns implements Benchmark.Listener {
@@ -9,15 +8,12 @@ final class BenchRuns implements Benchmark.Listener {
 
   /** Later arguments override the defaults of a small, short run. */
   static BenchResult runBench(String bootstrap, String arguments) {
-    var options = new BenchOptions();
-    new CommandLine(options)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setOverwrittenOptionsAllowed(true)
-        .parseArgs(
+    BenchOptions options =
+        BenchOptions.parseArguments(
             ("--assign --warmup 0 --duration 1 --rate 1 --partitions 12 --topics 3 --producers 2 --consumers 1 --light-threads 2 --timeout 20 "
                     + arguments)
                 .split(" ", -1));
-    return Benchmark.run(bootstrap, options, Map.of(), new BenchRuns());
+    return Benchmark.runLoad(bootstrap, options, Map.of(), new BenchRuns());
   }
 
   @Override

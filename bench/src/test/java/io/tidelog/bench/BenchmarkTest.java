@@ -186,7 +186,7 @@ final class BenchmarkTest {
   @Test
   void namesInvalidOption() {
     assertEquals(
-        "Invalid --record-size 3: expected 24 to 16777216",
+        "Invalid --record-size 3: expected 24 to 16777216.",
         assertThrows(
                 ConfigurationException.class, () -> runAgainst((_, _, _) -> {}, "--record-size 3"))
             .getMessage());

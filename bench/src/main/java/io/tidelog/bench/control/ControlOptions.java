@@ -1,6 +1,7 @@
 package io.tidelog.bench.control;
 
-import io.tidelog.common.settings.ConfigurationException;
+import static io.tidelog.bench.OptionChecks.checkRange;
+
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -70,20 +71,13 @@ public final class ControlOptions {
   int memberCount = 10;
 
   void validateValues() {
-    requireRange("--duration", durationSeconds, 1, 3600);
-    requireRange("--transaction-rate", transactionRate, 1, 1_000_000);
-    requireRange("--commit-rate", commitRate, 1, 1_000_000);
-    requireRange("--committers", committerCount, 1, 1000);
-    requireRange("--topics", topicCount, 1, 100_000);
-    requireRange("--partitions", partitionCount, topicCount, 1_000_000);
-    requireRange("--metadata-clients", metadataClientCount, 1, 10_000);
-    requireRange("--members", memberCount, 2, 1000);
-  }
-
-  private static void requireRange(String option, int value, int minimum, int maximum) {
-    if (value < minimum || value > maximum) {
-      throw new ConfigurationException(
-          "Invalid %s %d: expected %d to %d.".formatted(option, value, minimum, maximum));
-    }
+    checkRange("--duration", durationSeconds, 1, 3600);
+    checkRange("--transaction-rate", transactionRate, 1, 1_000_000);
+    checkRange("--commit-rate", commitRate, 1, 1_000_000);
+    checkRange("--committers", committerCount, 1, 1000);
+    checkRange("--topics", topicCount, 1, 100_000);
+    checkRange("--partitions", partitionCount, topicCount, 1_000_000);
+    checkRange("--metadata-clients", metadataClientCount, 1, 10_000);
+    checkRange("--members", memberCount, 2, 1000);
   }
 }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidelog.bench.BenchOptions;
 import io.tidelog.bench.BenchResult;
 import io.tidelog.bench.Benchmark;
+import io.tidelog.bench.OptionChecks;
+import io.tidelog.bench.ProgressPrinter;
 import io.tidelog.bench.ResultFormatter;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
@@ -19,8 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -34,7 +36,7 @@ import picocli.CommandLine.Option;
         "Sends open-loop load to a Kafka cluster, verifies every record, and reports latency and CPU.",
     subcommands = {NullServerCommand.class, ControlBenchCommand.class},
     footer = "%nProgress goes to standard error. The exit code is 1 if verification fails.")
-public final class BenchCommand implements Callable<Integer>, Benchmark.Listener {
+public final class BenchCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption = new DirectoryOption();
 
   @Option(
@@ -69,18 +71,11 @@ public final class BenchCommand implements Callable<Integer>, Benchmark.Listener
 
   /** Returns the process groups of a local cluster, which follow restarts and resizing. */
   static Map<String, Supplier<List<Long>>> groupProcesses(LocalCluster cluster) {
-    Function<List<Role>, Supplier<List<Long>>> pidsOfRoles =
-        roles ->
-            () ->
-                cluster.getNodes().stream()
-                    .filter(node -> roles.contains(node.getId().role()))
-                    .map(LocalNode::getPid)
-                    .filter(Objects::nonNull)
-                    .toList();
+
     var pidsByName = new LinkedHashMap<String, Supplier<List<Long>>>();
-    pidsByName.put("server", pidsOfRoles.apply(List.of(Role.BROKER, Role.CONTROLLER)));
-    pidsByName.put(Role.VOLUME_SERVICE.toString(), pidsOfRoles.apply(List.of(Role.VOLUME_SERVICE)));
-    pidsByName.put(Role.OBJECT_SERVICE.toString(), pidsOfRoles.apply(List.of(Role.OBJECT_SERVICE)));
+    pidsByName.put("server", () -> listPids(cluster, Role.BROKER, Role.CONTROLLER));
+    pidsByName.put(Role.VOLUME_SERVICE.toString(), () -> listPids(cluster, Role.VOLUME_SERVICE));
+    pidsByName.put(Role.OBJECT_SERVICE.toString(), () -> listPids(cluster, Role.OBJECT_SERVICE));
     return pidsByName;
   }
 
@@ -103,7 +98,8 @@ public final class BenchCommand implements Callable<Integer>, Benchmark.Listener
       throw new ConfigurationException(
           "Invalid --json " + jsonFile + ": its directory is missing or not writable.");
     }
-    BenchResult result = Benchmark.run(target, options, pidsByName, this);
+    BenchResult result =
+        Benchmark.runLoad(target, options, pidsByName, new ProgressPrinter(System.err, _ -> {}));
     System.out.print(ResultFormatter.formatResult(result));
     if (jsonFile != null) {
       try {
@@ -116,22 +112,18 @@ public final class BenchCommand implements Callable<Integer>, Benchmark.Listener
     return result.verified() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  @Override
-  public void onStep(String description) {
-    System.err.println(description);
-  }
-
-  @Override
-  public void onSample(BenchResult.Sample sample) {
-    System.err.println(ResultFormatter.formatSample(sample));
+  private static List<Long> listPids(LocalCluster cluster, Role... roles) {
+    return Stream.of(roles)
+        .flatMap(role -> cluster.getNodes(role).stream())
+        .map(LocalNode::getPid)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private static void addProcesses(
       Map<String, Supplier<List<Long>>> pidsByName, String name, String option, List<Long> pids) {
-    for (long pid : pids) {
-      if (ProcessHandle.of(pid).isEmpty()) {
-        throw new ConfigurationException("Invalid " + option + ": no process has pid " + pid + ".");
-      }
+    OptionChecks.checkProcessesExist(option, pids);
+    if (!pids.isEmpty()) {
       pidsByName.put(name, () -> pids);
     }
   }

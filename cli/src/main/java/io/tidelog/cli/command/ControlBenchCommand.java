@@ -1,9 +1,9 @@
 package io.tidelog.cli.command;
 
+import io.tidelog.bench.OptionChecks;
 import io.tidelog.bench.control.ControlBenchmark;
 import io.tidelog.bench.control.ControlOptions;
 import io.tidelog.bench.measure.CpuMeter;
-import io.tidelog.common.settings.ConfigurationException;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -34,11 +34,7 @@ final class ControlBenchCommand implements Runnable {
 
   @Override
   public void run() {
-    for (long pid : serverPids) {
-      if (ProcessHandle.of(pid).isEmpty()) {
-        throw new ConfigurationException("Invalid --server-pids: no process has pid " + pid + ".");
-      }
-    }
+    OptionChecks.checkProcessesExist("--server-pids", serverPids);
     ControlBenchmark.runScenarios(
         bootstrap, options, new CpuMeter(() -> serverPids), System.out::println);
   }

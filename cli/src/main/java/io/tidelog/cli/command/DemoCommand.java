@@ -66,7 +66,7 @@ public final class DemoCommand implements Callable<Integer> {
           "Starting 3 brokers, 3 controllers, a volume service and an object service in "
               + directory);
       cluster.start();
-      hasFailed = !new DemoScenario(cluster, BenchCommand.groupProcesses(cluster)).runScenario();
+      hasFailed = !new DemoScenario(cluster).runScenario();
     } catch (RuntimeException e) {
       hasFailed = true;
       throw e;

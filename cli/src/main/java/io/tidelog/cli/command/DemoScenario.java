@@ -3,6 +3,7 @@ package io.tidelog.cli.command;
 import io.tidelog.bench.BenchOptions;
 import io.tidelog.bench.BenchResult;
 import io.tidelog.bench.Benchmark;
+import io.tidelog.bench.ProgressPrinter;
 import io.tidelog.bench.ResultFormatter;
 import io.tidelog.bench.client.ClusterClient;
 import io.tidelog.bench.workload.TopicLayout;
@@ -14,16 +15,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import picocli.CommandLine;
 
-/** Kills a broker under verified load from Kafka's Java clients, and narrates the outcome. */
-final class DemoScenario implements Benchmark.Listener {
+/** Kills a broker under verified load from Kafka's Java clients, and prints the outcome. */
+final class DemoScenario {
   private static final String TOPIC_PREFIX = "telemetry";
   private static final String LOAD_ARGUMENTS =
       "--topic-prefix "
@@ -36,15 +35,14 @@ final class DemoScenario implements Benchmark.Listener {
   private static final int IDLE_GROUP_COUNT = 24;
 
   private final LocalCluster cluster;
-  private final Map<String, Supplier<List<Long>>> pidsByName;
+
   private final ClusterClient client;
   private CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> idlePositions =
       new CompletableFuture<>();
   private CompletableFuture<Void> kill = new CompletableFuture<>();
 
-  DemoScenario(LocalCluster cluster, Map<String, Supplier<List<Long>>> pidsByName) {
+  DemoScenario(LocalCluster cluster) {
     this.cluster = cluster;
-    this.pidsByName = pidsByName;
     client =
         new ClusterClient(
             Map.of("bootstrap.servers", cluster.getBootstrap()), Duration.ofMinutes(1));
@@ -54,21 +52,21 @@ final class DemoScenario implements Benchmark.Listener {
   boolean runScenario() {
     try (client) {
       BenchResult result =
-          Benchmark.run(
+          Benchmark.runLoad(
               cluster.getBootstrap(),
-              CommandLine.populateCommand(new BenchOptions(), LOAD_ARGUMENTS.split(" ", -1)),
-              pidsByName,
-              this);
+              BenchOptions.parseArguments(LOAD_ARGUMENTS.split(" ", -1)),
+              BenchCommand.groupProcesses(cluster),
+              new ProgressPrinter(System.out, this::startStepIfDue));
       System.out.print("\n" + ResultFormatter.formatResult(result));
       client.startStep("Killing a broker").retryCall(() -> kill);
       Map<TopicPartition, OffsetAndMetadata> expected = idlePositions.join();
-      List<String> damagedGroups =
+      List<String> mismatchedGroupIds =
           listIdleGroups().stream()
               .filter(
                   groupId ->
                       !client.readCommittedOffsets(groupId, expected.keySet()).equals(expected))
               .toList();
-      boolean hasPassed = result.verified() && damagedGroups.isEmpty();
+      boolean hasPassed = result.verified() && mismatchedGroupIds.isEmpty();
       System.out.println(
           hasPassed
               ? String.format(
@@ -84,19 +82,12 @@ final class DemoScenario implements Benchmark.Listener {
               : "\nFAILED. Violations: "
                   + result.violationCounts()
                   + "; groups that lost positions: "
-                  + damagedGroups);
+                  + mismatchedGroupIds);
       return hasPassed;
     }
   }
 
-  @Override
-  public void onStep(String description) {
-    System.out.println(description);
-  }
-
-  @Override
-  public void onSample(BenchResult.Sample sample) {
-    System.out.println(ResultFormatter.formatSample(sample));
+  private void startStepIfDue(BenchResult.Sample sample) {
     if (sample.second() == COMMIT_SECOND) {
       idlePositions = CompletableFuture.supplyAsync(this::commitIdlePositions);
     } else if (sample.second() == KILL_SECOND) {

@@ -1,14 +1,15 @@
 package io.tidelog.cli.command;
 
+import static io.tidelog.bench.OptionChecks.checkRange;
+
 import io.tidelog.bench.nullserver.NullServer;
 import io.tidelog.bench.nullserver.RequestStatistics;
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.common.settings.ConfigurationException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Runs brokers that do nothing. */
+/** Runs a {@link NullServer}. */
 @Command(
     name = "null-server",
     description =
@@ -30,14 +31,8 @@ final class NullServerCommand implements Runnable {
 
   @Override
   public void run() {
-    if (brokerCount < 1
-        || brokerCount > MAX_BROKER_COUNT
-        || port < 1
-        || port > 65536 - brokerCount) {
-      throw new ConfigurationException(
-          "Invalid --brokers %d or --port %d: expected 1 to %d brokers on ports 1 to 65535."
-              .formatted(brokerCount, port, MAX_BROKER_COUNT));
-    }
+    checkRange("--brokers", brokerCount, 1, MAX_BROKER_COUNT);
+    checkRange("--port", port, 1, 65536 - brokerCount);
     var statistics = new RequestStatistics();
     try (var server = new NullServer(port, brokerCount, statistics)) {
       System.out.println(

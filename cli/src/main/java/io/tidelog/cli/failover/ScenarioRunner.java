@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.bench.BenchOptions;
 import io.tidelog.bench.BenchResult;
 import io.tidelog.bench.Benchmark;
+import io.tidelog.bench.ProgressPrinter;
 import io.tidelog.bench.ResultFormatter;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -20,10 +21,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 
 /** Repeats a scenario's event under verified load, and collects the figures of every run. */
-final class ScenarioRunner implements Benchmark.Listener, Scenario.Figures {
+final class ScenarioRunner implements Scenario.Figures {
   private static final String COMMON_LOAD_ARGUMENTS =
       "--warmup 4 --commit-interval-ms 100 --consumers 2 --idle-producers 1000";
   private static final int IDLE_TOPIC_PARTITION_COUNT = 1000;
@@ -118,14 +118,7 @@ final class ScenarioRunner implements Benchmark.Listener, Scenario.Figures {
     valuesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(value);
   }
 
-  @Override
-  public void onStep(String description) {
-    System.err.println(description);
-  }
-
-  @Override
-  public void onSample(BenchResult.Sample sample) {
-    System.err.println(ResultFormatter.formatSample(sample));
+  private void startEventIfDue(BenchResult.Sample sample) {
     Testbed target = testbed;
     if (target != null && event == null && !sample.warmup()) {
       event =
@@ -151,7 +144,11 @@ final class ScenarioRunner implements Benchmark.Listener, Scenario.Figures {
   @CanIgnoreReturnValue
   private BenchResult runLoad(Testbed target, String overrides) {
     BenchResult result =
-        Benchmark.run(target.cluster.getBootstrap(), createLoadOptions(overrides), Map.of(), this);
+        Benchmark.runLoad(
+            target.cluster.getBootstrap(),
+            createLoadOptions(overrides),
+            Map.of(),
+            new ProgressPrinter(System.err, this::startEventIfDue));
     if (!result.verified()) {
       throw new OperationException("Verification failed:\n" + ResultFormatter.formatResult(result));
     }
@@ -160,18 +157,13 @@ final class ScenarioRunner implements Benchmark.Listener, Scenario.Figures {
 
   @CanIgnoreReturnValue
   private BenchOptions createLoadOptions(String overrides) {
-    var load = new BenchOptions();
-    new CommandLine(load)
-        .setOverwrittenOptionsAllowed(true)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .parseArgs(
-            Stream.of(
-                    splitArguments(COMMON_LOAD_ARGUMENTS + " " + scenario.getLoadArguments()),
-                    loadArguments.stream(),
-                    splitArguments("--topic-prefix " + Testbed.TOPIC_PREFIX + " " + overrides))
-                .flatMap(arguments -> arguments)
-                .toArray(String[]::new));
-    return load;
+    return BenchOptions.parseArguments(
+        Stream.of(
+                splitArguments(COMMON_LOAD_ARGUMENTS + " " + scenario.getLoadArguments()),
+                loadArguments.stream(),
+                splitArguments("--topic-prefix " + Testbed.TOPIC_PREFIX + " " + overrides))
+            .flatMap(arguments -> arguments)
+            .toArray(String[]::new));
   }
 
   private static Stream<String> splitArguments(String text) {

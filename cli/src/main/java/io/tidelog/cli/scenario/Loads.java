@@ -5,7 +5,6 @@ import io.tidelog.bench.BenchOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import picocli.CommandLine;
 
 /**
  * Translates a plan into the options of the load generator. The stock clients have topics of their
@@ -111,12 +110,7 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
     }
     addArguments(arguments, "--run-id %s", runId + "-" + part);
     arguments.addAll(overrides);
-    var options = new BenchOptions();
-    new CommandLine(options)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setOverwrittenOptionsAllowed(true)
-        .parseArgs(arguments.toArray(String[]::new));
-    return options;
+    return BenchOptions.parseArguments(arguments.toArray(String[]::new));
   }
 
   @FormatMethod

@@ -1,5 +1,8 @@
 package io.tidelog.cli.scenario;
 
+import static io.tidelog.bench.OptionChecks.checkOption;
+import static io.tidelog.bench.OptionChecks.checkRange;
+
 import io.tidelog.bench.BenchException;
 import io.tidelog.bench.BenchResult;
 import io.tidelog.bench.Benchmark;
@@ -143,7 +146,7 @@ public final class ScenarioCommand implements Callable<Integer> {
       MarkdownReport.WRITING_PARTS.forEach(
           part ->
               Benchmark.createTopics(
-                  bootstrap, loads.createOptions(part, 0), new ProgressPrinter(part)));
+                  bootstrap, loads.createOptions(part, 0), new PartProgressPrinter(part)));
     }
     Plan plan =
         createPlan(
@@ -176,11 +179,11 @@ public final class ScenarioCommand implements Callable<Integer> {
         return recording.failures().isEmpty();
       }
       BenchResult result =
-          Benchmark.run(
+          Benchmark.runLoad(
               bootstrap,
               createLoads(plan).createOptions(part, generatorIndex),
               Map.of(),
-              new ProgressPrinter(part));
+              new PartProgressPrinter(part));
       files.writeResult(part, generatorIndex, result);
       System.err.print(ResultFormatter.formatResult(result));
       return result.verified();
@@ -210,27 +213,11 @@ public final class ScenarioCommand implements Callable<Integer> {
   }
 
   private void validateOptions() {
-    checkOption(
-        peakBrokerCount >= Plan.MIN_BROKER_COUNT && peakBrokerCount <= 1000,
-        "Invalid --brokers "
-            + peakBrokerCount
-            + ": expected "
-            + Plan.MIN_BROKER_COUNT
-            + " to 1000.");
-    checkOption(
-        partitionCount == null
-            || (partitionCount >= 4 * peakBrokerCount && partitionCount <= 1_000_000),
-        "Invalid --partitions " + partitionCount + ": expected 4 per broker to 1000000.");
-    checkOption(
-        timeScale >= 0.01 && timeScale <= 1000,
-        "Invalid --time-scale " + timeScale + ": expected 0.01 to 1000.");
-    checkOption(
-        generatorIndex >= 0 && generatorIndex < generatorCount,
-        "Invalid --generator-index "
-            + generatorIndex
-            + ": expected less than --generators "
-            + generatorCount
-            + ", and at least 0.");
+    checkRange("--brokers", peakBrokerCount, Plan.MIN_BROKER_COUNT, 1000);
+    checkRange("--partitions", partitionCount, 4 * peakBrokerCount, 1e6);
+    checkRange("--time-scale", timeScale, 0.01, 1000);
+    checkRange("--generators", generatorCount, 1, 1000);
+    checkRange("--generator-index", generatorIndex, 0, generatorCount - 1);
     checkOption(
         parts != null || generatorCount == 1,
         "--generators needs --part, because each generator is a process.");
@@ -244,13 +231,7 @@ public final class ScenarioCommand implements Callable<Integer> {
     RunResults.LOAD_PARTS.forEach(part -> loads.createOptions(part, generatorIndex).validate());
   }
 
-  private static void checkOption(boolean condition, String message) {
-    if (!condition) {
-      throw new ConfigurationException(message);
-    }
-  }
-
-  private record ProgressPrinter(Part part) implements Benchmark.Listener {
+  private record PartProgressPrinter(Part part) implements Benchmark.Listener {
     @Override
     public void onStep(String description) {
       System.err.println(part + ": " + description);
