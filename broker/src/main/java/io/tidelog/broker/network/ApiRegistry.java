@@ -1,6 +1,7 @@
 package io.tidelog.broker.network;
 
 import static io.tidelog.common.Invariants.checkState;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
 import java.util.EnumMap;
@@ -55,7 +56,7 @@ public final class ApiRegistry {
     this.topicCreator = topicCreator;
   }
 
-  /** Enables transactional batches, which are otherwise refused. */
+  /** Must be called before the listener is constructed. */
   public void setTransactionVerifier(TransactionVerifier transactionVerifier) {
     this.transactionVerifier = transactionVerifier;
   }
@@ -72,7 +73,7 @@ public final class ApiRegistry {
     return topicCreator;
   }
 
-  public @Nullable TransactionVerifier getTransactionVerifier() {
-    return transactionVerifier;
+  public TransactionVerifier getTransactionVerifier() {
+    return requireNonNull(transactionVerifier);
   }
 }

@@ -12,7 +12,7 @@ import org.apache.kafka.common.protocol.Errors;
  * Appends the validated batches of one connection. Runs on its event loop, under the log's lock.
  */
 final class BatchAppender {
-  /** What became of an entry. */
+  /** The result of {@link #appendEntry}. */
   enum Outcome {
     DECIDED,
     /** Its partition is paused, at most for another {@link #getRemainingPauseNs}. */
@@ -51,18 +51,20 @@ final class BatchAppender {
   Outcome appendEntry(ProduceEntry entry, ByteBuf buffer, int batchIndex, int sizeBytes) {
     ServedPartition partition = directory.findPartition(entry.partitionId);
     if (partition == null) {
-      return refuse(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+      return refuseEntry(entry, Errors.NOT_LEADER_OR_FOLLOWER);
     }
     LeaderPartition leader = partition.getLeader();
     if (leader.getStatus() != LeaderPartition.Status.ACTIVE) {
       remainingPauseNs = directory.getRemainingPauseNs(partition);
-      return remainingPauseNs > 0 ? Outcome.PAUSED : refuse(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+      return remainingPauseNs > 0
+          ? Outcome.PAUSED
+          : refuseEntry(entry, Errors.NOT_LEADER_OR_FOLLOWER);
     }
     Errors earlierError = refusals.findEarlierError(entry);
     // The log may accept any sequence from a producer that it does not know.
     if (earlierError != Errors.NONE
         && leader.getProducerEpoch(entry.producerId) != entry.producerEpoch) {
-      return refuse(entry, earlierError);
+      return refuseEntry(entry, earlierError);
     }
     if (RecordBatches.isTransactional(buffer, batchIndex) && !isVerified(entry, partition)) {
       entry.verifiedPartition = partition;
@@ -76,31 +78,33 @@ final class BatchAppender {
       }
       case APPENDED -> {
         partition.recordAppend(sizeBytes);
-        accept(entry);
+        acceptEntry(entry);
       }
-      case DUPLICATE -> accept(entry);
-      case OLD_DUPLICATE -> entry.fail(Errors.DUPLICATE_SEQUENCE_NUMBER);
+      case DUPLICATE -> acceptEntry(entry);
+      case OLD_DUPLICATE -> entry.setError(Errors.DUPLICATE_SEQUENCE_NUMBER);
       case OUT_OF_ORDER_SEQUENCE -> {
         if (earlierError != Errors.NONE) {
-          return refuse(entry, earlierError);
+          return refuseEntry(entry, earlierError);
         }
         // After a leader change librdkafka can send a batch ahead of one that it is retrying, and
         // before version 2.3 a sequence error is then fatal. Only a repeated gap gets that error.
         if (leader.getLeaderEpoch() > 0 && !refusals.hasRefusal(entry)) {
-          return refuse(entry, Errors.NOT_ENOUGH_REPLICAS);
+          return refuseEntry(entry, Errors.NOT_ENOUGH_REPLICAS);
         }
-        entry.fail(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        entry.setError(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
       }
-      case INVALID_PRODUCER_EPOCH -> entry.fail(Errors.INVALID_PRODUCER_EPOCH);
-      case COORDINATOR_FENCED -> entry.fail(Errors.TRANSACTION_COORDINATOR_FENCED);
-      case INVALID_TRANSACTION_STATE -> entry.fail(Errors.INVALID_TXN_STATE);
+      case INVALID_PRODUCER_EPOCH -> entry.setError(Errors.INVALID_PRODUCER_EPOCH);
+      case COORDINATOR_FENCED -> entry.setError(Errors.TRANSACTION_COORDINATOR_FENCED);
+      case INVALID_TRANSACTION_STATE -> entry.setError(Errors.INVALID_TXN_STATE);
     }
     entry.ticket = result.getTicket();
     entry.logStartOffset = leader.getLogStartOffset();
     return Outcome.DECIDED;
   }
 
-  /** A verification is void once a marker has ended the transaction, or the partition has moved. */
+  /**
+   * A verification is invalid once a marker has ended the transaction, or the partition has moved.
+   */
   @SuppressWarnings("ReferenceEquality")
   private static boolean isVerified(ProduceEntry entry, ServedPartition partition) {
     LeaderPartition leader = partition.getLeader();
@@ -109,14 +113,14 @@ final class BatchAppender {
             && entry.verifiedCoordinatorEpoch == leader.getCoordinatorEpoch(entry.producerId));
   }
 
-  private void accept(ProduceEntry entry) {
+  private void acceptEntry(ProduceEntry entry) {
     entry.decided = true;
     entry.baseOffset = result.getBaseOffset();
-    refusals.forgetPartition(entry);
+    refusals.removeRefusal(entry);
   }
 
-  private Outcome refuse(ProduceEntry entry, Errors error) {
-    refusals.refuse(entry, error);
+  private Outcome refuseEntry(ProduceEntry entry, Errors error) {
+    refusals.refuseEntry(entry, error);
     return Outcome.DECIDED;
   }
 }

@@ -128,15 +128,19 @@ final class BatchValidator {
   private void validateEnvelope(ByteBuf buffer, int index, int sizeBytes, LogConfig config) {
     if (sizeBytes <= RecordBatches.MAGIC_OFFSET
         || buffer.getByte(index + RecordBatches.MAGIC_OFFSET) != RecordBatch.MAGIC_VALUE_V2) {
-      throw createInvalidBatch("A partition needs exactly one batch of format 2");
+      throw createInvalidBatchError(
+          "A partition needs exactly one batch of format 2, but its "
+              + sizeBytes
+              + " bytes do not start with one");
     }
     int declaredBytes = RecordBatches.getSizeBytes(buffer, index);
     if (declaredBytes < HEADER_SIZE_BYTES) {
       throw new BatchRejectedException(
-          Errors.CORRUPT_MESSAGE, "Batch size " + declaredBytes + " is below the header size");
+          Errors.CORRUPT_MESSAGE,
+          "Batch size " + declaredBytes + " is below the header size " + HEADER_SIZE_BYTES);
     }
     if (declaredBytes != sizeBytes) {
-      throw createInvalidBatch(
+      throw createInvalidBatchError(
           "A partition needs exactly one batch, but its "
               + sizeBytes
               + " bytes start with a batch of "
@@ -144,13 +148,17 @@ final class BatchValidator {
     }
     if (version < FIRST_ZSTD_VERSION && getCompressionType(buffer, index) == CompressionType.ZSTD) {
       throw new BatchRejectedException(
-          Errors.UNSUPPORTED_COMPRESSION_TYPE, "zstd needs Produce version " + FIRST_ZSTD_VERSION);
+          Errors.UNSUPPORTED_COMPRESSION_TYPE,
+          "zstd needs Produce version " + FIRST_ZSTD_VERSION + ", but the request has " + version);
     }
     checkSize(sizeBytes, config);
-    if (computeChecksum(buffer, index, sizeBytes)
-        != buffer.getInt(index + RecordBatches.CHECKSUM_OFFSET)) {
+    int storedChecksum = buffer.getInt(index + RecordBatches.CHECKSUM_OFFSET);
+    int computedChecksum = computeChecksum(buffer, index, sizeBytes);
+    if (computedChecksum != storedChecksum) {
       throw new BatchRejectedException(
-          Errors.CORRUPT_MESSAGE, "The batch's checksum does not match its bytes");
+          Errors.CORRUPT_MESSAGE,
+          "The batch has checksum=%08x, but its bytes have %08x"
+              .formatted(storedChecksum, computedChecksum));
     }
   }
 
@@ -166,14 +174,18 @@ final class BatchValidator {
   private static void validateHeader(ByteBuf buffer, int index) {
     int recordCount = buffer.getInt(index + RecordBatches.RECORD_COUNT_OFFSET);
     if (recordCount <= 0 || recordCount != RecordBatches.getOffsetCount(buffer, index)) {
-      throw createInvalidBatch(
-          "Record count " + recordCount + " must be positive and equal to lastOffsetDelta + 1");
+      throw createInvalidBatchError(
+          "Record count %d must be positive and equal to lastOffsetDelta + 1, which is %d"
+              .formatted(recordCount, RecordBatches.getOffsetCount(buffer, index)));
     }
     if (RecordBatches.getBaseOffset(buffer, index) != 0) {
-      throw createInvalidBatch("The batch's base offset must be 0");
+      throw createInvalidBatchError(
+          "The batch has baseOffset="
+              + RecordBatches.getBaseOffset(buffer, index)
+              + ", expected 0");
     }
     if (RecordBatches.isControl(buffer, index)) {
-      throw createInvalidBatch("Clients may not write control batches");
+      throw createInvalidBatchError("Clients may not write control batches");
     }
     long producerId = RecordBatches.getProducerId(buffer, index);
     boolean validProducer =
@@ -183,8 +195,12 @@ final class BatchValidator {
                 && RecordBatches.getProducerEpoch(buffer, index) >= 0
                 && RecordBatches.getBaseSequence(buffer, index) >= 0;
     if (!validProducer) {
-      throw createInvalidBatch(
-          "An idempotent or transactional batch needs a producer id, an epoch and a sequence that are not negative");
+      throw createInvalidBatchError(
+          "An idempotent or transactional batch must not have a negative producerId=%d, producerEpoch=%d or baseSequence=%d"
+              .formatted(
+                  producerId,
+                  RecordBatches.getProducerEpoch(buffer, index),
+                  RecordBatches.getBaseSequence(buffer, index)));
     }
     if ((buffer.getShort(index + ATTRIBUTES_OFFSET) & LOG_APPEND_TIME_FLAG) != 0) {
       throw new BatchRejectedException(
@@ -212,7 +228,7 @@ final class BatchValidator {
     } catch (BatchRejectedException e) {
       throw e;
     } catch (IOException | RuntimeException | SnappyError e) {
-      throw createInvalidBatch(
+      throw createInvalidBatchError(
           "The records cannot be decompressed with " + compression.name + ": " + e.getMessage());
     }
   }
@@ -237,9 +253,12 @@ final class BatchValidator {
       cursor.skipBytes(1);
       long timestamp = baseTimestamp + cursor.readVarlong();
       maxTimestamp = Math.max(maxTimestamp, timestamp);
-      if (cursor.readVarint() != recordIndex) {
+      int offsetDelta = cursor.readVarint();
+      if (offsetDelta != recordIndex) {
         throw new BatchRejectedException(
-            Errors.INVALID_RECORD, recordIndex, "A record's offset delta must equal its index");
+            Errors.INVALID_RECORD,
+            recordIndex,
+            "The record has offsetDelta=" + offsetDelta + ", expected " + recordIndex);
       }
       if (skipField(-1, endPosition) < 0 && config.compact) {
         addRecordError(
@@ -254,7 +273,7 @@ final class BatchValidator {
       throw new BatchRejectedException(recordErrors);
     }
     if (!cursor.isAtEnd()) {
-      throw createInvalidBatch("The batch has bytes after its " + recordCount + " records");
+      throw createInvalidBatchError("The batch has bytes after its " + recordCount + " records");
     }
     return maxTimestamp;
   }
@@ -266,7 +285,7 @@ final class BatchValidator {
       skipField(-1, endPosition);
     }
     if (headerCount < 0 || cursor.getPosition() != endPosition) {
-      throw createInvalidBatch("A record's size does not match its fields");
+      throw createInvalidBatchError("A record's size does not match its fields");
     }
   }
 
@@ -275,7 +294,7 @@ final class BatchValidator {
   private int skipField(int minLength, long endPosition) throws IOException {
     int length = cursor.readVarint();
     if (length < minLength || length > endPosition - cursor.getPosition()) {
-      throw createInvalidBatch("Field length " + length + " is outside its record");
+      throw createInvalidBatchError("Field length " + length + " is outside its record");
     }
     cursor.skipBytes(Math.max(0, length));
     return length;
@@ -328,12 +347,12 @@ final class BatchValidator {
   private static CompressionType getCompressionType(ByteBuf buffer, int index) {
     int codecId = buffer.getShort(index + ATTRIBUTES_OFFSET) & COMPRESSION_MASK;
     if (codecId > CompressionType.ZSTD.id) {
-      throw createInvalidBatch("Compression type " + codecId + " is unknown");
+      throw createInvalidBatchError("Compression type " + codecId + " is unknown");
     }
     return CompressionType.forId(codecId);
   }
 
-  private static BatchRejectedException createInvalidBatch(String message) {
+  private static BatchRejectedException createInvalidBatchError(String message) {
     return new BatchRejectedException(Errors.INVALID_RECORD, message);
   }
 }

@@ -48,7 +48,7 @@ final class ProduceEntry {
     this.topic = topic;
   }
 
-  void reset(WireTopic topic, int partitionIndex, int batchPosition, int batchSizeBytes) {
+  void resetFields(WireTopic topic, int partitionIndex, int batchPosition, int batchSizeBytes) {
     this.topic = topic;
     this.partitionIndex = partitionIndex;
     this.batchPosition = batchPosition;
@@ -66,15 +66,15 @@ final class ProduceEntry {
     logStartOffset = -1;
   }
 
-  void fail(Errors error) {
+  void setError(Errors error) {
     this.error = error;
     decided = true;
     baseOffset = -1;
     logAppendTimeMs = -1;
   }
 
-  void reject(BatchRejectedException rejection) {
+  void rejectBatch(BatchRejectedException rejection) {
     this.rejection = rejection;
-    fail(rejection.getError());
+    setError(rejection.getError());
   }
 }

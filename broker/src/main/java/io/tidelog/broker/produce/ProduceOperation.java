@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One Produce request from its arrival to its response. Normally it is validated and appended in
- * place, within {@link #start}. If it must wait, it keeps a copy of its bytes and holds back the
- * connection's later requests, so that each partition's batches are appended in order.
+ * place, within {@link #startRequest}. If it must wait, it keeps a copy of its bytes and holds back
+ * the connection's later requests, so that each partition's batches are appended in order.
  *
  * <p>Confined to the connection's event loop, except that a worker validates it in the phase
  * VALIDATING and the log's listener resolves it in the phase CONFIRMING.
@@ -59,12 +59,13 @@ final class ProduceOperation implements PendingResponse {
     this.processor = processor;
   }
 
-  void start(ProduceProcessor processor, short version, int correlationId, WireReader reader) {
+  void startRequest(
+      ProduceProcessor processor, short version, int correlationId, WireReader reader) {
     this.processor = processor;
     startNs = System.nanoTime();
     lastTicket = ProduceEntry.NO_TICKET;
     ticketFailed = false;
-    request.parse(version, correlationId, reader, service.directory.getTopics());
+    request.parseFields(version, correlationId, reader, service.directory.getTopics());
     processor.guard.beginRequest(version, reader);
     request.throttleMs = processor.guard.chargeBytes(reader.getSizeBytes());
     if (processor.guard.hasAcls()) {
@@ -134,7 +135,7 @@ final class ProduceOperation implements PendingResponse {
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       if (ticketFailed && entry.error == Errors.REQUEST_TIMED_OUT) {
-        processor.refusals.refuse(entry, entry.error);
+        processor.refusals.refuseEntry(entry, entry.error);
       }
       if (entry.error != Errors.NONE) {
         service.metrics.recordError(entry.error);
@@ -178,7 +179,7 @@ final class ProduceOperation implements PendingResponse {
       }
       if (!confirmed) {
         // The batch may survive. Clients would take NOT_LEADER_OR_FOLLOWER to mean that it did not.
-        entry.fail(Errors.REQUEST_TIMED_OUT);
+        entry.setError(Errors.REQUEST_TIMED_OUT);
         ticketFailed = true;
       }
     }
@@ -226,7 +227,7 @@ final class ProduceOperation implements PendingResponse {
         continue;
       }
       if (expired) {
-        processor.refusals.refuse(entry, Errors.REQUEST_TIMED_OUT);
+        processor.refusals.refuseEntry(entry, Errors.REQUEST_TIMED_OUT);
         continue;
       }
       // After a full WAL, a smaller batch must not overtake a larger one of the same partition.
@@ -268,7 +269,7 @@ final class ProduceOperation implements PendingResponse {
         && request.entryCount > 0
         && !request.entries[0].decided
         && processor.connection.getClient().takeRefreshNotice()) {
-      processor.refusals.refuse(request.entries[0], Errors.NOT_LEADER_OR_FOLLOWER);
+      processor.refusals.refuseEntry(request.entries[0], Errors.NOT_LEADER_OR_FOLLOWER);
     }
   }
 
@@ -302,7 +303,7 @@ final class ProduceOperation implements PendingResponse {
               ? Errors.NOT_ENOUGH_REPLICAS
               : result.join().getOrDefault(getTopicPartition(entry), Errors.NONE);
       if (error != Errors.NONE) {
-        processor.refusals.refuse(entry, error);
+        processor.refusals.refuseEntry(entry, error);
       }
     }
     unverifiedEntries.clear();

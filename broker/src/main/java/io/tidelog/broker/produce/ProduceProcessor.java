@@ -44,11 +44,12 @@ final class ProduceProcessor implements RequestProcessor {
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
     if (refusals.isFull()) {
-      throw new MalformedRequestException("Too many partitions have refused batches");
+      throw new MalformedRequestException(
+          "More than " + RefusalHistory.MAX_PARTITION_COUNT + " partitions have refused batches");
     }
     ProduceOperation operation =
         operationPool.isEmpty() ? new ProduceOperation(service, this) : operationPool.pop();
-    operation.start(this, version, correlationId, reader);
+    operation.startRequest(this, version, correlationId, reader);
     return operation;
   }
 

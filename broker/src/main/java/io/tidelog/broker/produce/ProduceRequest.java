@@ -34,7 +34,7 @@ final class ProduceRequest {
   ProduceEntry[] entries = new ProduceEntry[8];
   int entryCount;
 
-  void parse(short version, int correlationId, WireReader reader, TopicTable topics) {
+  void parseFields(short version, int correlationId, WireReader reader, TopicTable topics) {
     this.version = version;
     this.correlationId = correlationId;
     entryCount = 0;
@@ -52,7 +52,7 @@ final class ProduceRequest {
         int partitionIndex = reader.readInt();
         int sizeBytes = Math.max(0, reader.readLength());
         addEntry(topic)
-            .reset(
+            .resetFields(
                 topic,
                 partitionIndex,
                 reader.skipBytes(sizeBytes) - reader.getStartIndex(),
@@ -70,7 +70,7 @@ final class ProduceRequest {
     for (int index = 0; index < entryCount; index++) {
       ProduceEntry entry = entries[index];
       if (!transactionAllowed || !guard.isTopicAllowed(entry.topic)) {
-        entry.fail(
+        entry.setError(
             transactionAllowed
                 ? Errors.TOPIC_AUTHORIZATION_FAILED
                 : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);

@@ -15,11 +15,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /** Produce: the state that all connections share. */
 public final class ProduceService implements Log.Listener {
@@ -44,7 +40,7 @@ public final class ProduceService implements Log.Listener {
   public ProduceService(
       Settings settings,
       PartitionDirectory directory,
-      @Nullable TransactionVerifier verifier,
+      TransactionVerifier verifier,
       Executor workers,
       TrafficMetrics metrics,
       Pacer pacer) {
@@ -53,15 +49,7 @@ public final class ProduceService implements Log.Listener {
     this.metrics = metrics;
     this.pacer = pacer;
     log = directory.getLog();
-    this.verifier =
-        verifier != null
-            ? verifier
-            : (_, _, _, partitions, _) ->
-                CompletableFuture.completedFuture(
-                    partitions.stream()
-                        .distinct()
-                        .collect(
-                            Collectors.toMap(Function.identity(), _ -> Errors.INVALID_TXN_STATE)));
+    this.verifier = verifier;
     int maxDecompressedBytes = settings.get(ListenerSettings.DECOMPRESSED_MAX_BYTES);
     validators = ThreadLocal.withInitial(() -> new RequestValidator(log, maxDecompressedBytes));
   }

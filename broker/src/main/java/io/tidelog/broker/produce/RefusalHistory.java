@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class RefusalHistory {
-  private static final int MAX_PARTITION_COUNT = 1 << 13;
+  static final int MAX_PARTITION_COUNT = 1 << 13;
 
   private record Refusal(long producerId, short producerEpoch, int lastSequence, Errors error) {}
 
   private final Long2ObjectHashMap<Refusal> refusalsByPartition = new Long2ObjectHashMap<>();
 
-  /** Fails {@code entry} with a retriable error, and remembers that. */
-  void refuse(ProduceEntry entry, Errors error) {
-    entry.fail(error);
+  /** Fails {@code entry} with a retriable error, and records the refusal. */
+  void refuseEntry(ProduceEntry entry, Errors error) {
+    entry.setError(error);
     if (entry.producerId >= 0) {
       refusalsByPartition.put(
           entry.partitionId,
@@ -55,7 +55,7 @@ final class RefusalHistory {
         : null;
   }
 
-  void forgetPartition(ProduceEntry entry) {
+  void removeRefusal(ProduceEntry entry) {
     if (!refusalsByPartition.isEmpty()) {
       refusalsByPartition.remove(entry.partitionId);
     }

@@ -43,7 +43,7 @@ final class RequestValidator {
       }
       Errors error = checkDestination(request, entry);
       if (error != Errors.NONE) {
-        entry.fail(error);
+        entry.setError(error);
       } else if (!validateEntry(
           request, entry, buffer, startIndex + entry.batchPosition, nowMs, inline)) {
         return false;
@@ -97,7 +97,7 @@ final class RequestValidator {
       if (inline && batchValidator.isDecompressionLimitExceeded()) {
         return false;
       }
-      entry.reject(e);
+      entry.rejectBatch(e);
     }
     return true;
   }
