@@ -5,13 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.bench.BenchResult;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.local.NodeId;
+import io.tidelog.cli.sandbox.VirtualNetwork;
 import io.tidelog.cloud.volume.service.VolumeFault;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.emulator.volume.VolumeServiceAdmin;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,12 +24,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Kills or freezes the last broker that is not draining, or stalls its volume. */
+/** Kills, freezes or cuts off the last broker that is not draining, or stalls its volume. */
 final class BrokerFailureScenario implements Scenario {
   /** What happens to the broker. */
   enum Fault {
     KILL,
     FREEZE,
+    CUT_OFF,
     STALL
   }
 
@@ -35,10 +40,13 @@ final class BrokerFailureScenario implements Scenario {
   /** The drains have begun their moves by then. */
   private static final Duration DRAIN_LEAD_TIME = Duration.ofMillis(100);
 
+  private static final String VICTIM_HOST = "victim";
+
   private final ScenarioOptions options;
   private final Fault fault;
   private final int victimId;
   private @Nullable Backlog backlog;
+  private @Nullable VirtualNetwork network;
 
   BrokerFailureScenario(ScenarioOptions options, Fault fault) {
     this.options = options;
@@ -52,6 +60,21 @@ final class BrokerFailureScenario implements Scenario {
   }
 
   @Override
+  public boolean needsSandbox() {
+    return fault == Fault.CUT_OFF;
+  }
+
+  @Override
+  public void configureCluster(LocalCluster cluster) throws IOException {
+    if (fault == Fault.CUT_OFF) {
+      NodeId victim = cluster.getNode(Role.BROKER, victimId).getId();
+      network = new VirtualNetwork();
+      network.assignHosts(
+          cluster, node -> node.getId().equals(victim) ? VICTIM_HOST : VirtualNetwork.CLIENTS);
+    }
+  }
+
+  @Override
   public void prepareRun(Testbed testbed) {
     int brokerCount = options.brokerCount + options.drainingCount;
     testbed.cluster.scale(brokerCount);
@@ -61,7 +84,7 @@ final class BrokerFailureScenario implements Scenario {
       testbed.setObjectStoreAvailable(false);
       backlog =
           Backlog.writeRecords(
-              testbed.cluster.getBootstrap(),
+              testbed.getBootstrap(),
               testbed.toTopicPartitions(victimPartitionIds),
               options.backlogMb * 1_000_000L);
     }
@@ -79,28 +102,21 @@ final class BrokerFailureScenario implements Scenario {
     figures.addFigure(
         "unuploaded data of the broker, MB",
         status.brokers().get(victimId).unuploadedBytes() / 1e6);
-    LocalNode victim = testbed.cluster.getNode(Role.BROKER, victimId);
     testbed.setObjectStoreAvailable(!options.objectStoreDown);
     if (options.drainingCount > 0) {
       testbed.admin.requestDrain(listDrainingIds());
       Polling.sleep(DRAIN_LEAD_TIME);
     }
+    LocalNode victim = testbed.cluster.getNode(Role.BROKER, victimId);
     try (var volumes = new VolumeServiceAdmin(testbed.cluster.getClientSettings())) {
       long startTimeNs = System.nanoTime();
-      switch (fault) {
-        case KILL ->
-            ProcessHandle.of(requireNonNull(victim.getPid()))
-                .ifPresent(ProcessHandle::destroyForcibly);
-        case FREEZE -> victim.pause();
-        case STALL -> volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), 1);
-      }
+      Runnable endFault = injectFault(victim, volumes, wal);
       figures.addFigure(
           "failure to all partitions writable, ms",
           Testbed.measureUntil(
               startTimeNs, "every partition has a new owner", () -> isEvacuated(testbed, wal)));
       Polling.sleep(FAULT_DURATION);
-      victim.resume();
-      volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), 0);
+      endFault.run();
     }
   }
 
@@ -116,6 +132,28 @@ final class BrokerFailureScenario implements Scenario {
     if (options.drainingCount > 0) {
       testbed.cluster.drain(listDrainingIds());
     }
+  }
+
+  /** Returns the task that ends the fault. The next run restarts a killed broker. */
+  private Runnable injectFault(LocalNode victim, VolumeServiceAdmin volumes, Wal wal) {
+    return switch (fault) {
+      case KILL -> {
+        ProcessHandle.of(requireNonNull(victim.getPid())).ifPresent(ProcessHandle::destroyForcibly);
+        yield () -> {};
+      }
+      case FREEZE -> {
+        victim.pause();
+        yield victim::resume;
+      }
+      case CUT_OFF -> {
+        List<String> hosts = List.of(VICTIM_HOST, VirtualNetwork.CLIENTS);
+        yield requireNonNull(network).dropPackets(hosts, hosts);
+      }
+      case STALL -> {
+        volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), 1);
+        yield () -> volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), 0);
+      }
+    };
   }
 
   private List<Integer> listDrainingIds() {

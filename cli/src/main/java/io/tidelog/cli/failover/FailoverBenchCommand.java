@@ -5,30 +5,41 @@ import io.tidelog.cli.failover.BrokerFailureScenario.Fault;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.ClusterDirectory;
 import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.sandbox.Sandbox;
 import io.tidelog.common.settings.ConfigurationException;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Measures at the client how long moves, failures and resizing interrupt a new local cluster. */
 @Command(
     name = "failover-bench",
     description =
         "Starts a cluster, repeats a move, a failure or a resize under verified load, and reports the clients' pauses.",
-    footer = "%nProgress goes to standard error. The exit code is 1 if verification fails.")
-public final class FailoverBenchCommand implements Runnable {
+    footer =
+        "%nProgress goes to standard error. The exit code is 1 if verification fails. cut-off needs Linux 6.6, user namespaces and iproute2.")
+@SuppressWarnings("NullAway.Init") // picocli sets the specification.
+public final class FailoverBenchCommand implements Callable<Integer> {
   private static final int CONTROLLER_COUNT = 3;
+
+  @Spec private CommandSpec specification;
 
   @Parameters(
       index = "0",
       paramLabel = "EVENT",
-      description = "move, kill, freeze, stall, kill-controller, freeze-controller or resize.")
+      description =
+          "move, kill, freeze, cut-off, stall, kill-controller, freeze-controller or resize.")
   private String eventName = "";
 
   @Parameters(
@@ -57,16 +68,24 @@ public final class FailoverBenchCommand implements Runnable {
   @Mixin private SettingsOptions settingsOptions = new SettingsOptions();
 
   @Override
-  public void run() {
+  public Integer call() throws IOException, InterruptedException {
     // A client logs each refused batch, which would lengthen its pause.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
     options.validate();
     if (runCount < 1) {
       throw new ConfigurationException("Invalid --runs " + runCount + ": expected at least 1.");
     }
+    if (eventName.equals("cut-off") && options.drainingCount > 0) {
+      throw new ConfigurationException("cut-off does not support --draining.");
+    }
     Scenario scenario = createScenario();
     var runner = new ScenarioRunner(scenario, options, loadArguments);
+    if (scenario.needsSandbox() && !Sandbox.isInside()) {
+      return Sandbox.repeatInside(
+          specification, ManagementFactory.getRuntimeMXBean().getInputArguments());
+    }
     LocalCluster cluster = createCluster(scenario);
+    scenario.configureCluster(cluster);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop, "shutdown"));
     cluster.start();
     try (var testbed = new Testbed(cluster)) {
@@ -80,6 +99,7 @@ public final class FailoverBenchCommand implements Runnable {
       System.out.print(runner.formatFigures());
     }
     System.out.println("Every acknowledged record was verified, and no send failed.");
+    return 0;
   }
 
   private Scenario createScenario() {
@@ -87,6 +107,7 @@ public final class FailoverBenchCommand implements Runnable {
       case "move" -> new MoveScenario(options);
       case "kill" -> new BrokerFailureScenario(options, Fault.KILL);
       case "freeze" -> new BrokerFailureScenario(options, Fault.FREEZE);
+      case "cut-off" -> new BrokerFailureScenario(options, Fault.CUT_OFF);
       case "stall" -> new BrokerFailureScenario(options, Fault.STALL);
       case "kill-controller" -> new ControllerFailureScenario(options, false);
       case "freeze-controller" -> new ControllerFailureScenario(options, true);

@@ -1,6 +1,9 @@
 package io.tidelog.cli.failover;
 
 import io.tidelog.bench.BenchResult;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.sandbox.Sandbox;
+import java.io.IOException;
 import java.util.Map;
 
 /** An event whose effect on clients is measured, once per run, on one cluster. */
@@ -17,6 +20,14 @@ interface Scenario {
 
   /** Returns the arguments of {@code tidelog bench}, which the user's arguments override. */
   String getLoadArguments();
+
+  /** Returns whether the command must run in a {@link Sandbox}. */
+  default boolean needsSandbox() {
+    return false;
+  }
+
+  /** Changes the cluster before its first start. */
+  default void configureCluster(LocalCluster cluster) throws IOException {}
 
   /** Brings the cluster to the state in which the event happens. No load is running. */
   default void prepareRun(Testbed testbed) {}

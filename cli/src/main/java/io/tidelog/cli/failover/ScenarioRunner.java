@@ -145,7 +145,7 @@ final class ScenarioRunner implements Scenario.Figures {
   private BenchResult runLoad(Testbed target, String overrides) {
     BenchResult result =
         Benchmark.runLoad(
-            target.cluster.getBootstrap(),
+            target.getBootstrap(),
             createLoadOptions(overrides),
             Map.of(),
             new ProgressPrinter(System.err, this::startEventIfDue));

@@ -2,9 +2,11 @@ package io.tidelog.cli.failover;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.emulator.object.ObjectFault;
 import io.tidelog.emulator.object.ObjectServiceAdmin;
@@ -50,6 +52,11 @@ final class Testbed implements AutoCloseable {
       Polling.sleep(POLL_INTERVAL);
     }
     return (System.nanoTime() - startTimeNs) / 1e6;
+  }
+
+  /** Returns the bootstrap port on the host of broker 0, which never fails. */
+  String getBootstrap() {
+    return cluster.getNode(Role.BROKER, 0).getAddress(ListenerSettings.BOOTSTRAP_PORT).toString();
   }
 
   /** Returns the partitions of the load's topics, those of the busiest topic first. */

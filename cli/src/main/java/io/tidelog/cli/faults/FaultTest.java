@@ -11,6 +11,7 @@ import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.faults.Disruption.ActiveFault;
 import io.tidelog.cli.local.JavaCommand;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.sandbox.Sandbox;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -4,7 +4,7 @@ import io.tidelog.bench.checker.ClientHistory;
 import io.tidelog.bench.checker.HistoryReport;
 import io.tidelog.bench.checker.workload.WorkloadOptions;
 import io.tidelog.cli.TidelogCommand;
-import io.tidelog.cli.local.JavaCommand;
+import io.tidelog.cli.sandbox.Sandbox;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -92,15 +92,7 @@ public final class FaultTestCommand implements Callable<Integer> {
             "-Dorg.slf4j.simpleLogger.logFile="
                 + Files.createDirectories(outputDirectory).resolve("clients.log"),
             "-D" + TidelogCommand.LOG_LEVEL_PROPERTY + "=info");
-    return Sandbox.runInside(
-        JavaCommand.create(
-            jvmOptions,
-            specification
-                .root()
-                .commandLine()
-                .getParseResult()
-                .originalArgs()
-                .toArray(String[]::new)));
+    return Sandbox.repeatInside(specification, jvmOptions);
   }
 
   private int runTest() throws IOException, InterruptedException, ExecutionException {

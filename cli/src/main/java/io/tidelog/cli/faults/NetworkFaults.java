@@ -4,6 +4,7 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.faults.Disruption.ActiveFault;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
+import io.tidelog.cli.sandbox.VirtualNetwork;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

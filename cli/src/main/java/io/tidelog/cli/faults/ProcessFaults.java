@@ -5,6 +5,7 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.faults.Disruption.Action;
 import io.tidelog.cli.faults.Disruption.ActiveFault;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

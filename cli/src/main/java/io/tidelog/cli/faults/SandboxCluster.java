@@ -5,10 +5,10 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.sandbox.Sandbox;
+import io.tidelog.cli.sandbox.VirtualNetwork;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.NodeSettings;
-import io.tidelog.common.settings.Setting;
-import io.tidelog.emulator.object.ObjectServiceSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -48,18 +48,12 @@ final class SandboxCluster {
             ClusterDefinition.of(BASE_PORT, BROKER_COUNT, CONTROLLER_COUNT, loadSettings())
                 .withNodeCount(Role.VOLUME_SERVICE, VOLUME_SERVICE_COUNT));
     overrides.forEach(cluster::setOverride);
+    network.assignHosts(cluster, LocalNode::toString);
     nodes = cluster.getNodes();
     for (LocalNode node : nodes) {
       isolateNode(node);
     }
     cluster.setOverride(VolumeSettings.LOCK_DIRECTORY.key(), "/run");
-    cluster.setOverride(
-        "controller.addresses", joinAddresses(Role.CONTROLLER, NodeSettings.RPC_PORT));
-    cluster.setOverride(
-        "volume.service.addresses", joinAddresses(Role.VOLUME_SERVICE, NodeSettings.RPC_PORT));
-    cluster.setOverride(
-        "object.endpoints",
-        "http://" + joinAddresses(Role.OBJECT_SERVICE, ObjectServiceSettings.PORT));
   }
 
   Path getDirectory() {
@@ -121,9 +115,6 @@ final class SandboxCluster {
   }
 
   private void isolateNode(LocalNode node) throws IOException {
-    String address = network.addHost(node.toString());
-    cluster.setOverride(node + "/bind.host", address);
-    cluster.setOverride(node + "/advertised.host", address);
     setClockOffset(node, 0);
     cluster.setOverride(
         node + "/launch.prefix",
@@ -145,12 +136,6 @@ final class SandboxCluster {
 
   private static Path getMountPoint(LocalNode node) {
     return Path.of("/run", node.toString());
-  }
-
-  private String joinAddresses(Role role, Setting<Integer> port) {
-    return getNodes(role).stream()
-        .map(node -> node.getAddress(port).toString())
-        .collect(Collectors.joining(","));
   }
 
   private static Map<String, String> loadSettings() throws IOException {

@@ -1,7 +1,13 @@
-package io.tidelog.cli.faults;
+package io.tidelog.cli.sandbox;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.emulator.object.ObjectServiceSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,20 +16,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * Gives each node a network namespace, and connects them and the sandbox's own namespace, where the
- * clients run, through a router that can silently drop packets by source and destination.
+ * Connects hosts, each a network namespace, and the sandbox's own namespace, where the clients run,
+ * through a router that can silently drop packets by source and destination.
  */
-final class VirtualNetwork {
-  static final String CLIENTS = "clients";
+public final class VirtualNetwork {
+  public static final String CLIENTS = "clients";
 
   private static final String ROUTER = "router";
 
   private final Map<String, String> addressesByHost = new HashMap<>();
   private final AtomicInteger lastRulePriority = new AtomicInteger();
 
-  VirtualNetwork() throws IOException {
+  public VirtualNetwork() throws IOException {
     // `ip netns` keeps its handles in /run.
     Sandbox.mountMemoryFileSystem(Path.of("/run"));
     runIp("netns add " + ROUTER);
@@ -33,19 +41,38 @@ final class VirtualNetwork {
     connectHost(CLIENTS);
   }
 
-  /** Creates a host, and returns its IP address. */
-  String addHost(String host) {
-    runIp("netns add " + host);
-    connectHost(host);
-    return getAddress(host);
+  /**
+   * Makes each node of a stopped cluster run on {@link #CLIENTS} or on a host that this creates.
+   */
+  public void assignHosts(LocalCluster cluster, Function<LocalNode, String> getHost) {
+    for (LocalNode node : cluster.getNodes()) {
+      String host = getHost.apply(node);
+      if (!addressesByHost.containsKey(host)) {
+        runIp("netns add " + host);
+        connectHost(host);
+      }
+      cluster.setOverride(node + "/bind.host", getAddress(host));
+      cluster.setOverride(node + "/advertised.host", getAddress(host));
+      cluster.setOverride(node + "/launch.prefix", getLaunchPrefix(host));
+    }
+    // Nothing outside the sandbox can reach these addresses.
+    cluster.setOverride("kafka.allow.unauthenticated", "true");
+    cluster.setOverride(
+        "controller.addresses", joinAddresses(cluster, Role.CONTROLLER, NodeSettings.RPC_PORT));
+    cluster.setOverride(
+        "volume.service.addresses",
+        joinAddresses(cluster, Role.VOLUME_SERVICE, NodeSettings.RPC_PORT));
+    cluster.setOverride(
+        "object.endpoints",
+        "http://" + joinAddresses(cluster, Role.OBJECT_SERVICE, ObjectServiceSettings.PORT));
   }
 
-  static String getLaunchPrefix(String host) {
+  public static String getLaunchPrefix(String host) {
     return "nsenter --net=/run/netns/" + host;
   }
 
   /** Drops each packet from one of {@code sources} to one of {@code destinations} until healed. */
-  Runnable dropPackets(Collection<String> sources, Collection<String> destinations) {
+  public Runnable dropPackets(Collection<String> sources, Collection<String> destinations) {
     var rules = new ArrayList<String>();
     for (String source : sources) {
       for (String destination : destinations) {
@@ -62,7 +89,7 @@ final class VirtualNetwork {
     return () -> rules.forEach(rule -> runIp("-n " + ROUTER + " rule delete " + rule));
   }
 
-  long countReceivedBytes(String host) {
+  public long countReceivedBytes(String host) {
     return Long.parseLong(
         Sandbox.runCommand(
                 "ip", "netns", "exec", host, "cat", "/sys/class/net/eth0/statistics/rx_bytes")
@@ -87,6 +114,12 @@ final class VirtualNetwork {
             "route add default via " + subnet + 1)) {
       runIp("-n " + host + " " + step);
     }
+  }
+
+  private static String joinAddresses(LocalCluster cluster, Role role, Setting<Integer> port) {
+    return cluster.getNodes(role).stream()
+        .map(node -> node.getAddress(port).toString())
+        .collect(Collectors.joining(","));
   }
 
   private static void runIp(String arguments) {

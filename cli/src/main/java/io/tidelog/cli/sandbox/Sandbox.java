@@ -1,7 +1,8 @@
-package io.tidelog.cli.faults;
+package io.tidelog.cli.sandbox;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.local.JavaCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -11,12 +12,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import picocli.CommandLine.Model.CommandSpec;
 
 /**
  * Private user, network, mount and process namespaces for a fault test. They need no privileges,
  * keep routes and mounts away from the host, and end every node when the test's process ends.
  */
-final class Sandbox {
+public final class Sandbox {
   private static final String MARKER_VARIABLE = "FAULT_TEST_SANDBOX";
 
   private Sandbox() {}
@@ -24,13 +26,15 @@ final class Sandbox {
   /**
    * The marker alone is not trusted: the shell that started this process must also be process 1.
    */
-  static boolean isInside() {
+  public static boolean isInside() {
     return System.getenv(MARKER_VARIABLE) != null
         && ProcessHandle.current().parent().map(ProcessHandle::pid).equals(Optional.of(1L));
   }
 
-  /** Runs {@code command} in a new sandbox, and returns its exit code. */
-  static int runInside(List<String> command) throws IOException, InterruptedException {
+  /** Runs the current {@code tidelog} command again in a new sandbox, and returns its exit code. */
+  public static int repeatInside(CommandSpec specification, List<String> jvmOptions)
+      throws IOException, InterruptedException {
+    List<String> arguments = specification.root().commandLine().getParseResult().originalArgs();
     // The shell stays as process 1 and reaps orphans.
     var fullCommand =
         new ArrayList<>(
@@ -51,20 +55,20 @@ final class Sandbox {
                 "-c",
                 "\"$@\"; exit $?",
                 "sh"));
-    fullCommand.addAll(command);
+    fullCommand.addAll(JavaCommand.create(jvmOptions, arguments.toArray(String[]::new)));
     var builder = new ProcessBuilder(fullCommand).inheritIO();
     builder.environment().put(MARKER_VARIABLE, "true");
     builder.environment().merge("PATH", "/usr/sbin:/sbin", (path, added) -> path + ":" + added);
     return builder.start().waitFor();
   }
 
-  static void mountMemoryFileSystem(Path directory) throws IOException {
+  public static void mountMemoryFileSystem(Path directory) throws IOException {
     runCommand("mount", "-t", "tmpfs", "tmpfs", Files.createDirectories(directory));
   }
 
   /** Runs a command and returns its output. Throws OperationException unless it succeeds. */
   @CanIgnoreReturnValue
-  static String runCommand(Object... words) {
+  public static String runCommand(Object... words) {
     List<String> command = Arrays.stream(words).map(Object::toString).toList();
     try {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
