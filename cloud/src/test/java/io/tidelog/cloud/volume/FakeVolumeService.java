@@ -5,6 +5,7 @@ import io.tidelog.cloud.volume.protocol.VolumeResponse;
 import io.tidelog.cloud.volume.service.FaultInjector;
 import io.tidelog.cloud.volume.service.VolumeModelSettings;
 import io.tidelog.cloud.volume.service.VolumeService;
+import io.tidelog.cloud.volume.service.VolumeState;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;
@@ -27,8 +28,8 @@ public final class FakeVolumeService extends RemoteVolumeManager {
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final MemoryVolumeStorage storage;
-  private final VolumeService service;
+
+  private final Node node;
   private final Map<VolumeRequest.OpenVolume, FakeHost> lockOwners = new HashMap<>();
 
   public FakeVolumeService(Scheduler scheduler, RandomGenerator random) {
@@ -37,22 +38,12 @@ public final class FakeVolumeService extends RemoteVolumeManager {
 
   public FakeVolumeService(
       Scheduler scheduler, RandomGenerator random, Map<String, String> modelSettings) {
-    this(scheduler, random, modelSettings, new MemoryVolumeStorage(scheduler, random));
-  }
-
-  private FakeVolumeService(
-      Scheduler scheduler,
-      RandomGenerator random,
-      Map<String, String> modelSettings,
-      MemoryVolumeStorage storage) {
-    var settings = new HashMap<>(modelSettings);
-    settings.putIfAbsent(VolumeModelSettings.PREEMPT_DRAINS_WRITES.key(), "false");
-    var service = new VolumeService(new Settings(settings), scheduler, random, storage, List.of());
+    var node = new Node(scheduler, random, modelSettings);
     super(
         new VolumeRouter(
             List.of(
                 request -> {
-                  var result = service.handleRequest(request);
+                  var result = node.service.handleRequest(request);
                   scheduler.scheduleMs(
                       CALL_TIMEOUT_MS,
                       () ->
@@ -62,8 +53,13 @@ public final class FakeVolumeService extends RemoteVolumeManager {
                 })));
     this.scheduler = scheduler;
     this.random = random;
-    this.storage = storage;
-    this.service = service;
+    this.node = node;
+  }
+
+  /** Replaces the service by one that starts with {@code volumes}, which read as zeros. */
+  public void restartService(List<VolumeState> volumes) {
+    volumes.forEach(node.storage::saveState);
+    node.service = node.createService(volumes);
   }
 
   /** Returns the view of a new process on {@code hostId}. */
@@ -72,23 +68,45 @@ public final class FakeVolumeService extends RemoteVolumeManager {
   }
 
   public FaultInjector getFaults() {
-    return service.getFaults();
+    return node.service.getFaults();
   }
 
   public MemoryVolumeStorage getStorage() {
-    return storage;
+    return node.storage;
   }
 
   /** Returns the volumes at once, for checking invariants. */
   public List<VolumeDescription> getVolumes() {
-    return service.listVolumes();
+    return node.service.listVolumes();
   }
 
   public void destroyVolume(String volumeId) {
     try {
-      service.destroyVolume(volumeId);
+      node.service.destroyVolume(volumeId);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static final class Node {
+    final MemoryVolumeStorage storage;
+    VolumeService service;
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final Settings settings;
+
+    Node(Scheduler scheduler, RandomGenerator random, Map<String, String> modelSettings) {
+      this.scheduler = scheduler;
+      this.random = random;
+      var textByKey = new HashMap<>(modelSettings);
+      textByKey.putIfAbsent(VolumeModelSettings.PREEMPT_DRAINS_WRITES.key(), "false");
+      settings = new Settings(textByKey);
+      storage = new MemoryVolumeStorage(scheduler, random);
+      service = createService(List.of());
+    }
+
+    VolumeService createService(List<VolumeState> volumes) {
+      return new VolumeService(settings, scheduler, random, storage, volumes);
     }
   }
 
@@ -141,7 +159,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
       transmitMessage(
           () ->
               scheduler.onCompletion(
-                  service.handleRequest(request),
+                  node.service.handleRequest(request),
                   response ->
                       transmitMessage(
                           () -> {

@@ -8,6 +8,7 @@ import io.tidelog.cloud.volume.service.VolumeState;
 import io.tidelog.cloud.volume.service.VolumeStorage;
 import io.tidelog.common.Scheduler;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ public final class MemoryVolumeStorage implements VolumeStorage {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Map<String, NavigableMap<Long, byte[]>> blocksByVolumeId = new HashMap<>();
+  private final Map<String, VolumeState> statesByVolumeId = new TreeMap<>();
   private long readCount;
   private long readBytes;
   private long writeCount;
@@ -53,13 +55,19 @@ public final class MemoryVolumeStorage implements VolumeStorage {
     return blocksByVolumeId.getOrDefault(volumeId, new TreeMap<>());
   }
 
+  public List<VolumeState> getStates() {
+    return List.copyOf(statesByVolumeId.values());
+  }
+
   @Override
   public void saveState(VolumeState state) {
+    statesByVolumeId.put(state.volumeId(), state);
     blocksByVolumeId.putIfAbsent(state.volumeId(), new TreeMap<>());
   }
 
   @Override
   public void deleteVolume(String volumeId) {
+    statesByVolumeId.remove(volumeId);
     blocksByVolumeId.remove(volumeId);
   }
 

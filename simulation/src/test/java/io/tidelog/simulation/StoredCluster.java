@@ -1,0 +1,92 @@
+package io.tidelog.simulation;
+
+import io.tidelog.cloud.object.ByteArrayBody;
+import io.tidelog.cloud.volume.MemoryVolumeStorage;
+import io.tidelog.cloud.volume.service.VolumeState;
+import io.tidelog.common.codec.RecordCodec;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * Everything that a stopped cluster has stored, which is the content of a fixture file. The files
+ * fix the order of this record's components.
+ *
+ * @param commandsByVersion the encoded commands that led to {@code snapshot}
+ * @param blocksByVolumeId the written blocks by position
+ */
+record StoredCluster(
+    long durationMs,
+    long walCapacityBytes,
+    Map<Long, byte[]> commandsByVersion,
+    byte[] snapshot,
+    List<VolumeState> volumes,
+    Map<String, Map<Long, byte[]>> blocksByVolumeId,
+    Map<String, byte[]> objectsByKey) {
+  private static final RecordCodec<StoredCluster> CODEC = RecordCodec.of(StoredCluster.class);
+
+  static StoredCluster copyCluster(SimulatedCluster cluster, Map<Long, byte[]> commandsByVersion)
+      throws IOException {
+    var snapshot = new ByteArrayOutputStream();
+    cluster.getState().writeSnapshot(snapshot);
+    MemoryVolumeStorage storage = cluster.getVolumes().getStorage();
+    Map<String, Map<Long, byte[]>> blocks = new TreeMap<>();
+    for (VolumeState volume : storage.getStates()) {
+      blocks.put(volume.volumeId(), storage.getBlocks(volume.volumeId()));
+    }
+    Map<String, byte[]> objects = new TreeMap<>();
+    cluster
+        .getObjects()
+        .getKeys()
+        .forEach(key -> objects.put(key, cluster.getObjects().getContent(key)));
+    return new StoredCluster(
+        cluster.getScheduler().getTimeNs() / 1_000_000,
+        cluster.getConfiguration().walCapacityBytes(),
+        commandsByVersion,
+        snapshot.toByteArray(),
+        storage.getStates(),
+        blocks,
+        objects);
+  }
+
+  static StoredCluster readFile(Path file) throws IOException {
+    try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
+      return CODEC.decode(input.readAllBytes());
+    }
+  }
+
+  void writeFile(Path file) throws IOException {
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(CODEC.encode(this));
+    }
+  }
+
+  /** Returns a cluster that has this data, and neither a controller leader nor a broker process. */
+  SimulatedCluster loadCluster() throws IOException {
+    var cluster =
+        new SimulatedCluster(
+            new SplittableRandom(2),
+            new ClusterConfiguration(0, walCapacityBytes, Map.of("balancer.enabled", "false")));
+    cluster.getController().deposeLeader(0);
+    objectsByKey.forEach(
+        (key, content) -> {
+          var _ = cluster.getObjects().putObject(key, new ByteArrayBody(content));
+        });
+    cluster.getScheduler().runFor(durationMs);
+    cluster.getState().loadSnapshot(new ByteArrayInputStream(snapshot));
+    cluster.getVolumes().restartService(volumes);
+    blocksByVolumeId.forEach(
+        (volumeId, blocks) -> cluster.getVolumes().getStorage().getBlocks(volumeId).putAll(blocks));
+    return cluster;
+  }
+}

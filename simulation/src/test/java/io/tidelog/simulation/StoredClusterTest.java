@@ -1,0 +1,321 @@
+package io.tidelog.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.object.FakeObjectStore;
+import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.storage.api.AppendResult;
+import io.tidelog.storage.api.KeyedRecord;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.ProducerDescription;
+import io.tidelog.storage.api.ReadResult;
+import io.tidelog.storage.history.format.ObjectFooter;
+import io.tidelog.storage.history.format.ObjectKeys;
+import io.tidelog.storage.history.inspect.ObjectInspection;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens what earlier releases stored. Each fixture is a directory with a {@link StoredCluster}, and
+ * with what its brokers served before they lost power. A fixture is never rewritten.
+ */
+class StoredClusterTest {
+  private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");
+  private static final String DATA_FILE_NAME = "cluster.gz";
+  private static final String CONTENT_FILE_NAME = "content.txt";
+  private static final RecordCodec<Command> COMMAND_CODEC = RecordCodec.of(Command.class);
+  private static final int BROKER_COUNT = 2;
+
+  /** A short run then has staged and compacted objects, and both levels of index pages. */
+  private static final Map<String, String> WRITER_SETTINGS =
+      Map.of(
+          "balancer.enabled", "false",
+          "controller.backup.interval.ms", "1000",
+          "flush.interval.ms", "500",
+          "history.compaction.object.count", "2",
+          "history.delete.delay.ms", "0",
+          "history.index.fold.extent.count", "2",
+          "history.index.page.extent.count", "1",
+          "history.poll.interval.ms", "200",
+          "history.object.bytes", "4096",
+          "volume.attach.hangs.per.thousand", "0");
+
+  static List<Path> listFixtures() throws IOException {
+    try (Stream<Path> directories = Files.list(FIXTURE_DIRECTORY)) {
+      return directories.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void theStoredCommandsLeadToTheStoredSnapshot(Path fixture) throws IOException {
+    StoredCluster stored = StoredCluster.readFile(fixture.resolve(DATA_FILE_NAME));
+    var replayed = new ClusterState();
+    stored
+        .commandsByVersion()
+        .forEach(
+            (version, command) -> {
+              CommandResult result = replayed.apply(version, COMMAND_CODEC.decode(command));
+              assertEquals(CommandResult.Status.OK, result.status(), result::toString);
+            });
+    assertArrayEquals(encodeSnapshot(stored.loadCluster().getState()), encodeSnapshot(replayed));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void theStoredObjectsMatchTheSnapshotAndTheBackup(Path fixture) throws IOException {
+    SimulatedCluster cluster =
+        StoredCluster.readFile(fixture.resolve(DATA_FILE_NAME)).loadCluster();
+    FinalChecks.verifyBucket(cluster, cluster.getState());
+    ClusterState restored = FinalChecks.restoreBackup(cluster);
+    FinalChecks.verifyBucket(cluster, restored);
+    assertEquals(
+        cluster.getState().getUpdate(Broker.NO_BROKER, 0).topics(),
+        restored.getUpdate(Broker.NO_BROKER, 0).topics());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void newBrokersServeTheStoredContent(Path fixture) throws IOException {
+    assertEquals(
+        Files.readString(fixture.resolve(CONTENT_FILE_NAME)),
+        recoverContent(StoredCluster.readFile(fixture.resolve(DATA_FILE_NAME))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void theStoredFootersDescribeTheirObjects(Path fixture) throws IOException {
+    Set<ObjectFooter.Kind> kinds = EnumSet.noneOf(ObjectFooter.Kind.class);
+    StoredCluster.readFile(fixture.resolve(DATA_FILE_NAME))
+        .objectsByKey()
+        .forEach(
+            (key, content) -> {
+              ObjectId objectId = ObjectKeys.parseKey(key);
+              if (objectId != null) {
+                var inspection =
+                    ObjectInspection.inspectObject(objectId, Unpooled.wrappedBuffer(content));
+                assertEquals(List.of(), inspection.problems(), key);
+                kinds.add(inspection.footer().kind());
+              }
+            });
+    assertEquals(EnumSet.allOf(ObjectFooter.Kind.class), kinds);
+  }
+
+  /** Also adds the fixture that the system property {@code fixture.name} names. */
+  @Test
+  void newBrokersServeWhatTheCurrentCodeStores() throws IOException {
+    var cluster =
+        new SimulatedCluster(
+            new SplittableRandom(1), new ClusterConfiguration(0, 4L << 30, WRITER_SETTINGS));
+    Map<Long, byte[]> commandsByVersion = new TreeMap<>();
+    cluster
+        .getController()
+        .addCommandListener(
+            command ->
+                commandsByVersion.put(
+                    cluster.getState().getVersion(), COMMAND_CODEC.encode(command)));
+    startBrokers(cluster);
+    runWorkload(cluster);
+    String content = describeContent(cluster);
+    FinalChecks.stopNodes(cluster);
+    StoredCluster stored = StoredCluster.copyCluster(cluster, commandsByVersion);
+
+    assertEquals(content, recoverContent(stored));
+
+    String fixtureName = System.getProperty("fixture.name");
+    if (fixtureName != null) {
+      Path fixture = Files.createDirectory(FIXTURE_DIRECTORY.resolve(fixtureName));
+      stored.writeFile(fixture.resolve(DATA_FILE_NAME));
+      Files.writeString(fixture.resolve(CONTENT_FILE_NAME), content);
+    }
+  }
+
+  /**
+   * Leaves each partition with objects, a sealed tail and an open tail that began with a snapshot.
+   */
+  private static void runWorkload(SimulatedCluster cluster) {
+    for (String name : List.of("events", Topic.CONSUMER_OFFSETS)) {
+      cluster
+          .getScheduler()
+          .await(cluster.createTopic(name, 1, Map.of("retention.ms", "-1"), List.of(0)));
+    }
+    var workload = new Workload(cluster, 50, 60);
+    cluster.getScheduler().runFor(6_000);
+    // Uploads fail from now on, and reads succeed.
+    cluster.getObjects().setFaultProbability(FakeObjectStore.Fault.LATE_PUT, 1);
+    cluster.getScheduler().runFor(1_500);
+    cluster.submitCommand(
+        new TopicCommand.ReassignPartitions(
+            cluster.getReferences().stream()
+                .collect(Collectors.toMap(ReferenceLog::getPartitionId, _ -> 1))));
+    cluster.getScheduler().runFor(1_500);
+    workload.finishProducers();
+    for (ReferenceLog reference : cluster.getReferences()) {
+      Partition partition =
+          cluster.getState().getPartitions().getPartition(reference.getPartitionId());
+      assertEquals(2, partition.tails().size(), partition::toString);
+      assertTrue(partition.tails().getFirst().startOffset() > 0, partition::toString);
+    }
+  }
+
+  private static void startBrokers(SimulatedCluster cluster) {
+    for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
+      cluster.getBrokers().add(new SimulatedBroker(cluster, brokerId));
+    }
+    cluster.runUntil("every broker has a WAL", cluster::hasAllWalsOpen);
+  }
+
+  private static String recoverContent(StoredCluster stored) throws IOException {
+    SimulatedCluster cluster = stored.loadCluster();
+    cluster.getController().electLeader();
+    startBrokers(cluster);
+    cluster.runUntil(
+        "every partition is on its reassigned broker",
+        () ->
+            cluster
+                .getState()
+                .query(new ClusterQuery.ListReassignments())
+                .brokerIdByPartitionId()
+                .isEmpty());
+    return describeContent(cluster);
+  }
+
+  private static String describeContent(SimulatedCluster cluster) {
+    List<String> lines = new ArrayList<>();
+    for (Topic topic : cluster.getState().getUpdate(Broker.NO_BROKER, 0).topics()) {
+      long partitionId = PartitionIds.of(topic.topicNumber(), 0);
+      cluster.runUntil(topic.name() + " is served", () -> findOwner(cluster, partitionId) != null);
+      LeaderPartition partition = findOwner(cluster, partitionId);
+      lines.add(
+          "topic=%s id=%s configs=%s".formatted(topic.name(), topic.topicId(), topic.configs()));
+      describeState(partition, lines);
+      describeBatches(cluster, topic, partition, lines);
+    }
+    return String.join("\n", lines) + "\n";
+  }
+
+  private static LeaderPartition findOwner(SimulatedCluster cluster, long partitionId) {
+    SimulatedBroker holder = cluster.findHolder(partitionId);
+    return holder == null ? null : holder.findActivePartition(partitionId);
+  }
+
+  private static void describeState(LeaderPartition partition, List<String> lines) {
+    lines.add(
+        "logStartOffset=%d lastStableOffset=%d highWatermark=%d"
+            .formatted(
+                partition.getLogStartOffset(),
+                partition.getLastStableOffset(),
+                partition.getHighWatermark()));
+    List<ProducerDescription> producers = new ArrayList<>(partition.describeProducers());
+    producers.sort(Comparator.comparingLong(ProducerDescription::producerId));
+    for (ProducerDescription producer : producers) {
+      lines.add(
+          "producerId=%d epoch=%d lastSequence=%d coordinatorEpoch=%d transactionStartOffset=%d"
+              .formatted(
+                  producer.producerId(),
+                  producer.producerEpoch(),
+                  producer.lastSequence(),
+                  producer.coordinatorEpoch(),
+                  producer.transactionStartOffset()));
+    }
+    for (KeyedRecord record : partition.getKeyedRecords()) {
+      lines.add(
+          "key=%s offset=%d producerId=%d epoch=%d valueHash=%08x"
+              .formatted(
+                  HexFormat.of().formatHex(record.key()),
+                  record.offset(),
+                  record.producerId(),
+                  record.producerEpoch(),
+                  Arrays.hashCode(record.value())));
+    }
+  }
+
+  private static void describeBatches(
+      SimulatedCluster cluster, Topic topic, LeaderPartition partition, List<String> lines) {
+    Set<AbortedTransaction> abortedTransactions =
+        new TreeSet<>(Comparator.comparingLong(AbortedTransaction::markerOffset));
+    long offset = partition.getLogStartOffset();
+    while (offset < partition.getHighWatermark()) {
+      ReadResult result =
+          cluster
+              .getScheduler()
+              .await(partition.readCold(offset, partition.getHighWatermark(), 1 << 20));
+      abortedTransactions.addAll(result.abortedTransactions());
+      for (MutableRecordBatch batch :
+          MemoryRecords.readableRecords(result.batches().nioBuffer()).batches()) {
+        batch.ensureValid();
+        lines.add(
+            "baseOffset=%d leaderEpoch=%d checksum=%08x%s"
+                .formatted(
+                    batch.baseOffset(),
+                    batch.partitionLeaderEpoch(),
+                    batch.checksum(),
+                    topic.isInternal() ? "" : describeRetry(partition, batch)));
+      }
+      result.batches().release();
+      offset = result.nextOffset();
+    }
+    assertFalse(abortedTransactions.isEmpty());
+    for (AbortedTransaction aborted : abortedTransactions) {
+      lines.add(
+          "aborted producerId=%d firstOffset=%d markerOffset=%d"
+              .formatted(aborted.producerId(), aborted.firstOffset(), aborted.markerOffset()));
+    }
+  }
+
+  /** Sends a stored batch again, which shows the producer's last five batches. */
+  private static String describeRetry(LeaderPartition partition, MutableRecordBatch batch) {
+    if (!batch.hasProducerId() || batch.isControlBatch()) {
+      return "";
+    }
+    var bytes = ByteBuffer.allocate(batch.sizeInBytes());
+    batch.writeTo(bytes);
+    var result = new AppendResult();
+    partition.append(Unpooled.wrappedBuffer(bytes.array()), 0, batch.sizeInBytes(), result);
+    return result.getStatus() == AppendResult.Status.DUPLICATE
+        ? " duplicateOf=" + result.getBaseOffset()
+        : "";
+  }
+
+  private static byte[] encodeSnapshot(ClusterState state) throws IOException {
+    var snapshot = new ByteArrayOutputStream();
+    state.writeSnapshot(snapshot);
+    return snapshot.toByteArray();
+  }
+}
