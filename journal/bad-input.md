@@ -40,6 +40,10 @@ The first run had 3,751 requests. Tidelog's own faults among the differences of 
 - Other error codes than Kafka's for invalid topic names, endpoint types and ACL hosts, and another order of checks in
   Produce.
 
+The differential test needs a Kafka, so these have regression tests that run without one: `ErrorCodeTest`,
+`ApiAuthorizerTest`, `FetchProtocolTest.listsTopicOnceAfterItsConfigChanged` and
+`AuthorizationTest.appliesOnlyTheAllowedItemsOfRequest`.
+
 A fixed 60 ms wait after administrative requests gave false differences on a busy machine, because Kafka's broker
 applies a change after its controller has confirmed it. The test now writes a quota and waits until it is visible, twice.
 

@@ -1,0 +1,97 @@
+package io.tidelog.broker.transaction;
+
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.storage.api.AppendResult;
+import io.tidelog.storage.api.KeyedRecord;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.Log;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A log with one ACTIVE partition, whose tickets the test confirms. Stores no records. */
+final class FakeLog implements Log {
+  private final List<CompletableFuture<Boolean>> ticketWaiters = new ArrayList<>();
+  private final LeaderPartition partition;
+  private long pendingTicket;
+
+  FakeLog(List<KeyedRecord> loadedRecords) {
+    partition = createPartition(loadedRecords);
+  }
+
+  /** Confirms the pending ticket. The real log does not define the order of its waiters. */
+  void confirmTicket(boolean reverseOrder) {
+    List<CompletableFuture<Boolean>> waiters = List.copyOf(ticketWaiters);
+    ticketWaiters.clear();
+    pendingTicket++;
+    (reverseOrder ? waiters.reversed() : waiters).forEach(waiter -> waiter.complete(true));
+  }
+
+  @Override
+  public Object getLock() {
+    return this;
+  }
+
+  @Override
+  public ClusterView getView() {
+    return ClusterView.EMPTY;
+  }
+
+  @Override
+  public int getMaxBatchSizeBytes() {
+    return Integer.MAX_VALUE;
+  }
+
+  @Override
+  public long getMaxKeyedSizeBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public void addListener(Listener listener) {}
+
+  @Override
+  public LeaderPartition findPartition(long partitionId) {
+    return partition;
+  }
+
+  @Override
+  public long requestTicket() {
+    return pendingTicket;
+  }
+
+  @Override
+  public TicketStatus getTicketStatus(long ticket) {
+    return ticket < pendingTicket ? TicketStatus.CONFIRMED : TicketStatus.PENDING;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitTicket(long ticket) {
+    if (ticket < pendingTicket) {
+      return CompletableFuture.completedFuture(true);
+    }
+    ticketWaiters.add(new CompletableFuture<>());
+    return ticketWaiters.getLast();
+  }
+
+  /** Implements only the methods that a transaction coordinator calls. */
+  private LeaderPartition createPartition(List<KeyedRecord> loadedRecords) {
+    return (LeaderPartition)
+        Proxy.newProxyInstance(
+            LeaderPartition.class.getClassLoader(),
+            new Class<?>[] {LeaderPartition.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "getPartitionId" -> 0L;
+                  case "getStatus" -> LeaderPartition.Status.ACTIVE;
+                  case "getKeyedRecords" -> loadedRecords;
+                  case "append" -> {
+                    ((AppendResult) arguments[3])
+                        .set(AppendResult.Status.APPENDED, 0, pendingTicket);
+                    yield null;
+                  }
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+  }
+}
