@@ -66,6 +66,8 @@ final class ProduceOperation implements PendingResponse {
     lastTicket = ProduceEntry.NO_TICKET;
     ticketFailed = false;
     request.parseFields(version, correlationId, reader, service.directory.getTopics());
+    deadlineNs =
+        startNs + TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MS, request.timeoutMs));
     processor.guard.beginRequest(version, reader);
     request.throttleMs = processor.guard.chargeBytes(reader.getSizeBytes());
     if (processor.guard.hasAcls()) {
@@ -83,10 +85,6 @@ final class ProduceOperation implements PendingResponse {
             .writeBytes(buffer, startIndex, reader.getSizeBytes());
     requestCopy = copy;
     processor.connection.getResources().requestMemory().addUsage(copy.capacity());
-    deadlineNs =
-        System.nanoTime()
-            + TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MS, request.timeoutMs));
-    processor.connection.wakeUpAt(deadlineNs);
     if (!valid) {
       phase = Phase.VALIDATING;
       validation = wakeUpAfter(service.validateOnWorker(request, copy));
@@ -105,15 +103,15 @@ final class ProduceOperation implements PendingResponse {
       }
       validation.join();
     } else if (phase == Phase.VERIFYING) {
-      if (!requireNonNull(verification).isDone()) {
+      if (requireNonNull(verification).isDone()) {
+        applyVerification(verification);
+      } else if (!isExpired()) {
         return;
       }
-      applyVerification(verification);
+      unverifiedEntries.clear();
     }
     if (appendEntries(copy, 0)) {
       releaseCopy();
-    } else {
-      processor.connection.wakeUpAt(deadlineNs);
     }
   }
 
@@ -129,7 +127,14 @@ final class ProduceOperation implements PendingResponse {
 
   @Override
   public boolean tryWrite(ResponseOutput output) {
+    if (phase == Phase.CONFIRMING && isExpired()) {
+      abandonTickets();
+    }
     if (phase != Phase.RESOLVED) {
+      // Responses are in order, so only the oldest request needs a timer. Validation always ends.
+      if (phase != Phase.VALIDATING) {
+        processor.connection.wakeUpAt(deadlineNs);
+      }
       return false;
     }
     for (int index = 0; index < request.entryCount; index++) {
@@ -157,6 +162,9 @@ final class ProduceOperation implements PendingResponse {
     releaseCopy();
     synchronized (service.log.getLock()) {
       service.directory.removeChangeWaiter(processor.wakeUpTask);
+      if (phase == Phase.CONFIRMING) {
+        service.removeOperation(this);
+      }
     }
   }
 
@@ -164,7 +172,7 @@ final class ProduceOperation implements PendingResponse {
     return lastTicket;
   }
 
-  /** Reads the outcome of each ticket, none of which is pending. Runs under the log's lock. */
+  /** Reads the outcome of each ticket; a pending one has timed out. Runs under the log's lock. */
   void resolveTickets() {
     long ticket = ProduceEntry.NO_TICKET;
     boolean confirmed = true;
@@ -190,13 +198,27 @@ final class ProduceOperation implements PendingResponse {
     connection.wakeUp();
   }
 
+  private boolean isExpired() {
+    return System.nanoTime() - deadlineNs >= 0;
+  }
+
+  /** Stops waiting for the volume. The batches stay in the WAL, and may still be confirmed. */
+  private void abandonTickets() {
+    synchronized (service.log.getLock()) {
+      if (phase == Phase.CONFIRMING) {
+        service.removeOperation(this);
+        resolveTickets();
+      }
+    }
+  }
+
   /** Returns whether every entry is decided. Otherwise a wake-up has been arranged. */
   private boolean appendEntries(ByteBuf buffer, int startIndex) {
     phase = Phase.APPENDING;
     if (processor.connection.getClient().isRefreshPending()) {
       forceMetadataRefresh();
     }
-    boolean expired = requestCopy != null && System.nanoTime() - deadlineNs >= 0;
+    boolean expired = requestCopy != null && isExpired();
     synchronized (service.log.getLock()) {
       if (appendUndecidedEntries(buffer, startIndex, expired)) {
         if (request.acks == 0 || lastTicket == ProduceEntry.NO_TICKET) {
@@ -306,7 +328,6 @@ final class ProduceOperation implements PendingResponse {
         processor.refusals.refuseEntry(entry, error);
       }
     }
-    unverifiedEntries.clear();
   }
 
   private static TopicPartition getTopicPartition(ProduceEntry entry) {

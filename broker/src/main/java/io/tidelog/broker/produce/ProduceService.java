@@ -86,6 +86,11 @@ public final class ProduceService implements Log.Listener {
     }
   }
 
+  /** Undoes {@link #awaitTickets}. Runs under the log's lock. */
+  void removeOperation(ProduceOperation operation) {
+    confirmingOperations.remove(operation);
+  }
+
   CompletableFuture<Void> validateOnWorker(ProduceRequest request, ByteBuf requestCopy) {
     return CompletableFuture.runAsync(
         () -> validators.get().validateEntries(request, requestCopy, 0, false), workers);
