@@ -67,7 +67,7 @@ final class ConfigHandlers {
       ControllerAccess controller) {
     this.logAccess = logAccess;
     this.controller = controller;
-    storesByType.put(ConfigResource.Type.TOPIC.id(), new TopicConfigStore());
+    storesByType.put(ConfigResource.Type.TOPIC.id(), new TopicConfigStore(logAccess.getLog()));
     storesByType.put(
         ConfigResource.Type.BROKER.id(), new BrokerConfigStore(settings, groupSettings));
     storesByType.put(ConfigResource.Type.GROUP.id(), new GroupConfigStore(groupSettings));

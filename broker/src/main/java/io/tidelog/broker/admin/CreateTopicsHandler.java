@@ -100,7 +100,7 @@ public final class CreateTopicsHandler implements ApiHandler {
       }
       configs.put(config.name(), config.value());
     }
-    TopicConfigs.validateOverrides(configs);
+    TopicConfigs.validateOverrides(configs, logAccess.getLog().getMaxBatchSizeBytes());
     List<Integer> ownerIds = selectOwners(view, topic);
     if (topic.replicationFactor() < -1 || topic.replicationFactor() == 0) {
       throw new InvalidReplicationFactorException(

@@ -5,6 +5,7 @@ import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.storage.api.Log;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.TopicConfig;
@@ -12,6 +13,12 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 
 /** Topic settings, which the controller keeps with each topic. */
 final class TopicConfigStore implements ConfigStore {
+  private final Log log;
+
+  TopicConfigStore(Log log) {
+    this.log = log;
+  }
+
   @Override
   public List<String> listResources(ClusterView view) {
     return List.copyOf(view.topicsByName().keySet());
@@ -31,7 +38,7 @@ final class TopicConfigStore implements ConfigStore {
 
   @Override
   public void validateOverrides(String resourceName, Map<String, String> overrides) {
-    TopicConfigs.validateOverrides(overrides);
+    TopicConfigs.validateOverrides(overrides, log.getMaxBatchSizeBytes());
     if (CoordinatorTopic.isInternal(resourceName)
         && !TopicConfig.CLEANUP_POLICY_COMPACT.equals(
             overrides.get(TopicConfig.CLEANUP_POLICY_CONFIG))) {

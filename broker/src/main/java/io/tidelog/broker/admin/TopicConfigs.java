@@ -47,7 +47,7 @@ public final class TopicConfigs {
   }
 
   /** Throws {@link InvalidConfigurationException} unless a topic may have these overrides. */
-  static void validateOverrides(Map<String, String> overrides) {
+  static void validateOverrides(Map<String, String> overrides, int maxBatchSizeBytes) {
     overrides.forEach(
         (key, value) -> {
           if (value.length() > MAX_VALUE_LENGTH) {
@@ -68,6 +68,13 @@ public final class TopicConfigs {
       throw new InvalidConfigurationException(e.getMessage(), e);
     }
     LogConfig.validateValues(values);
+    if (values.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG) instanceof Integer maxMessageBytes
+        && maxMessageBytes > maxBatchSizeBytes) {
+      throw new InvalidConfigurationException(
+          ("max.message.bytes=%d exceeds the largest batch that the WALs can store, %d bytes."
+                  + " That limit is about 1/512 of wal.capacity.bytes, between 2 and 64 MiB.")
+              .formatted(maxMessageBytes, maxBatchSizeBytes));
+    }
     if (Boolean.TRUE.equals(values.get(TopicConfig.REMOTE_LOG_COPY_DISABLE_CONFIG))) {
       throw new InvalidConfigurationException(
           TopicConfig.REMOTE_LOG_COPY_DISABLE_CONFIG

@@ -42,19 +42,16 @@ final class BatchValidator {
   private final RecordCursor cursor = new RecordCursor();
   private final Decompressor decompressor = new Decompressor();
   private final List<RecordError> recordErrors = new ArrayList<>();
-  private final int maxBatchBytes;
+  private int maxBatchBytes;
   private int recordErrorCount;
   private short version;
   private long nowMs;
   private long decompressionLimitBytes;
   private long decompressedBytes;
 
-  BatchValidator(int maxBatchBytes) {
-    this.maxBatchBytes = maxBatchBytes;
-  }
-
   /** Starts a request, whose batches may decompress to {@code decompressionLimitBytes} in total. */
-  void beginRequest(short version, long nowMs, long decompressionLimitBytes) {
+  void beginRequest(short version, long nowMs, int maxBatchBytes, long decompressionLimitBytes) {
+    this.maxBatchBytes = maxBatchBytes;
     this.version = version;
     this.nowMs = nowMs;
     this.decompressionLimitBytes = decompressionLimitBytes;

@@ -13,14 +13,13 @@ final class RequestValidator {
   /** What an event loop decompresses for one request: about a millisecond of work. */
   private static final int INLINE_DECOMPRESSION_BYTES = 2 << 20;
 
-  private final BatchValidator batchValidator;
+  private final BatchValidator batchValidator = new BatchValidator();
   private final Log log;
   private final int maxDecompressedBytes;
 
   RequestValidator(Log log, int maxDecompressedBytes) {
     this.log = log;
     this.maxDecompressedBytes = maxDecompressedBytes;
-    batchValidator = new BatchValidator(log.getMaxBatchSizeBytes());
   }
 
   /**
@@ -35,6 +34,7 @@ final class RequestValidator {
     batchValidator.beginRequest(
         request.version,
         nowMs,
+        log.getMaxBatchSizeBytes(),
         inline ? Math.min(INLINE_DECOMPRESSION_BYTES, maxDecompressedBytes) : maxDecompressedBytes);
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];

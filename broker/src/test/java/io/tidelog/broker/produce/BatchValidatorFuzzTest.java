@@ -43,7 +43,7 @@ class BatchValidatorFuzzTest {
   private static final long NOW_MS = 1_800_000_000_000L;
   private static final LogConfig CONFIG = new LogConfig(Map.of());
 
-  private final BatchValidator validator = new BatchValidator(1 << 20);
+  private final BatchValidator validator = new BatchValidator();
 
   @ParameterizedTest
   @EnumSource(CompressionType.class)
@@ -70,7 +70,7 @@ class BatchValidatorFuzzTest {
   private boolean isAccepted(ByteBuf batch, String description) {
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    validator.beginRequest(ProduceRequest.MAX_VERSION, NOW_MS, 64 << 20);
+    validator.beginRequest(ProduceRequest.MAX_VERSION, NOW_MS, 1 << 20, 64 << 20);
     try {
       validator.validateBatch(batch, 0, batch.readableBytes(), CONFIG);
       return true;

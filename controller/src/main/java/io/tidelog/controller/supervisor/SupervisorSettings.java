@@ -11,9 +11,9 @@ public final class SupervisorSettings {
       Setting.ofLong(
           "wal.capacity.bytes",
           4L << 30,
-          16L << 20,
+          64L << 20,
           1L << 40,
-          "The size of each new WAL and of its volume. It bounds a broker's backlog. Below 64 MiB it also limits a batch to less than 1/32 of it, which can be below max.message.bytes.");
+          "The size of each new WAL and of its volume. It bounds a broker's backlog. It also bounds each topic's max.message.bytes, to about 1/512 of it and between 2 and 64 MiB.");
   public static final Setting<Integer> STANDBY_COUNT =
       Setting.ofInt(
           "volume.standby.count",

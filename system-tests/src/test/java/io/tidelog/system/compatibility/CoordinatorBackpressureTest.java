@@ -27,7 +27,7 @@ class CoordinatorBackpressureTest {
 
   @AutoClose
   private final KafkaFixture fixture =
-      new KafkaFixture(Map.of("wal.capacity.bytes", "33554432", "object.timeout.ms", "2000"));
+      new KafkaFixture(Map.of("wal.capacity.bytes", "67108864", "object.timeout.ms", "2000"));
 
   @Test
   void delaysCommitsWhileTheWalIsFullAndThenRefusesThemRetriably() {

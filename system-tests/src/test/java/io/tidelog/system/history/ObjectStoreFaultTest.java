@@ -33,7 +33,7 @@ final class ObjectStoreFaultTest {
         new HistoryCluster(
             Map.of(
                 "wal.capacity.bytes",
-                "16777216",
+                "67108864",
                 "cache.hot.bytes",
                 "2097152",
                 "history.orphan.scan.interval.ms",
@@ -72,7 +72,7 @@ final class ObjectStoreFaultTest {
   @Test
   void delaysProducersOnceTheWalIsFullAndLosesNothing() {
     TopicPartition partition = history.createTopic("outage", Map.of());
-    int recordCount = 20_000;
+    int recordCount = 80_000;
     setFaultProbabilities(1, ObjectFault.UNAVAILABLE);
 
     CompletableFuture<Void> sender =
