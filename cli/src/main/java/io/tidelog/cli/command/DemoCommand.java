@@ -52,7 +52,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var settings = new HashMap<>(Map.of("wal.capacity.bytes", Integer.toString(256 << 20)));
-    settings.putAll(settingsOptions.loadEntries(System.getenv(), ClusterDefinition::removeScope));
+    settings.putAll(ClusterDefinition.loadSettings(settingsOptions));
     Path directory =
         keptDirectory == null ? Files.createTempDirectory("tidelog-demo-") : keptDirectory;
     if (new ClusterDirectory(directory).hasCluster()) {

@@ -7,7 +7,6 @@ import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerClientSettings;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -41,9 +40,11 @@ public final class TargetOptions {
   /** Returns the settings with which to reach the selected cluster and its services. */
   public Settings loadSettings() {
     LocalCluster cluster = findLocalCluster();
-    Map<String, String> entries =
-        new HashMap<>(cluster == null ? Map.of() : cluster.getClientEntries());
-    entries.putAll(loadEntries());
+    Map<String, String> entries = loadEntries();
+    if (cluster != null) {
+      // The environment or the file may hold a remote cluster's addresses and secrets.
+      entries.putAll(cluster.getClientEntries());
+    }
     return new Settings(entries);
   }
 

@@ -10,7 +10,6 @@ import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
 import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.controller.client.ControllerClientSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -89,9 +88,8 @@ public final class UpCommand implements Runnable {
   public void run() {
     long startNs = System.nanoTime();
     ClusterDirectory directory = directoryOption.getDirectory();
-    Map<String, String> settings =
-        settingsOptions.loadEntries(System.getenv(), ClusterDefinition::removeScope);
-    rejectRemoteSettings(settings);
+    Map<String, String> settings = ClusterDefinition.loadSettings(settingsOptions);
+
     int initialBrokerCount = Objects.requireNonNullElse(brokerCount, DEFAULT_NODE_COUNT);
     ClusterDefinition.validateNodeCount(Role.BROKER, initialBrokerCount);
     if (autoscaleText != null) {
@@ -123,17 +121,6 @@ public final class UpCommand implements Runnable {
       monitorNodes(cluster);
     }
     removeHook(stopHook);
-  }
-
-  /** The local brokers would otherwise join the remote cluster under the ids of its brokers. */
-  private static void rejectRemoteSettings(Map<String, String> settings) {
-    String key = ControllerClientSettings.CONTROLLER_ADDRESSES.key();
-    if (settings.containsKey(key)) {
-      throw new ConfigurationException(
-          "Setting "
-              + key
-              + " selects a remote cluster. Remove it from --config, --set and the environment to start a local one.");
-    }
   }
 
   private LocalCluster createCluster(

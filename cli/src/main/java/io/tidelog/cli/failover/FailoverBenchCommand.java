@@ -124,7 +124,7 @@ public final class FailoverBenchCommand implements Callable<Integer> {
           "--dir " + directory + " already holds a cluster. This command creates its own.");
     }
     Map<String, String> settings = new HashMap<>(scenario.getSettings());
-    settings.putAll(settingsOptions.loadEntries(System.getenv(), ClusterDefinition::removeScope));
+    settings.putAll(ClusterDefinition.loadSettings(settingsOptions));
     return LocalCluster.create(
         directory, ClusterDefinition.of(basePort, options.brokerCount, CONTROLLER_COUNT, settings));
   }

@@ -1,10 +1,12 @@
 package io.tidelog.cli.local;
 
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.config.SettingsOptions;
 import io.tidelog.cli.http.HttpSettings;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
+import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.rpc.RpcSettings;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -63,6 +65,22 @@ public record ClusterDefinition(
         .withNodeCount(Role.CONTROLLER, controllerCount)
         .withNodeCount(Role.BROKER, brokerCount)
         .withSettings(settings);
+  }
+
+  /** Returns the scoped settings that {@code options} and the environment give a local cluster. */
+  public static Map<String, String> loadSettings(SettingsOptions options) {
+    Map<String, String> entries =
+        options.loadEntries(System.getenv(), ClusterDefinition::removeScope);
+    for (String key : entries.keySet()) {
+      // The local brokers would otherwise join the remote cluster under the ids of its brokers.
+      if (removeScope(key).equals(ControllerClientSettings.CONTROLLER_ADDRESSES.key())) {
+        throw new ConfigurationException(
+            "Setting "
+                + key
+                + " selects a remote cluster. Remove it from --config, --set and the environment to start a local one.");
+      }
+    }
+    return entries;
   }
 
   /** Returns the key of the setting that {@code scopedKey} sets. */
