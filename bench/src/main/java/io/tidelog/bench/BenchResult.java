@@ -59,10 +59,10 @@ public record BenchResult(
           throw new BenchException("A result has an invalid histogram: " + e.getMessage(), e);
         }
       }
-      return of(total);
+      return summarizeHistogram(total);
     }
 
-    static Latency of(Histogram microseconds) {
+    static Latency summarizeHistogram(Histogram microseconds) {
       ByteBuffer buffer = ByteBuffer.allocate(microseconds.getNeededByteBufferCapacity());
       int sizeBytes = microseconds.encodeIntoCompressedByteBuffer(buffer);
       return new Latency(

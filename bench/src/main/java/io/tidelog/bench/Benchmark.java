@@ -72,7 +72,7 @@ public final class Benchmark {
       BenchResult result =
           new LoadRun(cluster, options, workload, runId, coordinator, listener)
               .measureLoad(brokerCount, pidsByName);
-      // The topics of a failed run are the evidence.
+      // A failed run keeps its topics for diagnosis.
       if (options.topicPrefix == null && options.processCount == 1 && result.verified()) {
         cluster.deleteTopics(layout.getTopicNames());
       }
@@ -134,7 +134,7 @@ public final class Benchmark {
       for (int index = 0; index < topicCount; index++) {
         partitionCountByName.put(
             String.format(Locale.ROOT, "%s-%04d", prefix, index),
-            Math.max(1, (partitionCount + topicCount - 1 - index) / topicCount));
+            Math.max(1, Math.ceilDiv(partitionCount - index, topicCount)));
       }
       names = List.copyOf(partitionCountByName.keySet());
       if (options.processIndex == 0) {

@@ -24,10 +24,11 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
 
-/** Runs the clients of one process on existing topics, and verifies what they saw. */
+/**
+ * Runs and samples the clients of one process on existing topics. Confined to the calling thread,
+ * except for {@link #mayConsume}.
+ */
 final class LoadRun {
   private static final long SECOND_NS = 1_000_000_000;
 
@@ -38,9 +39,9 @@ final class LoadRun {
   private final RunCoordinator coordinator;
   private final Benchmark.Listener listener;
   private final RunMetrics metrics;
-  private final List<Integer> consumedIndexes;
+  private final RunVerifier verifier;
   private final List<GroupLedger> groups;
-  private final long[] initialEndOffsets;
+
   private final boolean isReplay;
   private final int warmupSeconds;
   private volatile OptionalLong startTimeNs = OptionalLong.empty();
@@ -62,7 +63,7 @@ final class LoadRun {
     warmupSeconds = isReplay ? 0 : options.warmupSeconds;
     metrics = RunMetrics.create(layout.getPartitionCount(), options.groupCount, new Violations());
     // Without groups, the end offsets are still verified.
-    consumedIndexes =
+    List<Integer> consumedIndexes =
         IntStream.range(0, Math.max(1, options.groupCount))
             .boxed()
             .flatMap(groupIndex -> options.listConsumedIndexes(layout, groupIndex).stream())
@@ -72,7 +73,7 @@ final class LoadRun {
       waitForStartTime();
     }
     long lookupStartNs = System.nanoTime();
-    initialEndOffsets = cluster.listOffsets(layout, consumedIndexes, OffsetSpec.latest());
+    long[] initialEndOffsets = cluster.listOffsets(layout, consumedIndexes, OffsetSpec.latest());
     long[] startOffsets = initialEndOffsets.clone();
     if (options.replayStart != null) {
       long[] foundOffsets =
@@ -103,6 +104,9 @@ final class LoadRun {
                         options.listConsumedIndexes(layout, index),
                         startOffsets))
             .toList();
+    verifier =
+        new RunVerifier(
+            cluster, layout, metrics.violations(), groups, consumedIndexes, initialEndOffsets);
   }
 
   BenchResult measureLoad(int brokerCount, Map<String, Supplier<List<Long>>> pidsByName) {
@@ -140,12 +144,17 @@ final class LoadRun {
       }
       acknowledged = coordinator.sumDigests(metrics.acknowledged());
       if (!isReplay) {
-        cluster.startStep("Catching up").pollUntil(() -> haveGroupsReachedEnd(acknowledged));
+        cluster
+            .startStep("Catching up")
+            .pollUntil(() -> verifier.haveGroupsReachedEnd(acknowledged));
       }
       timeline.addRemainingLatencies();
     }
     try {
-      verifyPartitions(acknowledged);
+      verifier.verifyCommits();
+      if (!isReplay) {
+        verifier.verifyRecords(acknowledged);
+      }
     } catch (BenchException e) {
       metrics
           .violations()
@@ -210,7 +219,7 @@ final class LoadRun {
       if (isReplay) {
         isReplayFinished =
             new Deadline("Replaying", Duration.ofNanos(sampleTimeNs - System.nanoTime()))
-                .pollUntil(() -> haveGroupsReachedEnd(metrics.acknowledged()));
+                .pollUntil(() -> verifier.haveGroupsReachedEnd(metrics.acknowledged()));
       } else {
         Deadline.sleepUntil(sampleTimeNs);
       }
@@ -225,59 +234,6 @@ final class LoadRun {
                 <= workload.getBytesPerSecond(0)
                     * (System.nanoTime() - startTimeNs.getAsLong())
                     / 1e9);
-  }
-
-  private boolean haveGroupsReachedEnd(RecordDigests acknowledged) {
-    return groups.stream()
-        .allMatch(
-            group ->
-                group.getConsumedIndexes().stream()
-                    .allMatch(
-                        index ->
-                            group.getNextOffset(index)
-                                >= initialEndOffsets[index] + acknowledged.getRecordCount(index)));
-  }
-
-  private void verifyPartitions(RecordDigests acknowledged) {
-    for (GroupLedger group : groups) {
-      Map<TopicPartition, OffsetAndMetadata> committed =
-          cluster.readCommittedOffsets(
-              group.getGroupId(),
-              group.getConsumedIndexes().stream().map(layout::getPartition).toList());
-      group
-          .getConsumedIndexes()
-          .forEach(index -> group.verifyCommit(index, committed.get(layout.getPartition(index))));
-    }
-    if (isReplay) {
-      return;
-    }
-    long[] endOffsets = cluster.listOffsets(layout, consumedIndexes, OffsetSpec.latest());
-    // A failed send may have been stored, and already fails the run.
-    boolean hasFailedSend =
-        metrics.violations().getCounts().containsKey(Violations.Kind.FAILED_SEND);
-    for (int index : consumedIndexes) {
-      long expectedEndOffset = initialEndOffsets[index] + acknowledged.getRecordCount(index);
-      if (endOffsets[index] < expectedEndOffset
-          || (endOffsets[index] > expectedEndOffset && !hasFailedSend)) {
-        metrics
-            .violations()
-            .addViolation(
-                endOffsets[index] < expectedEndOffset
-                    ? Violations.Kind.UNDELIVERED
-                    : Violations.Kind.DUPLICATED,
-                layout.getPartition(index)
-                    + " ends at offset "
-                    + endOffsets[index]
-                    + ", expected "
-                    + expectedEndOffset);
-      }
-    }
-    for (GroupLedger group : groups) {
-      for (int index : group.getConsumedIndexes()) {
-        group.verifyPosition(index, initialEndOffsets[index] + acknowledged.getRecordCount(index));
-        group.verifyContent(index, acknowledged);
-      }
-    }
   }
 
   private BenchResult createResult(int brokerCount, Timeline timeline) {

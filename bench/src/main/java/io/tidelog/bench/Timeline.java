@@ -73,8 +73,8 @@ final class Timeline {
             warmup,
             inBytes / 1e6 / seconds,
             outBytes / 1e6 / seconds,
-            Latency.of(acknowledgements),
-            Latency.of(deliveries),
+            Latency.summarizeHistogram(acknowledgements),
+            Latency.summarizeHistogram(deliveries),
             pauses,
             cores,
             residentBytes));
@@ -110,11 +110,11 @@ final class Timeline {
   }
 
   Latency getAcknowledgementLatency() {
-    return Latency.of(acknowledgementTotal);
+    return Latency.summarizeHistogram(acknowledgementTotal);
   }
 
   Latency getEndToEndLatency() {
-    return Latency.of(deliveryTotal);
+    return Latency.summarizeHistogram(deliveryTotal);
   }
 
   Pauses getLongestPauses() {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.bench.measure.Violations.Kind;
 import io.tidelog.bench.nullserver.NullServer;
+import io.tidelog.bench.nullserver.RequestStatistics;
 import io.tidelog.common.settings.ConfigurationException;
 import java.util.Collections;
 import java.util.List;
@@ -27,9 +28,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the generator against null servers, some of which misbehave. */
+/** Runs the generator against null servers, some of which return incorrect responses. */
 final class BenchmarkTest {
-  private static BenchResult runAgainst(NullServer.ExchangeListener listener, String arguments) {
+  private static BenchResult runAgainstNullServer(
+      NullServer.ExchangeListener listener, String arguments) {
     try (var server = new NullServer(0, 2, listener)) {
       return runBench(server.getBootstrap(), arguments);
     }
@@ -59,13 +61,13 @@ final class BenchmarkTest {
         "--client light --record-size 1000000 --rate 30"
       })
   void deliversEveryRecordToEveryGroup(String arguments) {
-    assertVerified(runAgainst((_, _, _) -> {}, arguments));
+    assertVerified(runAgainstNullServer((_, _, _) -> {}, arguments));
   }
 
   @Test
   void detectsRecordsAcknowledgedAtOtherOffsets() {
     BenchResult result =
-        runAgainst(
+        runAgainstNullServer(
             (_, _, response) ->
                 listResults(response)
                     .forEach(partition -> partition.setBaseOffset(partition.baseOffset() + 1)),
@@ -76,7 +78,7 @@ final class BenchmarkTest {
   @Test
   void detectsReorderedAcknowledgements() {
     BenchResult result =
-        runAgainst(
+        runAgainstNullServer(
             (_, _, response) ->
                 listResults(response)
                     .forEach(
@@ -91,23 +93,12 @@ final class BenchmarkTest {
     var hasFailed = new AtomicBoolean();
     var attemptCountByBatch = new ConcurrentHashMap<Long, Integer>();
     BenchResult result =
-        runAgainst(
+        runAgainstNullServer(
             (_, request, response) -> {
               if (request instanceof ProduceRequestData produce) {
-                produce
-                    .topicData()
-                    .forEach(
-                        topic ->
-                            topic
-                                .partitionData()
-                                .forEach(
-                                    data ->
-                                        attemptCountByBatch.merge(
-                                            ((MemoryRecords) data.records())
-                                                .firstBatch()
-                                                .checksum(),
-                                            1,
-                                            Integer::sum)));
+                for (MemoryRecords records : RequestStatistics.listBatches(produce)) {
+                  attemptCountByBatch.merge(records.firstBatch().checksum(), 1, Integer::sum);
+                }
                 if (!hasFailed.getAndSet(true)) {
                   listResults(response).getFirst().setErrorCode(Errors.REQUEST_TIMED_OUT.code());
                 }
@@ -124,26 +115,16 @@ final class BenchmarkTest {
   @Test
   void detectsUndeliveredRecordsAndLostCommits() {
     BenchResult result =
-        runAgainst(
+        runAgainstNullServer(
             (_, _, response) -> {
               if (response instanceof FetchResponseData fetch) {
-                fetch
-                    .responses()
-                    .forEach(
-                        topic ->
-                            topic
-                                .partitions()
-                                .removeIf(partition -> partition.partitionIndex() == 0));
+                for (var topic : fetch.responses()) {
+                  topic.partitions().removeIf(partition -> partition.partitionIndex() == 0);
+                }
               } else if (response instanceof OffsetFetchResponseData offsets) {
-                offsets
-                    .groups()
-                    .getFirst()
-                    .topics()
-                    .forEach(
-                        topic ->
-                            topic
-                                .partitions()
-                                .forEach(partition -> partition.setCommittedOffset(0)));
+                for (var topic : offsets.groups().getFirst().topics()) {
+                  topic.partitions().forEach(partition -> partition.setCommittedOffset(0));
+                }
               }
             },
             "--client light --timeout 4 --commit-interval-ms 100");
@@ -188,7 +169,8 @@ final class BenchmarkTest {
     assertEquals(
         "Invalid --record-size 3: expected 24 to 16777216.",
         assertThrows(
-                ConfigurationException.class, () -> runAgainst((_, _, _) -> {}, "--record-size 3"))
+                ConfigurationException.class,
+                () -> runAgainstNullServer((_, _, _) -> {}, "--record-size 3"))
             .getMessage());
   }
 }

@@ -48,17 +48,11 @@ final class RequestShapeTest {
                         .distinct()
                         .count()
                     == produce.topicData().size()));
-        produce
-            .topicData()
-            .forEach(
-                topic ->
-                    topic
-                        .partitionData()
-                        .forEach(
-                            data ->
-                                recordBatch(
-                                    topic.topicId() + "-" + data.index(),
-                                    (MemoryRecords) data.records())));
+        for (var topic : produce.topicData()) {
+          for (var data : topic.partitionData()) {
+            recordBatch(topic.topicId() + "-" + data.index(), (MemoryRecords) data.records());
+          }
+        }
       } else if (request instanceof FetchRequestData fetch && fetch.sessionEpoch() >= 0) {
         fields.add(
             "fetch "
@@ -69,20 +63,16 @@ final class RequestShapeTest {
                     fetch.maxBytes(),
                     fetch.isolationLevel(),
                     fetch.sessionEpoch() > 0));
-        fetch
-            .topics()
-            .forEach(
-                topic ->
-                    topic
-                        .partitions()
-                        .forEach(
-                            partition ->
-                                fields.add(
-                                    "position "
-                                        + List.of(
-                                            partition.partitionMaxBytes(),
-                                            partition.currentLeaderEpoch(),
-                                            partition.lastFetchedEpoch()))));
+        for (var topic : fetch.topics()) {
+          for (var partition : topic.partitions()) {
+            fields.add(
+                "position "
+                    + List.of(
+                        partition.partitionMaxBytes(),
+                        partition.currentLeaderEpoch(),
+                        partition.lastFetchedEpoch()));
+          }
+        }
       }
     }
 

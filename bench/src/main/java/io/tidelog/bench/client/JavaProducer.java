@@ -56,7 +56,7 @@ final class JavaProducer implements StockProducer {
     var generator = new RecordGenerator(workload);
     for (long sendNumber = 0;
         schedule.hasNext(System.nanoTime());
-        sendNumber++, schedule.advance()) {
+        sendNumber++, schedule.drawNextArrival()) {
       long intendedTimeNs = schedule.getIntendedTimeNs();
       Deadline.sleepUntil(intendedTimeNs);
       generator.generateRecord(intendedTimeNs);

@@ -1,56 +1,35 @@
 package io.tidelog.bench.client;
 
 import io.tidelog.bench.measure.GroupLedger;
-import io.tidelog.bench.workload.TopicLayout;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /** A librdkafka consumer, on its own thread. It commits asynchronously, and before a rebalance. */
-final class LibrdkafkaLoadConsumer implements StockConsumer {
-  private static final int POLL_TIMEOUT_MS = 50;
-  private static final long RETRY_BACKOFF_MS = 100;
+final class LibrdkafkaLoadConsumer extends StockConsumer {
 
   private final Librdkafka library;
-  private final ClientPool.Assignment assignment;
-  private final TopicLayout layout;
-  private final GroupLedger ledger;
+
   private final MemorySegment client;
   private final MemorySegment queue;
   private List<Integer> assignedIndexes = List.of();
-  private volatile int assignedCount = -1;
-  private volatile boolean stopped;
-  private boolean commitInFlight;
-  private long commitDueNs = System.nanoTime();
-  private OptionalLong firstCommitAttemptNs = OptionalLong.empty();
 
   LibrdkafkaLoadConsumer(
       Librdkafka library,
       Map<String, Object> commonConfig,
       ClientPool.Assignment assignment,
       GroupLedger ledger) {
+    super(assignment, ledger);
     this.library = library;
-    this.assignment = assignment;
-    this.layout = assignment.workload().layout();
-    this.ledger = ledger;
+
     var config = new HashMap<String, Object>(Librdkafka.LOAD_DEFAULTS);
     config.putAll(commonConfig);
-    // A reset would hide a lost commit or a truncated log.
-    config.putAll(
-        Map.of(
-            "group.id",
-            ledger.getGroupId(),
-            "enable.auto.commit",
-            false,
-            "auto.offset.reset",
-            "error"));
+    config.putAll(createGroupConfig(ledger, "error"));
     client =
         library.createClient(
             true,
@@ -61,7 +40,7 @@ final class LibrdkafkaLoadConsumer implements StockConsumer {
   }
 
   @Override
-  public void joinGroup() {
+  void joinGroup() {
     MemorySegment list =
         library.createPartitionList(
             layout.getTopicNames().stream()
@@ -71,7 +50,7 @@ final class LibrdkafkaLoadConsumer implements StockConsumer {
   }
 
   @Override
-  public void assignPartitions(List<Integer> partitionIndexes) {
+  void assignPartitions(List<Integer> partitionIndexes) {
     setAssignedIndexes(partitionIndexes);
     MemorySegment list = createPositionList();
     library.callChecked("assign", client, list);
@@ -79,35 +58,24 @@ final class LibrdkafkaLoadConsumer implements StockConsumer {
   }
 
   @Override
-  public int getAssignedCount() {
-    return assignedCount;
-  }
-
-  @Override
-  public void requestStop() {
-    stopped = true;
-  }
-
-  @Override
   public void run() {
     try {
-      while (!stopped) {
-        if (assignment.mayConsume().getAsBoolean()) {
-          var _ = library.pollEvent(queue, POLL_TIMEOUT_MS, this::handleEvent);
-        } else {
-          Deadline.sleepUntil(System.nanoTime() + 1_000_000);
-        }
-        if (!commitInFlight && System.nanoTime() - commitDueNs >= 0 && assignedCount > 0) {
-          firstCommitAttemptNs = OptionalLong.of(firstCommitAttemptNs.orElse(System.nanoTime()));
-          commitInFlight = true;
-          commitPositions(queue);
-        }
-      }
+      pollUntilStopped();
     } catch (RuntimeException e) {
       ledger.recordError(e);
     } finally {
       library.destroyClient(client, queue);
     }
+  }
+
+  @Override
+  void pollRecords() {
+    var _ = library.pollEvent(queue, POLL_TIMEOUT_MS, this::handleEvent);
+  }
+
+  @Override
+  void startCommit(long nowNs) {
+    commitPositions(queue);
   }
 
   /** The result is an event on {@code resultQueue}; if that is NULL, the call blocks instead. */
@@ -126,7 +94,7 @@ final class LibrdkafkaLoadConsumer implements StockConsumer {
           errorCode == Librdkafka.ASSIGN_PARTITIONS,
           library.callPointer("event_topic_partition_list", event));
     } else if (type == Librdkafka.EVENT_OFFSET_COMMIT) {
-      handleCommitResult(errorCode, library.callPointer("event_topic_partition_list", event));
+      finishCommit(errorCode == 0 ? readOffsets(event) : null, System.nanoTime());
     } else if (Librdkafka.PERMANENT_ERROR_CODES.contains(errorCode)) {
       ledger.recordError(library.callString("event_error_string", event));
     } else if (type == Librdkafka.EVENT_FETCH && errorCode == 0) {
@@ -154,26 +122,18 @@ final class LibrdkafkaLoadConsumer implements StockConsumer {
     }
   }
 
-  private void handleCommitResult(int errorCode, MemorySegment list) {
-    commitInFlight = false;
-    commitDueNs =
-        System.nanoTime()
-            + TimeUnit.MILLISECONDS.toNanos(
-                errorCode == 0 ? assignment.commitIntervalMs() : RETRY_BACKOFF_MS);
-    if (errorCode == 0 && firstCommitAttemptNs.isPresent()) {
-      ledger.recordCommit(
-          library.readPartitionList(list).entrySet().stream()
-              .collect(
-                  Collectors.toMap(
-                      Map.Entry::getKey, entry -> new OffsetAndMetadata(entry.getValue()))),
-          firstCommitAttemptNs.getAsLong());
-      firstCommitAttemptNs = OptionalLong.empty();
-    }
+  private Map<TopicPartition, OffsetAndMetadata> readOffsets(MemorySegment event) {
+    return library
+        .readPartitionList(library.callPointer("event_topic_partition_list", event))
+        .entrySet()
+        .stream()
+        .collect(
+            Collectors.toMap(Map.Entry::getKey, entry -> new OffsetAndMetadata(entry.getValue())));
   }
 
   private void setAssignedIndexes(List<Integer> partitionIndexes) {
     assignedIndexes = partitionIndexes;
-    assignedCount = partitionIndexes.size();
+    setAssignedCount(partitionIndexes.size());
   }
 
   private MemorySegment createPositionList() {

@@ -93,7 +93,7 @@ final class LibrdkafkaLoadProducer implements StockProducer {
       } else {
         generator.generateRecord(schedule.getIntendedTimeNs());
         sendRecord(generator, sendNumber++);
-        schedule.advance();
+        schedule.drawNextArrival();
         pollReports(0);
       }
     }

@@ -3,14 +3,11 @@ package io.tidelog.bench.client;
 import io.tidelog.bench.BenchException;
 import io.tidelog.bench.measure.GroupLedger;
 import io.tidelog.bench.workload.ArrivalSchedule;
-import io.tidelog.bench.workload.TopicLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 
 /** A client library's producers and consumers, each with an application thread. */
@@ -74,14 +71,7 @@ public final class StockClientPool implements ClientPool {
 
   private void startGroup(GroupLedger group) {
     if (!manualAssignment) {
-      TopicLayout layout = assignment.workload().layout();
-      cluster.commitOffsets(
-          group.getGroupId(),
-          group.getConsumedIndexes().stream()
-              .collect(
-                  Collectors.toMap(
-                      layout::getPartition,
-                      index -> new OffsetAndMetadata(group.getNextOffset(index)))));
+      cluster.commitOffsets(group.getGroupId(), group.getPositions());
     }
     for (int number = 0;
         number < Math.min(assignment.consumersPerGroup(), group.getConsumedIndexes().size());

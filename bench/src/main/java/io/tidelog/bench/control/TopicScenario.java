@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.Uuid;
 
@@ -37,9 +36,7 @@ final class TopicScenario {
               (long) options.partitionCount,
               Arrays.stream(
                       cluster.listOffsets(
-                          layout,
-                          IntStream.range(0, layout.getPartitionCount()).boxed().toList(),
-                          OffsetSpec.latest()))
+                          layout, layout.listPartitionIndexes(), OffsetSpec.latest()))
                   .filter(offset -> offset == 0)
                   .count());
         });

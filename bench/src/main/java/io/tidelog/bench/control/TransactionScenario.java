@@ -75,11 +75,7 @@ final class TransactionScenario {
   private static void verifyRecords(ControlRun run, String topicName, long recordCount) {
     TopicLayout layout = run.cluster().describeTopics(List.of(topicName));
     long[] endOffsets =
-        run.cluster()
-            .listOffsets(
-                layout,
-                IntStream.range(0, layout.getPartitionCount()).boxed().toList(),
-                OffsetSpec.latest());
+        run.cluster().listOffsets(layout, layout.listPartitionIndexes(), OffsetSpec.latest());
     List<TopicPartition> partitions =
         IntStream.range(0, PARTITION_COUNT).mapToObj(layout::getPartition).toList();
     LongStream.Builder numbers = LongStream.builder();

@@ -21,7 +21,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -113,7 +112,7 @@ public final class LightClientPool implements ClientPool {
               directory,
               assignment.workload(),
               assignment.metrics(),
-              (producerCount + loops.size() - 1 - index) / loops.size()));
+              Math.ceilDiv(producerCount - index, loops.size())));
     }
     waitForDrivers("Initializing the producers", drivers, ProducerDriver::initProducers);
     int consumerCount = 0;
@@ -170,12 +169,7 @@ public final class LightClientPool implements ClientPool {
 
   private void commitPositions(GroupLedger group) {
     long startTimeNs = System.nanoTime();
-    Map<TopicPartition, OffsetAndMetadata> offsets =
-        group.getConsumedIndexes().stream()
-            .collect(
-                Collectors.toMap(
-                    assignment.workload().layout()::getPartition,
-                    index -> new OffsetAndMetadata(group.getNextOffset(index))));
+    Map<TopicPartition, OffsetAndMetadata> offsets = group.getPositions();
     try {
       cluster.commitOffsets(group.getGroupId(), offsets);
       group.recordCommit(offsets, startTimeNs);

@@ -107,7 +107,7 @@ final class ProducerDriver {
       producers
           .get(random.nextInt(producers.size()))
           .appendRecord(generator, schedule.getIntendedTimeNs());
-      schedule.advance();
+      schedule.drawNextArrival();
     }
     if (schedule.hasNext(nowNs)) {
       long delayNs =

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,15 @@ public final class GroupLedger {
 
   public long getNextOffset(int partitionIndex) {
     return nextOffsets.get(partitionIndex);
+  }
+
+  /** Returns the next offset of every consumed partition, in the form of a commit. */
+  public Map<TopicPartition, OffsetAndMetadata> getPositions() {
+    return consumedIndexes.stream()
+        .collect(
+            Collectors.toMap(
+                workload.layout()::getPartition,
+                index -> new OffsetAndMetadata(getNextOffset(index))));
   }
 
   public long getDeliveredCount() {

@@ -1,5 +1,6 @@
 package io.tidelog.bench.measure;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -31,7 +32,10 @@ public final class Violations {
 
   private static final int MAX_EXAMPLES_PER_KIND = 5;
 
+  @GuardedBy("this")
   private final Map<Kind, Long> countByKind = new EnumMap<>(Kind.class);
+
+  @GuardedBy("this")
   private final List<String> examples = new ArrayList<>();
 
   public synchronized void addViolation(Kind kind, String description) {

@@ -38,25 +38,17 @@ final class NullFetchSession {
     if (request.sessionEpoch() <= 0) {
       removeAllPartitions();
     }
-    request
-        .forgottenTopicsData()
-        .forEach(
-            topic ->
-                topic
-                    .partitions()
-                    .forEach(
-                        number -> removePartition(topics.getPartition(topic.topicId(), number))));
-    request
-        .topics()
-        .forEach(
-            topic ->
-                topic
-                    .partitions()
-                    .forEach(
-                        position ->
-                            setOffset(
-                                topics.getPartition(topic.topicId(), position.partition()),
-                                position.fetchOffset())));
+    for (FetchRequestData.ForgottenTopic topic : request.forgottenTopicsData()) {
+      topic
+          .partitions()
+          .forEach(number -> removePartition(topics.getPartition(topic.topicId(), number)));
+    }
+    for (FetchRequestData.FetchTopic topic : request.topics()) {
+      for (FetchRequestData.FetchPartition position : topic.partitions()) {
+        setOffset(
+            topics.getPartition(topic.topicId(), position.partition()), position.fetchOffset());
+      }
+    }
     maxBytes = request.maxBytes();
     pendingFetch = new CompletableFuture<>();
     // A full response lists every partition, and -1 closes the session.

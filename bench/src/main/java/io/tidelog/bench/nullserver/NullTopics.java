@@ -158,34 +158,27 @@ final class NullTopics {
 
   /** Every timestamp maps to the start offset. */
   private ListOffsetsResponseData listOffsets(ListOffsetsRequestData request) {
-    return new ListOffsetsResponseData()
-        .setTopics(
-            request.topics().stream()
-                .map(
-                    topic ->
-                        new ListOffsetsResponseData.ListOffsetsTopicResponse()
-                            .setName(topic.name())
-                            .setPartitions(
-                                topic.partitions().stream()
-                                    .map(
-                                        query -> {
-                                          NullPartition partition =
-                                              requireNonNull(
-                                                      topicByName.get(topic.name()),
-                                                      "Unknown topic")
-                                                  .partitions()
-                                                  .get(query.partitionIndex());
-                                          return new ListOffsetsResponseData
-                                                  .ListOffsetsPartitionResponse()
-                                              .setPartitionIndex(query.partitionIndex())
-                                              .setOffset(
-                                                  query.timestamp()
-                                                          == ListOffsetsRequest.LATEST_TIMESTAMP
-                                                      ? partition.getEndOffset()
-                                                      : partition.getStartOffset());
-                                        })
-                                    .toList()))
-                .toList());
+    var response = new ListOffsetsResponseData();
+    for (ListOffsetsRequestData.ListOffsetsTopic topic : request.topics()) {
+      List<NullPartition> partitions =
+          requireNonNull(topicByName.get(topic.name()), "Unknown topic").partitions();
+      var result = new ListOffsetsResponseData.ListOffsetsTopicResponse().setName(topic.name());
+      for (ListOffsetsRequestData.ListOffsetsPartition query : topic.partitions()) {
+        NullPartition partition = partitions.get(query.partitionIndex());
+        long offset =
+            query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP
+                ? partition.getEndOffset()
+                : partition.getStartOffset();
+        result
+            .partitions()
+            .add(
+                new ListOffsetsResponseData.ListOffsetsPartitionResponse()
+                    .setPartitionIndex(query.partitionIndex())
+                    .setOffset(offset));
+      }
+      response.topics().add(result);
+    }
+    return response;
   }
 
   private OffsetCommitResponseData commitOffsets(OffsetCommitRequestData request) {
@@ -209,32 +202,23 @@ final class NullTopics {
 
   private OffsetFetchResponseData fetchOffsets(
       OffsetFetchRequestData.OffsetFetchRequestGroup group) {
-    return new OffsetFetchResponseData()
-        .setGroups(
-            List.of(
-                new OffsetFetchResponseData.OffsetFetchResponseGroup()
-                    .setGroupId(group.groupId())
-                    .setTopics(
-                        group.topics().stream()
-                            .map(
-                                topic ->
-                                    new OffsetFetchResponseData.OffsetFetchResponseTopics()
-                                        .setName(topic.name())
-                                        .setPartitions(
-                                            topic.partitionIndexes().stream()
-                                                .map(
-                                                    number ->
-                                                        new OffsetFetchResponseData
-                                                                .OffsetFetchResponsePartitions()
-                                                            .setPartitionIndex(number)
-                                                            .setCommittedOffset(
-                                                                committedOffsets.getOrDefault(
-                                                                    new CommitKey(
-                                                                        group.groupId(),
-                                                                        topic.name(),
-                                                                        number),
-                                                                    -1L)))
-                                                .toList()))
-                            .toList())));
+    var response =
+        new OffsetFetchResponseData.OffsetFetchResponseGroup().setGroupId(group.groupId());
+    for (OffsetFetchRequestData.OffsetFetchRequestTopics topic : group.topics()) {
+      var result = new OffsetFetchResponseData.OffsetFetchResponseTopics().setName(topic.name());
+      for (int number : topic.partitionIndexes()) {
+        long offset =
+            committedOffsets.getOrDefault(
+                new CommitKey(group.groupId(), topic.name(), number), -1L);
+        result
+            .partitions()
+            .add(
+                new OffsetFetchResponseData.OffsetFetchResponsePartitions()
+                    .setPartitionIndex(number)
+                    .setCommittedOffset(offset));
+      }
+      response.topics().add(result);
+    }
+    return new OffsetFetchResponseData().setGroups(List.of(response));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidelog.bench.nullserver;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -10,32 +12,42 @@ import org.apache.kafka.common.requests.RequestHeader;
 
 /** Counts what a null server's clients send, to compare their request shapes. Thread-safe. */
 public final class RequestStatistics implements NullServer.ExchangeListener {
+  @GuardedBy("this")
   private long produceCount;
+
+  @GuardedBy("this")
   private long batchCount;
+
+  @GuardedBy("this")
   private long recordCount;
+
+  @GuardedBy("this")
   private long fetchCount;
+
+  @GuardedBy("this")
   private long fetchedPartitionCount;
+
+  /** Returns the batch of each partition of {@code request}. */
+  public static List<MemoryRecords> listBatches(ProduceRequestData request) {
+    return request.topicData().stream()
+        .flatMap(topic -> topic.partitionData().stream())
+        .map(partition -> (MemoryRecords) partition.records())
+        .toList();
+  }
 
   @Override
   public synchronized void onExchange(
       RequestHeader header, ApiMessage request, ApiMessage response) {
     if (request instanceof ProduceRequestData produce) {
       produceCount++;
-      produce
-          .topicData()
-          .forEach(
-              topic ->
-                  topic
-                      .partitionData()
-                      .forEach(
-                          partition -> {
-                            batchCount++;
-                            recordCount +=
-                                ((MemoryRecords) partition.records()).firstBatch().countOrNull();
-                          }));
+      for (MemoryRecords records : listBatches(produce)) {
+        batchCount++;
+        recordCount += records.firstBatch().countOrNull();
+      }
     } else if (response instanceof FetchResponseData fetch) {
       fetchCount++;
-      fetch.responses().forEach(topic -> fetchedPartitionCount += topic.partitions().size());
+      fetchedPartitionCount +=
+          fetch.responses().stream().mapToInt(topic -> topic.partitions().size()).sum();
     }
   }
 

@@ -24,7 +24,7 @@ public final class ArrivalSchedule {
     this.share = share;
     this.startTimeNs = startTimeNs;
     this.durationNs = durationNs;
-    advance();
+    drawNextArrival();
   }
 
   /** Returns false after the last record, or at the end time if the sender has fallen behind. */
@@ -36,7 +36,7 @@ public final class ArrivalSchedule {
     return startTimeNs + (long) elapsedNs / TICK_NS * TICK_NS + phaseNs;
   }
 
-  public void advance() {
+  public void drawNextArrival() {
     elapsedNs +=
         random.nextExponential()
             * 1e9

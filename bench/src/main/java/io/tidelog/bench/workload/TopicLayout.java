@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,10 @@ public final class TopicLayout {
 
   public int getPartitionCount() {
     return topicByIndex.size();
+  }
+
+  public List<Integer> listPartitionIndexes() {
+    return IntStream.range(0, getPartitionCount()).boxed().toList();
   }
 
   public TopicRange getTopic(int partitionIndex) {

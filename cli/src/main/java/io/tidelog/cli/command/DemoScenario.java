@@ -100,8 +100,7 @@ final class DemoScenario {
    */
   private Map<TopicPartition, OffsetAndMetadata> commitIdlePositions() {
     TopicLayout layout = client.describeTopics(client.listTopics(TOPIC_PREFIX));
-    List<Integer> partitionIndexes =
-        IntStream.range(0, layout.getPartitionCount()).boxed().toList();
+    List<Integer> partitionIndexes = layout.listPartitionIndexes();
     long[] endOffsets = client.listOffsets(layout, partitionIndexes, OffsetSpec.latest());
     Map<TopicPartition, OffsetAndMetadata> positions =
         partitionIndexes.stream()
