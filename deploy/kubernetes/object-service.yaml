@@ -1,4 +1,4 @@
-# The stand-in for S3. To use S3 itself, remove this file from kustomization.yaml and change object.endpoints.
+# Emulates S3. To use S3 itself, remove this file from kustomization.yaml and change object.endpoints.
 apiVersion: v1
 kind: Service
 metadata:

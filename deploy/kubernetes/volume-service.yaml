@@ -1,4 +1,4 @@
-# The stand-in for multi-attach cloud disks. It has one copy of each WAL, on its persistent volume.
+# Emulates multi-attach cloud disks. It has one copy of each WAL, on its persistent volume.
 apiVersion: v1
 kind: Service
 metadata:

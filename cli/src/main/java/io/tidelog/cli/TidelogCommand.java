@@ -84,7 +84,7 @@ public final class TidelogCommand {
 
   public static void main(String[] arguments) {
     System.getProperties().putIfAbsent(LOG_LEVEL_PROPERTY, "warn");
-    // Kafka's clients warn of every retry, which buries a command's own output during a failure.
+    // Kafka's clients warn of every retry, which obscures a command's own output during a failure.
     System.getProperties()
         .putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka.clients", "error");
     String[] effectiveArguments = arguments.length > 0 ? arguments : new String[] {"--help"};

@@ -1,6 +1,7 @@
 package io.tidelog.cli.admin;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.RpcControllerClient;
@@ -39,6 +40,8 @@ public final class ClusterAdmin implements AutoCloseable {
   private final EventLoopGroup group = Transport.createGroup("admin", 1);
   private final RpcControllerClient client;
   private final Duration callTimeout;
+
+  @GuardedBy("this")
   private ClusterView view = ClusterView.EMPTY;
 
   public ClusterAdmin(Settings settings) {
@@ -79,6 +82,11 @@ public final class ClusterAdmin implements AutoCloseable {
     return view;
   }
 
+  /** Returns the partitions that have a tail in the WAL. */
+  public List<Partition> listWalPartitions(long walEpoch) {
+    return query(new ClusterQuery.ListWalPartitions(walEpoch)).partitions();
+  }
+
   /** Starts to drain the brokers, and returns at once. */
   public void requestDrain(List<Integer> brokerIds) {
     submit(new OperatorCommand.DrainBrokers(brokerIds));
@@ -111,7 +119,7 @@ public final class ClusterAdmin implements AutoCloseable {
             requestDrain(activeIds);
           }
           int remainingCount = activeIds.size() + listIds(brokers, Broker.Phase.DRAINING).size();
-          reporter.report(
+          reporter.reportLine(
               "Draining %d of %d brokers: %s"
                   .formatted(remainingCount, brokerIds.size(), describeRemainingWork(brokers)));
           return remainingCount == 0;
@@ -138,7 +146,7 @@ public final class ClusterAdmin implements AutoCloseable {
         timeout,
         () -> {
           Optional<BrokerStatus> status = findBroker(brokerId);
-          reporter.report(
+          reporter.reportLine(
               status
                   .filter(current -> current.broker().phase() == Broker.Phase.DRAINING)
                   .map(current -> "Draining: " + describeRemainingWork(List.of(current)))

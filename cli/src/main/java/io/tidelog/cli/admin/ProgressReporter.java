@@ -3,7 +3,7 @@ package io.tidelog.cli.admin;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Passes on a line of progress when it has changed, at most once a second. */
+/** Forwards a line of progress when it has changed, at most once a second. Not thread-safe. */
 public final class ProgressReporter {
   private static final long MIN_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private final Consumer<String> listener;
@@ -14,7 +14,7 @@ public final class ProgressReporter {
     this.listener = listener;
   }
 
-  public void report(String line) {
+  public void reportLine(String line) {
     long nowNs = System.nanoTime();
     if (!line.equals(lastLine) && nowNs - lastTimeNs >= MIN_INTERVAL_NS) {
       lastLine = line;

@@ -1,9 +1,12 @@
 package io.tidelog.cli.admin;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Formats values for a terminal. */
 public final class TextFormats {
@@ -18,6 +21,11 @@ public final class TextFormats {
     int exponent = (63 - Long.numberOfLeadingZeros(sizeBytes)) / 10;
     return String.format(
         Locale.ROOT, "%.1f %s", sizeBytes / Math.pow(1024, exponent), BYTE_UNITS.get(exponent - 1));
+  }
+
+  /** Returns a row for {@link #formatTable}, with a dash for each null value. */
+  public static List<String> formatRow(@Nullable Object... values) {
+    return Arrays.stream(values).map(value -> Objects.toString(value, "-")).toList();
   }
 
   /** Aligns {@code rows}, which have equal lengths, in columns. */

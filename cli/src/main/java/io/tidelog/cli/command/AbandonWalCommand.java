@@ -13,7 +13,6 @@ import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.Transport;
@@ -77,7 +76,7 @@ public final class AbandonWalCommand implements Runnable {
           "every partition of WAL " + wal.walEpoch() + " has a new owner",
           timeoutOption.getTimeout(),
           () ->
-              listPartitions(admin, wal.walEpoch()).stream()
+              admin.listWalPartitions(wal.walEpoch()).stream()
                   .noneMatch(partition -> partition.walEpoch() == wal.walEpoch()));
       System.out.println("Abandoned WAL " + wal.walEpoch() + ". Its partitions are writable.");
     }
@@ -112,12 +111,8 @@ public final class AbandonWalCommand implements Runnable {
                             candidates.stream().map(status -> status.wal().walEpoch()).toList())));
   }
 
-  private static List<Partition> listPartitions(ClusterAdmin admin, long walEpoch) {
-    return admin.query(new ClusterQuery.ListWalPartitions(walEpoch)).partitions();
-  }
-
   private static void printLostOffsets(ClusterAdmin admin, long walEpoch) {
-    List<Partition> partitions = listPartitions(admin, walEpoch);
+    List<Partition> partitions = admin.listWalPartitions(walEpoch);
     ClusterView view = admin.fetchView();
     for (Partition partition : partitions) {
       Topic topic = view.findTopic(partition.partitionId());

@@ -2,6 +2,7 @@ package io.tidelog.cli.command;
 
 import io.tidelog.cli.http.HttpSettings;
 import io.tidelog.cli.local.LocalCluster;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +21,7 @@ public final class ConsoleCommand implements Runnable {
     System.out.println(
         cluster.getConsoleUrl()
             + "#token="
-            + java.net.URLEncoder.encode(
+            + URLEncoder.encode(
                 cluster.getClientSettings().get(HttpSettings.OPERATOR_TOKEN),
                 StandardCharsets.UTF_8));
   }

@@ -4,6 +4,7 @@ import io.tidelog.cli.config.SettingsOptions;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.ClusterDirectory;
 import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.PortLayout;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,8 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,7 +30,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int BROKER_COUNT = 3;
   private static final int CONTROLLER_COUNT = 3;
   private static final int FIRST_PORT = 21_000;
-  private static final int PORT_RANGE_SIZE = 1000;
+
   private static final int LAST_PORT = 31_000;
 
   @Option(
@@ -75,18 +76,17 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private LocalCluster createCluster(Path directory, Map<String, String> settings) {
-    for (int basePort = Objects.requireNonNullElse(port, FIRST_PORT);
-        ;
-        basePort += PORT_RANGE_SIZE) {
-      try {
-        return LocalCluster.create(
-            directory, ClusterDefinition.of(basePort, BROKER_COUNT, CONTROLLER_COUNT, settings));
-      } catch (ConfigurationException portInUse) {
-        if (port != null || basePort == LAST_PORT) {
-          throw portInUse;
-        }
-      }
-    }
+    IntStream basePorts =
+        port == null
+            ? IntStream.iterate(
+                FIRST_PORT,
+                basePort -> basePort <= LAST_PORT,
+                basePort -> basePort + PortLayout.PORT_COUNT)
+            : IntStream.of(port);
+    return LocalCluster.createOnFreePorts(
+        directory,
+        basePorts.mapToObj(
+            basePort -> ClusterDefinition.of(basePort, BROKER_COUNT, CONTROLLER_COUNT, settings)));
   }
 
   private void removeCluster(LocalCluster cluster) {

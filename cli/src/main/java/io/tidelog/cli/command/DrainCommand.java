@@ -2,6 +2,7 @@ package io.tidelog.cli.command;
 
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.local.LocalCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -21,14 +22,15 @@ public final class DrainCommand implements Runnable {
 
   @Override
   public void run() {
+    Duration timeout = timeoutOption.getTimeout();
     LocalCluster cluster = target.findLocalCluster();
     if (cluster != null) {
-      cluster.drain(brokerIds, timeoutOption.getTimeout());
+      cluster.drain(brokerIds, timeout);
     } else {
       try (var admin = new ClusterAdmin(target.loadSettings())) {
         // Fails for an unknown id.
         admin.requestDrain(brokerIds);
-        admin.drainBrokers(brokerIds, timeoutOption.getTimeout(), System.err::println, () -> {});
+        admin.drainBrokers(brokerIds, timeout, System.err::println, () -> {});
       }
     }
     System.out.println("Drained brokers " + brokerIds + ".");

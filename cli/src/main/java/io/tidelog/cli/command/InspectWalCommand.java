@@ -3,22 +3,23 @@ package io.tidelog.cli.command;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.TextFormats;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.RemoteVolumeHost;
 import io.tidelog.cloud.volume.RemoteVolumeManager;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.Transport;
 import io.tidelog.storage.log.TailKey;
 import io.tidelog.storage.log.WalInspection;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
@@ -69,9 +70,9 @@ public final class InspectWalCommand implements Runnable {
   }
 
   private static Set<TailKey> listCurrentTails(ClusterAdmin admin, Wal wal) {
-    return admin.query(new ClusterQuery.ListWalPartitions(wal.walEpoch())).partitions().stream()
+    return admin.listWalPartitions(wal.walEpoch()).stream()
         .flatMap(
-            (Partition partition) ->
+            partition ->
                 partition.tails().stream()
                     .filter(tail -> tail.walEpoch() == wal.walEpoch())
                     .map(tail -> new TailKey(partition.partitionId(), tail.leaderEpoch())))
@@ -118,21 +119,22 @@ public final class InspectWalCommand implements Runnable {
     System.out.printf(
         "Data is at positions %d to %d. Recovery reads %d bytes of state.%n%n",
         inspection.startPosition(), inspection.endPosition(), inspection.stateReadBytes());
-    String format = "%-40s %12s %14s %14s %12s %10s%n";
-    System.out.printf(
-        format, "PARTITION", "LEADER EPOCH", "START OFFSET", "END OFFSET", "BYTES", "PRODUCERS");
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        List.of("PARTITION", "LEADER EPOCH", "START OFFSET", "END OFFSET", "BYTES", "PRODUCERS"));
     inspection.tails().stream()
         .sorted(Comparator.comparingLong(tail -> tail.key().partitionId()))
-        .forEach(
+        .map(
             tail ->
-                System.out.printf(
-                    format,
+                TextFormats.formatRow(
                     formatPartition(view, tail.key().partitionId()),
                     tail.key().leaderEpoch(),
                     tail.startOffset(),
                     tail.endOffset(),
                     tail.sizeBytes(),
-                    tail.producerCount()));
+                    tail.producerCount()))
+        .forEach(rows::add);
+    System.out.print(TextFormats.formatTable(rows));
     if (verify) {
       inspection.verifyFrames(volume, wal, ForkJoinPool.commonPool()).join();
       System.out.printf("%nEvery frame is valid.%n");

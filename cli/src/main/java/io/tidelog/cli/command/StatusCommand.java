@@ -12,7 +12,6 @@ import io.tidelog.emulator.object.ObjectUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -40,8 +39,8 @@ public final class StatusCommand implements Callable<Integer> {
     LocalCluster cluster = target.findLocalCluster();
     StatusReport report =
         cluster != null
-            ? StatusCollector.collectLocal(cluster)
-            : StatusCollector.collectRemote(
+            ? StatusCollector.collectLocalStatus(cluster)
+            : StatusCollector.collectRemoteStatus(
                 target.loadSettings(), target.hasSetting(ObjectStoreSettings.ENDPOINTS));
     if (json) {
       System.out.println(
@@ -89,15 +88,15 @@ public final class StatusCommand implements Callable<Integer> {
     rows.add(List.of("ROLE", "ID", "PID", "STATE", "ADDRESS", "PARTITIONS", "UNUPLOADED"));
     for (StatusReport.NodeStatus node : report.nodes()) {
       rows.add(
-          List.of(
+          TextFormats.formatRow(
               node.role(),
-              String.valueOf(node.id()),
-              Objects.toString(node.pid(), "-"),
-              node.state().toString(),
+              node.id(),
+              node.pid(),
+              node.state(),
               node.address(),
-              Objects.toString(node.partitionCount(), "-"),
+              node.partitionCount(),
               node.unuploadedBytes() == null
-                  ? "-"
+                  ? null
                   : TextFormats.formatBytes(node.unuploadedBytes())));
     }
     System.out.print("\n" + TextFormats.formatTable(rows));

@@ -70,7 +70,8 @@ public final class SettingsOptions {
               name.substring(ENVIRONMENT_PREFIX.length())
                   .toLowerCase(Locale.ROOT)
                   .replace('_', '.');
-          // Orchestrators define other variables with this prefix, so only a near miss is an error.
+          // Orchestrators define other variables with this prefix, so only a misspelled key is an
+          // error.
           if (SettingsCatalog.suggestKey(key).isPresent()) {
             SettingsCatalog.validateEntry(key, value, "Environment variable " + name);
             entries.put(key, value);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the topics' sizes and rates, and the groups' lag, from the brokers' offsets, on request.
+ * Thread-safe: every entry point holds the monitor.
  */
 final class OffsetSampler {
   private static final long MIN_INTERVAL_MS = 2000;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Samples the brokers on request, and keeps the last five minutes. Nothing runs while no page is
- * open.
+ * open. Thread-safe: its only entry point holds the monitor.
  */
 final class OverviewSampler {
   /** Slightly below the page's polling interval. More pages share samples and add no load. */

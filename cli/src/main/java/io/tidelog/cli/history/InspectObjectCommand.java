@@ -17,7 +17,6 @@ import io.tidelog.storage.history.inspect.ObjectInspection;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -103,16 +102,14 @@ final class InspectObjectCommand implements Runnable {
   }
 
   private static List<String> formatRow(long partitionId, IndexEntry entry) {
-    return Stream.<Object>of(
-            partitionId,
-            PartitionIds.getTopicNumber(partitionId),
-            PartitionIds.getPartitionIndex(partitionId),
-            entry.startOffset(),
-            entry.endOffset(),
-            entry.location().position(),
-            entry.location().getPayloadSizeBytes(),
-            Instant.ofEpochMilli(entry.maxTimestamp()))
-        .map(String::valueOf)
-        .toList();
+    return TextFormats.formatRow(
+        partitionId,
+        PartitionIds.getTopicNumber(partitionId),
+        PartitionIds.getPartitionIndex(partitionId),
+        entry.startOffset(),
+        entry.endOffset(),
+        entry.location().position(),
+        entry.location().getPayloadSizeBytes(),
+        Instant.ofEpochMilli(entry.maxTimestamp()));
   }
 }

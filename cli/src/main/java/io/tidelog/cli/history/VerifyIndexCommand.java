@@ -60,24 +60,20 @@ final class VerifyIndexCommand implements Runnable {
     System.out.print(
         TextFormats.formatTable(
             List.of(
-                List.of("Partitions:", String.valueOf(report.partitionCount())),
+                TextFormats.formatRow("Partitions:", report.partitionCount()),
                 List.of(
                     "Extents:",
-                    report.extentCount()
-                        + " ("
-                        + TextFormats.formatBytes(report.dataBytes())
-                        + ")"),
+                    "%d (%s)"
+                        .formatted(
+                            report.extentCount(), TextFormats.formatBytes(report.dataBytes()))),
                 List.of(
                     "Objects:",
-                    report.objectCount()
-                        + " ("
-                        + TextFormats.formatBytes(report.storedBytes())
-                        + ")"),
-                List.of(
-                    "Awaiting commit or deletion:",
-                    String.valueOf(report.unreferencedObjectCount())),
-                List.of(
-                    "Deleted during the check:", String.valueOf(report.replacedObjectCount())))));
+                    "%d (%s)"
+                        .formatted(
+                            report.objectCount(), TextFormats.formatBytes(report.storedBytes()))),
+                TextFormats.formatRow(
+                    "Awaiting commit or deletion:", report.unreferencedObjectCount()),
+                TextFormats.formatRow("Deleted during the check:", report.replacedObjectCount()))));
     HistoryCommands.reportProblems(report.problems(), report.problemCount());
   }
 }

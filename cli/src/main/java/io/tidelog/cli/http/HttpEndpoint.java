@@ -61,7 +61,7 @@ public final class HttpEndpoint implements AutoCloseable {
         });
   }
 
-  public void start(PrometheusRegistry registry, BooleanSupplier isReady) {
+  public void startServer(PrometheusRegistry registry, BooleanSupplier isReady) {
     var metricsHandler = new MetricsHandler(registry);
     addHandler(
         METRICS_PATH,

@@ -2,6 +2,7 @@ package io.tidelog.cli.local;
 
 import io.tidelog.cli.config.Role;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.controller.supervisor.SupervisorSettings;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -43,13 +44,8 @@ public record AutoscaleRange(int minBrokerCount, int maxBrokerCount) {
     if (requestedCount != null
         && (requestedCount < minBrokerCount || requestedCount > maxBrokerCount)) {
       throw new ConfigurationException(
-          "--brokers "
-              + requestedCount
-              + " is outside --autoscale "
-              + minBrokerCount
-              + ":"
-              + maxBrokerCount
-              + ".");
+          "--brokers %d is outside --autoscale %d:%d."
+              .formatted(requestedCount, minBrokerCount, maxBrokerCount));
     }
     return Objects.requireNonNullElse(requestedCount, minBrokerCount);
   }
@@ -57,9 +53,9 @@ public record AutoscaleRange(int minBrokerCount, int maxBrokerCount) {
   /** Returns the settings that give these limits to the controller. */
   public Map<String, String> toSettings() {
     return Map.of(
-        "autoscale.min.brokers",
+        SupervisorSettings.AUTOSCALE_MIN_BROKERS.key(),
         String.valueOf(minBrokerCount),
-        "autoscale.max.brokers",
+        SupervisorSettings.AUTOSCALE_MAX_BROKERS.key(),
         String.valueOf(maxBrokerCount));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidelog.cli.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +49,19 @@ public final class LocalCluster {
         new NodeConfigurator(directory, definition), definition.listNodes(), true);
     directory.createDefinition(definition);
     return open(path);
+  }
+
+  /** Creates the first of {@code definitions} whose ports are free, or throws for the last one. */
+  public static LocalCluster createOnFreePorts(Path path, Stream<ClusterDefinition> definitions) {
+    for (Iterator<ClusterDefinition> candidates = definitions.iterator(); ; ) {
+      try {
+        return create(path, candidates.next());
+      } catch (ConfigurationException e) {
+        if (!candidates.hasNext()) {
+          throw e;
+        }
+      }
+    }
   }
 
   public static LocalCluster open(Path path) {
@@ -82,11 +98,11 @@ public final class LocalCluster {
   }
 
   public List<LocalNode> getNodes() {
-    return toNodes(getDefinition().listNodes());
+    return openNodes(getDefinition().listNodes());
   }
 
   public List<LocalNode> getNodes(Role role) {
-    return toNodes(getDefinition().listNodes(role));
+    return openNodes(getDefinition().listNodes(role));
   }
 
   public LocalNode getNode(Role role, int id) {
@@ -94,15 +110,8 @@ public final class LocalCluster {
     var node = new NodeId(role, id);
     if (!nodes.contains(node)) {
       throw new ConfigurationException(
-          "The cluster has no "
-              + role
-              + " "
-              + id
-              + ". The ids of its "
-              + role
-              + "s are "
-              + nodes.stream().map(NodeId::id).toList()
-              + ".");
+          "The cluster has no %s %d. The ids of its %ss are %s."
+              .formatted(role, id, role, nodes.stream().map(NodeId::id).toList()));
     }
     return new LocalNode(directory, node);
   }
@@ -158,7 +167,7 @@ public final class LocalCluster {
    */
   public void stop() {
     directory.setStopped(true);
-    List<LocalNode> nodes = toNodes(directory.listLaunchedNodes());
+    List<LocalNode> nodes = openNodes(directory.listLaunchedNodes());
     for (LocalNode node : nodes) {
       if (node.getId().role() == Role.BROKER) {
         node.requestKill();
@@ -166,8 +175,7 @@ public final class LocalCluster {
         node.requestTermination();
       }
     }
-    Polling.pollUntil(TERMINATION_TIMEOUT, () -> nodes.stream().noneMatch(LocalNode::isRunning));
-    nodes.forEach(LocalNode::kill);
+    killAfterTimeout(nodes);
   }
 
   /** Restarts a node, or starts it if it is not running. A drained broker joins the fleet again. */
@@ -192,13 +200,11 @@ public final class LocalCluster {
   public void scale(int brokerCount, Duration drainTimeout) {
     ClusterDefinition.validateNodeCount(Role.BROKER, brokerCount);
     directory.requireStarted();
+    Map<Boolean, List<LocalNode>> nodesByRunning =
+        getNodes(Role.BROKER).stream().collect(Collectors.partitioningBy(LocalNode::isRunning));
     List<Integer> currentIds =
-        getNodes(Role.BROKER).stream()
-            .collect(Collectors.partitioningBy(LocalNode::isRunning))
-            .entrySet()
-            .stream()
-            .sorted(Map.Entry.<Boolean, List<LocalNode>>comparingByKey().reversed())
-            .flatMap(group -> group.getValue().stream())
+        Stream.of(true, false)
+            .flatMap(running -> requireNonNull(nodesByRunning.get(running)).stream())
             .map(node -> node.getId().id())
             .toList();
     List<Integer> targetIds =
@@ -231,21 +237,25 @@ public final class LocalCluster {
       admin.drainBrokers(brokerIds, timeout, progress, directory::requireStarted);
     }
     // A drained broker holds nothing and exits by itself, unless it is paused or cut off.
+    killAfterTimeout(nodes);
+    directory.updateDefinition(definition -> definition.withoutBrokers(brokerIds));
+  }
+
+  private static void killAfterTimeout(List<LocalNode> nodes) {
     Polling.pollUntil(TERMINATION_TIMEOUT, () -> nodes.stream().noneMatch(LocalNode::isRunning));
     nodes.forEach(LocalNode::kill);
-    directory.updateDefinition(definition -> definition.withoutBrokers(brokerIds));
   }
 
   private void startNodes(List<NodeId> ids) {
     List<NodeId> stoppedIds =
-        toNodes(ids).stream().filter(node -> !node.isRunning()).map(LocalNode::getId).toList();
+        openNodes(ids).stream().filter(node -> !node.isRunning()).map(LocalNode::getId).toList();
     PortCheck.requireFreePorts(
         new NodeConfigurator(directory, getDefinition()),
         stoppedIds,
         getNodes(Role.BROKER).stream().noneMatch(LocalNode::isRunning));
-    toNodes(stoppedIds).forEach(LocalNode::start);
+    openNodes(stoppedIds).forEach(LocalNode::start);
     Set<NodeId> launchedIds = new HashSet<>(stoppedIds);
-    List<LocalNode> pendingNodes = new ArrayList<>(toNodes(ids));
+    List<LocalNode> pendingNodes = new ArrayList<>(openNodes(ids));
     var reporter = new ProgressReporter(progress);
     boolean isReady =
         Polling.pollUntil(
@@ -259,23 +269,21 @@ public final class LocalCluster {
                 node.requireRunning();
               }
               pendingNodes.removeIf(LocalNode::isReady);
-              reporter.report(
+              reporter.reportLine(
                   ids.size() - pendingNodes.size() + " of " + ids.size() + " nodes are ready");
               return pendingNodes.isEmpty();
             });
     if (!isReady) {
       throw new OperationException(
-          "Nodes "
-              + pendingNodes
-              + " are not ready after "
-              + LocalNode.READY_TIMEOUT.toSeconds()
-              + " s. See "
-              + pendingNodes.getFirst().getLogFile()
-              + ".");
+          "Nodes %s are not ready after %d s. See %s."
+              .formatted(
+                  pendingNodes,
+                  LocalNode.READY_TIMEOUT.toSeconds(),
+                  pendingNodes.getFirst().getLogFile()));
     }
   }
 
-  private List<LocalNode> toNodes(List<NodeId> ids) {
+  private List<LocalNode> openNodes(List<NodeId> ids) {
     return ids.stream().map(id -> new LocalNode(directory, id)).toList();
   }
 }

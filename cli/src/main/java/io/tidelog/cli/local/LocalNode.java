@@ -3,37 +3,26 @@ package io.tidelog.cli.local;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.ProcessSettings;
-import io.tidelog.cli.config.SettingsOptions;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.cli.http.NodeHttpClient;
-import io.tidelog.cli.node.JvmOptions;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
-import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a local cluster. It keeps no state in memory, so any thread or process may use it.
  */
 public final class LocalNode {
-  /**
-   * Generous, because many JVMs may start at once on few cores. A node that exits fails at once.
-   */
+  /** Many JVMs may start at once on few cores. A node that exits fails at once. */
   static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
@@ -102,7 +91,8 @@ public final class LocalNode {
         () -> {
           clusterDirectory.requireStarted();
           if (!isRunning()) {
-            launchProcess();
+            pidFile.recordProcess(
+                NodeLauncher.launchProcess(id.role(), getEntries(), directory, getLogFile()));
           }
         });
   }
@@ -171,50 +161,13 @@ public final class LocalNode {
     }
   }
 
-  private NodeHttpClient createHttpClient() {
+  public NodeHttpClient createHttpClient() {
     return new NodeHttpClient(getSettings(), getAddress(ProcessSettings.HTTP_PORT));
   }
 
   private Map<String, String> getEntries() {
     return new NodeConfigurator(clusterDirectory, clusterDirectory.readDefinition())
         .getNodeEntries(id);
-  }
-
-  private void launchProcess() throws IOException {
-    Map<String, String> entries = getEntries();
-    var settings = new Settings(entries);
-    var properties = new Properties();
-    properties.putAll(entries);
-    var text = new StringWriter();
-    properties.store(
-        text, "Written at each start from cluster.json. Change settings with `tidelog up --set`.");
-    Path settingsFile = Files.createDirectories(directory).resolve("node.properties");
-    ClusterDirectory.writePrivateFile(settingsFile, text.toString());
-
-    // A session of its own keeps the terminal's SIGINT and SIGHUP from the node.
-    List<String> command = new ArrayList<>(List.of("setsid"));
-    command.addAll(settings.get(ProcessSettings.LAUNCH_PREFIX));
-    command.addAll(
-        JavaCommand.create(
-            JvmOptions.forNode(id.role(), settings),
-            id.role().toString(),
-            "--config",
-            settingsFile.toString()));
-    var builder =
-        new ProcessBuilder(command)
-            .directory(directory.toFile())
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
-    builder
-        .environment()
-        .keySet()
-        .removeIf(name -> name.startsWith(SettingsOptions.ENVIRONMENT_PREFIX));
-    // By default glibc keeps up to eight arenas per core, each with its own freed memory.
-    builder.environment().put("MALLOC_ARENA_MAX", "2");
-    // Huge pages spare the hot cache a TLB miss for every few batches.
-    builder.environment().put("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
-    pidFile.recordProcess(builder.start().pid());
   }
 
   private void waitUntilExited(Duration timeout) {

@@ -1,9 +1,14 @@
 package io.tidelog.cli.local;
 
+import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.controller.client.ControllerClientSettings;
+import io.tidelog.controller.supervisor.SupervisorSettings;
+import io.tidelog.emulator.object.ObjectServiceSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,11 +23,15 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
   Map<String, String> getClientEntries() {
     var ports = new PortLayout(definition.basePort());
     Map<String, String> entries = new TreeMap<>();
-    entries.put("controller.addresses", joinAddresses(Role.CONTROLLER, "", ports::getRpcPort));
     entries.put(
-        "volume.service.addresses", joinAddresses(Role.VOLUME_SERVICE, "", ports::getRpcPort));
+        ControllerClientSettings.CONTROLLER_ADDRESSES.key(),
+        joinAddresses(Role.CONTROLLER, "", ports::getRpcPort));
     entries.put(
-        "object.endpoints", joinAddresses(Role.OBJECT_SERVICE, "http://", ports::getProtocolPort));
+        VolumeSettings.SERVICE_ADDRESSES.key(),
+        joinAddresses(Role.VOLUME_SERVICE, "", ports::getRpcPort));
+    entries.put(
+        ObjectStoreSettings.ENDPOINTS.key(),
+        joinAddresses(Role.OBJECT_SERVICE, "http://", ports::getProtocolPort));
     definition
         .settings()
         .forEach(
@@ -46,10 +55,13 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
           directory.getNodeDirectory(node).resolve("data").toString());
     }
     if (node.role() == Role.CONTROLLER
-        && !definition.settings().getOrDefault("autoscale.max.brokers", "0").equals("0")) {
+        && !definition
+            .settings()
+            .getOrDefault(SupervisorSettings.AUTOSCALE_MAX_BROKERS.key(), "0")
+            .equals("0")) {
       // The provisioner inherits the controller's working directory, nodes/ROLE-ID.
       entries.put(
-          "autoscale.provisioner.command",
+          SupervisorSettings.PROVISIONER_COMMAND.key(),
           String.join(
               ",", JavaCommand.create(JavaCommand.SHORT_RUN_OPTIONS, "scale", "--dir", "../..")));
     }
@@ -75,11 +87,12 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
             switch (node.role()) {
               case BROKER ->
                   Map.of(
-                      "kafka.port",
+                      ListenerSettings.KAFKA_PORT.key(),
                       ports.getProtocolPort(node),
-                      "kafka.bootstrap.port",
+                      ListenerSettings.BOOTSTRAP_PORT.key(),
                       ports.basePort());
-              case OBJECT_SERVICE -> Map.of("object.port", ports.getProtocolPort(node));
+              case OBJECT_SERVICE ->
+                  Map.of(ObjectServiceSettings.PORT.key(), ports.getProtocolPort(node));
               case CONTROLLER, VOLUME_SERVICE -> Map.<String, Integer>of();
             });
     portByKey.put(NodeSettings.RPC_PORT.key(), ports.getRpcPort(node));

@@ -1,7 +1,7 @@
 package io.tidelog.cli.local;
 
+import io.tidelog.bench.OptionChecks;
 import io.tidelog.cli.config.Role;
-import io.tidelog.common.settings.ConfigurationException;
 
 /// The ports of a local cluster, as offsets from its base port. A node has four consecutive ports.
 ///
@@ -15,11 +15,7 @@ public record PortLayout(int basePort) {
   private static final int PORTS_PER_NODE = 4;
 
   public PortLayout {
-    int maxBasePort = 65536 - PORT_COUNT;
-    if (basePort < 1 || basePort > maxBasePort) {
-      throw new ConfigurationException(
-          "Invalid --port " + basePort + ": expected 1 to " + maxBasePort + ".");
-    }
+    OptionChecks.checkRange("--port", basePort, 1, 65536 - PORT_COUNT);
   }
 
   /** Returns how many nodes of {@code role} a local cluster can have. */

@@ -24,7 +24,7 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
-  public static List<String> forNode(Role role, Settings settings) {
+  public static List<String> listOptions(Role role, Settings settings) {
     List<String> options = new ArrayList<>(StartupCache.SHARED_OPTIONS);
     options.addAll(
         role == Role.BROKER

@@ -28,7 +28,7 @@ public final class NodeCommand implements Runnable {
   public void run() {
     Settings settings = settingsOptions.loadSettings();
     if (printJvmOptions) {
-      JvmOptions.forNode(role, settings).forEach(System.out::println);
+      JvmOptions.listOptions(role, settings).forEach(System.out::println);
       return;
     }
     System.setProperty(TidelogCommand.LOG_LEVEL_PROPERTY, settings.get(ProcessSettings.LOG_LEVEL));

@@ -39,18 +39,18 @@ final class NodeProcess {
 
   /** Returns once the node has retired. The node is closed when the JVM shuts down. */
   void runUntilRetired() {
-    Node node = start();
+    Node node = startNode();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
     node.getRetirement().join();
     LOGGER.info("Retired {} {}", role, settings.get(NodeSettings.NODE_ID));
   }
 
   /** Starts the node and its HTTP endpoints. */
-  Node start() {
+  Node startNode() {
     int nodeId = settings.get(NodeSettings.NODE_ID);
     var registry = new PrometheusRegistry();
     var endpoint = new HttpEndpoint(settings);
-    Node node = startNode(registry);
+    Node node = startRole(registry);
     ProcessMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
     JvmBufferPoolMetrics.builder().register(registry);
@@ -58,7 +58,7 @@ final class NodeProcess {
     if (role == Role.CONTROLLER) {
       endpoint.addHandler("/", new LazyConsole(settings));
     }
-    endpoint.start(registry, node::isReady);
+    endpoint.startServer(registry, node::isReady);
     LOGGER.info(
         "Started {} {}: pid={}, http.port={}",
         role,
@@ -68,7 +68,7 @@ final class NodeProcess {
     return node;
   }
 
-  private Node startNode(PrometheusRegistry registry) {
+  private Node startRole(PrometheusRegistry registry) {
     return switch (role) {
       case BROKER -> BrokerNode.start(settings, registry);
       case CONTROLLER -> ControllerNode.start(settings, registry);

@@ -1,16 +1,15 @@
 package io.tidelog.cli.node;
 
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.status.StatusCollector;
-import io.tidelog.common.settings.ConfigurationException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Loads the classes that each role needs to become ready, by running all roles in this JVM. */
 final class TrainingRun {
@@ -33,29 +32,24 @@ final class TrainingRun {
   static void runCluster(Path directory) {
     LocalCluster cluster = createCluster(directory);
     for (LocalNode node : cluster.getNodes()) {
-      var _ = new NodeProcess(node.getId().role(), node.getSettings()).start();
+      var _ = new NodeProcess(node.getId().role(), node.getSettings()).startNode();
     }
     for (LocalNode node : cluster.getNodes()) {
-      var client =
-          new NodeHttpClient(node.getSettings(), node.getAddress(ProcessSettings.HTTP_PORT));
+      NodeHttpClient client = node.createHttpClient();
       Polling.waitUntil(
           node + " is ready", TIMEOUT, () -> client.checkHealth() == NodeHttpClient.Health.READY);
     }
-    var _ = StatusCollector.collectRemote(cluster.getClientSettings(), true);
+    var _ = StatusCollector.collectRemoteStatus(cluster.getClientSettings(), true);
   }
 
   private static LocalCluster createCluster(Path directory) {
-    for (int basePort = FIRST_BASE_PORT; ; basePort -= BASE_PORT_STEP) {
-      try {
-        return LocalCluster.create(
-            directory,
-            ClusterDefinition.of(basePort, 1, 3, SETTINGS)
-                .withSettings(Map.of("volume.lock.directory", directory.toString())));
-      } catch (ConfigurationException portInUse) {
-        if (basePort <= LAST_BASE_PORT) {
-          throw portInUse;
-        }
-      }
-    }
+    return LocalCluster.createOnFreePorts(
+        directory,
+        IntStream.iterate(
+                FIRST_BASE_PORT, port -> port >= LAST_BASE_PORT, port -> port - BASE_PORT_STEP)
+            .mapToObj(
+                port ->
+                    ClusterDefinition.of(port, 1, 3, SETTINGS)
+                        .withSettings(Map.of("volume.lock.directory", directory.toString()))));
   }
 }

@@ -13,6 +13,7 @@ import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.storage.history.AsyncLoops;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -72,8 +73,9 @@ final class RestoreCommand implements Runnable {
         writeDirectory(dataDirectory, state);
       }
     } catch (CompletionException | IOException e) {
-      Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
-      throw new OperationException("Cannot read the backup: " + cause.getMessage());
+
+      throw new OperationException(
+          "Cannot read the backup: " + AsyncLoops.unwrapFailure(e).getMessage());
     }
   }
 

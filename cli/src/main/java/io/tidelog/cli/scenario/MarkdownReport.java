@@ -5,6 +5,7 @@ import static io.tidelog.cli.scenario.ClusterSampler.CPU_SECONDS;
 import static io.tidelog.cli.scenario.ClusterSampler.FETCH_RESPONSES;
 import static io.tidelog.cli.scenario.ClusterSampler.PRODUCED_BYTES;
 import static io.tidelog.cli.scenario.ClusterSampler.PRODUCE_REQUESTS;
+import static io.tidelog.cli.scenario.RunResults.findMax;
 
 import com.google.errorprone.annotations.FormatMethod;
 import io.tidelog.bench.BenchResult;
@@ -20,7 +21,6 @@ import java.util.stream.Collectors;
 
 /** Summarizes a run as Markdown tables with one row per phase. */
 final class MarkdownReport {
-  static final List<Part> WRITING_PARTS = List.of(Part.LIGHT, Part.JAVA, Part.LIBRDKAFKA);
 
   private final RunResults run;
   private final StringBuilder text = new StringBuilder();
@@ -58,7 +58,7 @@ final class MarkdownReport {
       List<Sample> samples = run.listClusterSamples(interval);
       if (samples.size() > 1) {
         double inMbPerSecond =
-            run.computeRate(WRITING_PARTS, interval, BenchResult.Sample::inMbPerSecond);
+            run.computeRate(Part.listWriters(), interval, BenchResult.Sample::inMbPerSecond);
         double cores = computeCounterRate(samples, CPU_SECONDS);
         int leaderId = samples.getLast().leaderId();
         appendLine(
@@ -66,7 +66,7 @@ final class MarkdownReport {
             phase.getTitle(),
             samples.getLast().brokerCount(),
             inMbPerSecond,
-            run.computeRate(WRITING_PARTS, interval, BenchResult.Sample::outMbPerSecond),
+            run.computeRate(Part.listWriters(), interval, BenchResult.Sample::outMbPerSecond),
             run.computeRate(List.of(Part.REPLAY), interval, BenchResult.Sample::outMbPerSecond),
             computeCounterRate(samples, PRODUCE_REQUESTS),
             computeCounterRate(samples, FETCH_RESPONSES),
@@ -83,7 +83,7 @@ final class MarkdownReport {
   }
 
   private void appendLatencies() {
-    for (Part part : WRITING_PARTS) {
+    for (Part part : Part.listWriters()) {
       appendHeader(
           "Phase, " + part + " clients",
           "Round trip p50 / p99 ms",
@@ -182,7 +182,7 @@ final class MarkdownReport {
 
   private void appendVerification() {
     appendHeader("Part", "Processes", "Acknowledged records", "Delivered records");
-    for (Part part : RunResults.LOAD_PARTS) {
+    for (Part part : Part.listLoads()) {
       List<BenchResult> results = run.getResults(part);
       appendLine(
           "| %s | %d | %,d | %,d |",
@@ -212,10 +212,6 @@ final class MarkdownReport {
     return (getValue.applyAsDouble(samples.getLast()) - getValue.applyAsDouble(samples.getFirst()))
         * 1e3
         / (samples.getLast().wallTimeMs() - samples.getFirst().wallTimeMs());
-  }
-
-  static <T> double findMax(List<T> values, ToDoubleFunction<T> getValue) {
-    return values.stream().mapToDouble(getValue).max().orElse(0);
   }
 
   private static double getQuantile(double[] sortedValues, double quantile) {

@@ -80,7 +80,7 @@ final class Operator {
     }
   }
 
-  private List<Step> listSteps(IntSupplier leaderId) {
+  private List<Step> listSteps(IntSupplier leaderIdSupplier) {
     int failingId = plan.getFailingBrokerId();
     int frozenId = plan.getFrozenBrokerId();
     List<Integer> drainingIds = plan.listDrainingBrokerIds();
@@ -122,7 +122,7 @@ final class Operator {
             createMachineStep(
                 Phase.CONTROLLER_LOSS.getStartSecond(),
                 "kill the controller leader",
-                cluster -> cluster.getNode(Role.CONTROLLER, leaderId.getAsInt()).kill()),
+                cluster -> cluster.getNode(Role.CONTROLLER, leaderIdSupplier.getAsInt()).kill()),
             createDrainStep(Plan.SHRINK_SECOND, remainingIds))
         .sorted(Comparator.comparingInt(Step::second))
         .toList();

@@ -1,5 +1,6 @@
 package io.tidelog.cli.scenario;
 
+import java.util.List;
 import java.util.Locale;
 
 /** The jobs of the scenario, which may run on different machines. */
@@ -14,6 +15,16 @@ public enum Part {
   REPLAY,
   JAVA,
   LIBRDKAFKA;
+
+  /** Returns the parts that produce records. */
+  static List<Part> listWriters() {
+    return List.of(LIGHT, JAVA, LIBRDKAFKA);
+  }
+
+  /** Returns the parts that run the load generator. */
+  static List<Part> listLoads() {
+    return List.of(JAVA, LIBRDKAFKA, LIGHT, REPLAY);
+  }
 
   @Override
   public String toString() {

@@ -27,7 +27,7 @@ final class ReportCommand implements Callable<Integer> {
 
   /** Returns the exit code. */
   static int printReport(ResultFiles files) {
-    RunResults run = RunResults.readFrom(files);
+    RunResults run = RunResults.readResults(files);
     System.out.print(MarkdownReport.formatReport(run));
     Path plotFile = files.directory().resolve("timeline.svg");
     try {

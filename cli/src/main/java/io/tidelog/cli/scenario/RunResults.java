@@ -10,7 +10,6 @@ import java.util.function.ToDoubleFunction;
 
 /** The results of all parts of a run, selected by wall-clock time. */
 record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) {
-  static final List<Part> LOAD_PARTS = List.of(Part.JAVA, Part.LIBRDKAFKA, Part.LIGHT, Part.REPLAY);
 
   /** The times after {@code startMs}, up to and including {@code endMs}. */
   record Interval(long startMs, long endMs) {
@@ -23,7 +22,7 @@ record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) 
     }
   }
 
-  static RunResults readFrom(ResultFiles files) {
+  static RunResults readResults(ResultFiles files) {
     List<ClusterRecording> recordings = files.readResults(Part.OPERATOR, ClusterRecording.class);
     if (recordings.size() != 1) {
       throw new ConfigurationException(
@@ -33,8 +32,13 @@ record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) 
               + " files named operator-0.json.gz, expected 1.");
     }
     var loads = new EnumMap<Part, List<BenchResult>>(Part.class);
-    LOAD_PARTS.forEach(part -> loads.put(part, files.readResults(part, BenchResult.class)));
+    Part.listLoads().forEach(part -> loads.put(part, files.readResults(part, BenchResult.class)));
     return new RunResults(recordings.getFirst(), loads);
+  }
+
+  /** Returns 0 if {@code values} is empty. */
+  static <T> double findMax(List<T> values, ToDoubleFunction<T> getValue) {
+    return values.stream().mapToDouble(getValue).max().orElse(0);
   }
 
   Interval getInterval(Phase phase) {
@@ -76,7 +80,7 @@ record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) 
   /** Returns the failed steps, the missing results and the failed verifications. */
   List<String> listFailures() {
     var failures = new ArrayList<>(cluster.failures());
-    for (Part part : LOAD_PARTS) {
+    for (Part part : Part.listLoads()) {
       int expectedCount =
           part == Part.LIGHT || part == Part.REPLAY ? cluster.plan().generatorCount() : 1;
       if (getResults(part).size() != expectedCount) {

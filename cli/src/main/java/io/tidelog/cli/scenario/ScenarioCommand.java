@@ -137,16 +137,17 @@ public final class ScenarioCommand implements Callable<Integer> {
     }
     String bootstrap =
         localCluster == null
-            ? StatusCollector.collectRemote(target.loadSettings(), false).bootstrap()
+            ? StatusCollector.collectRemoteStatus(target.loadSettings(), false).bootstrap()
             : localCluster.getBootstrap();
     var selectedParts =
         EnumSet.copyOf(Objects.requireNonNullElse(parts, EnumSet.allOf(Part.class)));
     if (selectedParts.remove(Part.TOPICS)) {
       Loads loads = createLoads(createPlan(Instant.EPOCH));
-      MarkdownReport.WRITING_PARTS.forEach(
-          part ->
-              Benchmark.createTopics(
-                  bootstrap, loads.createOptions(part, 0), new PartProgressPrinter(part)));
+      Part.listWriters()
+          .forEach(
+              part ->
+                  Benchmark.createTopics(
+                      bootstrap, loads.createOptions(part, 0), new PartProgressPrinter(part)));
     }
     Plan plan =
         createPlan(
@@ -168,7 +169,7 @@ public final class ScenarioCommand implements Callable<Integer> {
     return hasPassed ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  /** Returns whether the part passed. The other parts go on if it does not. */
+  /** Returns whether the part passed. The other parts continue if it does not. */
   private boolean runPart(Part part, Plan plan, String bootstrap, ResultFiles files) {
     try {
       if (part == Part.OPERATOR) {
@@ -223,12 +224,12 @@ public final class ScenarioCommand implements Callable<Integer> {
         "--generators needs --part, because each generator is a process.");
     checkOption(
         parts == null || startTime != null || printsTimetable || parts.equals(Set.of(Part.TOPICS)),
-        "--part needs --start-time, so that the parts run in step.");
+        "--part needs --start-time, so that the parts share one timetable.");
     checkOption(
         startTime == null || startTime.isAfter(Instant.now()),
         "Invalid --start-time " + startTime + ": it has passed.");
     Loads loads = createLoads(createPlan(Instant.EPOCH));
-    RunResults.LOAD_PARTS.forEach(part -> loads.createOptions(part, generatorIndex).validate());
+    Part.listLoads().forEach(part -> loads.createOptions(part, generatorIndex).validate());
   }
 
   private record PartProgressPrinter(Part part) implements Benchmark.Listener {

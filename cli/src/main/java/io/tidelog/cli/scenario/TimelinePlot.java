@@ -26,19 +26,19 @@ final class TimelinePlot {
   private static final int INTERVAL_MS = 2000;
 
   private final RunResults run;
-  private final Interval whole;
+  private final Interval runInterval;
   private final List<Interval> intervals;
   private final StringBuilder svg = new StringBuilder();
 
   private TimelinePlot(RunResults run) {
     this.run = run;
-    whole =
+    runInterval =
         new Interval(
             run.getInterval(Phase.WARMUP).startMs(), run.getInterval(Phase.FINAL_TROUGH).endMs());
     intervals =
         LongStream.iterate(
-                whole.startMs(),
-                timeMs -> timeMs + INTERVAL_MS <= whole.endMs(),
+                runInterval.startMs(),
+                timeMs -> timeMs + INTERVAL_MS <= runInterval.endMs(),
                 timeMs -> timeMs + INTERVAL_MS)
             .mapToObj(timeMs -> new Interval(timeMs, timeMs + INTERVAL_MS))
             .toList();
@@ -57,23 +57,9 @@ final class TimelinePlot {
         0,
         "Throughput, MB/s",
         List.of(
-            createSeries(
-                "in",
-                interval ->
-                    run.computeRate(
-                        MarkdownReport.WRITING_PARTS, interval, BenchResult.Sample::inMbPerSecond)),
-            createSeries(
-                "out",
-                interval ->
-                    run.computeRate(
-                        MarkdownReport.WRITING_PARTS,
-                        interval,
-                        BenchResult.Sample::outMbPerSecond)),
-            createSeries(
-                "replay",
-                interval ->
-                    run.computeRate(
-                        List.of(Part.REPLAY), interval, BenchResult.Sample::outMbPerSecond))));
+            createRateSeries("in", Part.listWriters(), BenchResult.Sample::inMbPerSecond),
+            createRateSeries("out", Part.listWriters(), BenchResult.Sample::outMbPerSecond),
+            createRateSeries("replay", List.of(Part.REPLAY), BenchResult.Sample::outMbPerSecond)));
     drawPanel(
         1,
         "Acknowledgement p99, ms",
@@ -89,7 +75,7 @@ final class TimelinePlot {
             createSeries(
                 "serving",
                 interval ->
-                    MarkdownReport.findMax(
+                    RunResults.findMax(
                         run.listClusterSamples(interval), ClusterRecording.Sample::brokerCount))));
     drawFaults();
     return svg.append("</svg>\n").toString();
@@ -97,6 +83,11 @@ final class TimelinePlot {
 
   private Series createSeries(String label, ToDoubleFunction<Interval> getValue) {
     return new Series(label, intervals.stream().mapToDouble(getValue).toArray());
+  }
+
+  private Series createRateSeries(
+      String label, List<Part> parts, ToDoubleFunction<BenchResult.Sample> getRate) {
+    return createSeries(label, interval -> run.computeRate(parts, interval, getRate));
   }
 
   private Series createLatencySeries(String label, Part part) {
@@ -124,7 +115,7 @@ final class TimelinePlot {
           phase.getTitle(),
           x,
           BOTTOM + 16,
-          (startMs - whole.startMs()) / 1000);
+          (startMs - runInterval.startMs()) / 1000);
     }
   }
 
@@ -183,10 +174,10 @@ final class TimelinePlot {
         .filter(
             event ->
                 event.type() == ClusterStatus.EventType.TAKEOVER
-                    && whole.contains(event.startTimeMs()))
+                    && runInterval.contains(event.startTimeMs()))
         .forEach(event -> drawFault(event.startTimeMs(), "takeover"));
     int leaderId = -1;
-    for (ClusterRecording.Sample sample : run.listClusterSamples(whole)) {
+    for (ClusterRecording.Sample sample : run.listClusterSamples(runInterval)) {
       if (sample.leaderId() >= 0) {
         if (leaderId >= 0 && sample.leaderId() != leaderId) {
           drawFault(sample.wallTimeMs(), "new leader");
@@ -203,7 +194,7 @@ final class TimelinePlot {
   }
 
   private double getX(long timeMs) {
-    return LEFT + WIDTH * (timeMs - whole.startMs()) / 1e3 / whole.getSeconds();
+    return LEFT + WIDTH * (timeMs - runInterval.startMs()) / 1e3 / runInterval.getSeconds();
   }
 
   @FormatMethod

@@ -41,20 +41,21 @@ public final class StatusCollector {
 
   private StatusCollector() {}
 
-  /** Reports whatever can be found out, also about a stopped cluster. */
-  public static StatusReport collectLocal(LocalCluster cluster) {
+  /** Reports the parts that are available, also of a stopped cluster. */
+  public static StatusReport collectLocalStatus(LocalCluster cluster) {
     var collector = new StatusCollector();
     Settings settings = cluster.getClientSettings();
     var statusFuture =
-        collector.fetchIf(
+        collector.fetchOptionalPart(
             isAnyRunning(cluster, Role.CONTROLLER), () -> describeCluster(settings, LOCAL_TIMEOUT));
     var usageFuture =
-        collector.fetchIf(isAnyRunning(cluster, Role.OBJECT_SERVICE), () -> fetchUsage(settings));
+        collector.fetchOptionalPart(
+            isAnyRunning(cluster, Role.OBJECT_SERVICE), () -> fetchUsage(settings));
     List<CompletableFuture<NodeStatus>> nodeFutures =
         cluster.getNodes().stream()
             .map(
                 node ->
-                    runAsync(node::checkHealth)
+                    startRequest(node::checkHealth)
                         .thenCombine(
                             statusFuture,
                             (health, status) -> describeLocalNode(node, health, status)))
@@ -71,10 +72,10 @@ public final class StatusCollector {
   /**
    * Reports the controllers and the brokers that they know. Throws if no controller leader answers.
    */
-  public static StatusReport collectRemote(Settings settings, boolean includeObjectStore) {
+  public static StatusReport collectRemoteStatus(Settings settings, boolean includeObjectStore) {
     var collector = new StatusCollector();
-    var usageFuture = collector.fetchIf(includeObjectStore, () -> fetchUsage(settings));
-    var controllersFuture = runAsync(() -> describeRemoteControllers(settings));
+    var usageFuture = collector.fetchOptionalPart(includeObjectStore, () -> fetchUsage(settings));
+    var controllersFuture = startRequest(() -> describeRemoteControllers(settings));
     ClusterStatus status = describeCluster(settings, REMOTE_TIMEOUT);
     List<NodeStatus> nodes =
         status.brokers().stream()
@@ -199,8 +200,9 @@ public final class StatusCollector {
     }
   }
 
-  private <T> CompletableFuture<Optional<T>> fetchIf(boolean condition, Supplier<T> request) {
-    return runAsync(
+  private <T> CompletableFuture<Optional<T>> fetchOptionalPart(
+      boolean condition, Supplier<T> request) {
+    return startRequest(
         () -> {
           try {
             return condition ? Optional.of(request.get()) : Optional.empty();
@@ -211,7 +213,7 @@ public final class StatusCollector {
         });
   }
 
-  private static <T> CompletableFuture<T> runAsync(Supplier<T> task) {
+  private static <T> CompletableFuture<T> startRequest(Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
   }
 }

@@ -3,7 +3,7 @@
 const MISSING = '–';
 const significant = new Intl.NumberFormat('en', {maximumSignificantDigits: 3});
 const integer = new Intl.NumberFormat('en', {maximumFractionDigits: 0});
-const clock = new Intl.DateTimeFormat('en-GB', {timeStyle: 'medium'});
+const timeFormat = new Intl.DateTimeFormat('en-GB', {timeStyle: 'medium'});
 
 const allowNull = format => value => (value == null ? MISSING : format(value));
 
@@ -18,7 +18,7 @@ export const formatRate = allowNull(value => formatScaled(Math.round(value * 100
 export const formatBytes = allowNull(value => formatScaled(value, 1024, [' B', ' KiB', ' MiB', ' GiB', ' TiB']));
 export const formatByteRate = allowNull(value => formatScaled(Math.round(value), 1000, [' B/s', ' kB/s', ' MB/s', ' GB/s']));
 export const formatPercent = allowNull(value => `${Math.floor(value * 1000) / 10}%`);
-export const formatTime = timeMs => clock.format(timeMs);
+export const formatTime = timeMs => timeFormat.format(timeMs);
 export const formatCount = (count, noun) => `${formatInteger(count)} ${noun}${count === 1 ? '' : 's'}`;
 export const formatCostPerHour = allowNull(value => `$${value.toFixed(value < 1 ? 3 : 2)} per hour`);
 

@@ -25,7 +25,7 @@ final class ConsoleServer implements AutoCloseable {
     var settings = new Settings(entries);
     endpoint = new HttpEndpoint(settings);
     endpoint.addHandler("/", new ConsoleHandler(settings, fleet));
-    endpoint.start(new PrometheusRegistry(), () -> true);
+    endpoint.startServer(new PrometheusRegistry(), () -> true);
   }
 
   int getPort() {
