@@ -2,9 +2,9 @@ package io.tidelog.simulation;
 
 import static io.tidelog.simulation.Violation.checkInvariant;
 
-import io.tidelog.storage.api.KeyedRecord;
 import io.tidelog.storage.api.LeaderPartition;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +16,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * The keyed records that a coordinator must find in a partition with one transactional producer.
  */
 final class ReferenceKeys {
+  private record Entry(long offset, boolean pending, ByteBuffer key, ByteBuffer value) {}
+
   private final Map<ByteBuffer, Record> committedByKey = new HashMap<>();
   private final Map<ByteBuffer, Record> pendingByKey = new HashMap<>();
 
@@ -47,18 +49,29 @@ final class ReferenceKeys {
   }
 
   void checkRecords(LeaderPartition owner) {
-    List<Long> expected =
+    List<Entry> expected =
         Stream.concat(
-                committedByKey.values().stream().filter(Record::hasValue),
-                pendingByKey.values().stream())
-            .map(Record::offset)
-            .sorted()
+                committedByKey.values().stream()
+                    .filter(Record::hasValue)
+                    .map(record -> new Entry(record.offset(), false, record.key(), record.value())),
+                pendingByKey.values().stream()
+                    .map(record -> new Entry(record.offset(), true, record.key(), record.value())))
+            .sorted(Comparator.comparingLong(Entry::offset))
             .toList();
-    List<Long> actual = owner.getKeyedRecords().stream().map(KeyedRecord::offset).toList();
+    List<Entry> actual =
+        owner.getKeyedRecords().stream()
+            .map(
+                record ->
+                    new Entry(
+                        record.offset(),
+                        record.producerId() >= 0,
+                        ByteBuffer.wrap(record.key()),
+                        record.value() == null ? null : ByteBuffer.wrap(record.value())))
+            .toList();
     checkInvariant(
         actual.equals(expected),
         "state transfer",
-        "partitionId=%d has keyed records at offsets %s, expected %s",
+        "partitionId=%d has the keyed records %s, expected %s",
         owner.getPartitionId(),
         actual,
         expected);

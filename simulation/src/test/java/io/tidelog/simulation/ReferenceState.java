@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -26,6 +25,10 @@ final class ReferenceState {
 
   ReferenceState(boolean internal) {
     this.internal = internal;
+  }
+
+  boolean isAborted(AbortedTransaction transaction) {
+    return abortedTransactions.contains(transaction);
   }
 
   boolean isAborted(RecordBatch batch) {
@@ -96,11 +99,15 @@ final class ReferenceState {
 
   /** Compares the state of a new owner, which has taken no append. */
   void checkTransferredState(LeaderPartition owner) {
-    Map<Long, ProducerDescription> actualById =
-        owner.describeProducers().stream()
-            .collect(
-                Collectors.toMap(
-                    ProducerDescription::producerId, producer -> producer, (first, _) -> first));
+    Map<Long, ProducerDescription> actualById = new HashMap<>();
+    for (ProducerDescription producer : owner.describeProducers()) {
+      checkInvariant(
+          actualById.put(producer.producerId(), producer) == null,
+          "state transfer",
+          "partitionId=%d has two entries for producerId=%d",
+          owner.getPartitionId(),
+          producer.producerId());
+    }
     producersById.forEach(
         (producerId, expected) -> {
           ProducerDescription actual = actualById.get(producerId);

@@ -7,7 +7,6 @@ import io.netty.buffer.Unpooled;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.ReadResult;
-import io.tidelog.storage.api.RecordBatches;
 import io.tidelog.storage.api.TimestampedOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -289,6 +289,16 @@ final class SimulatedReader {
   /** Filters as a read_committed consumer does, which must drop exactly the aborted batches. */
   private void checkAbortedTransactions(
       long offset, long stableOffset, ReadResult result, List<RecordBatch> batches) {
+    // An abort marker that is not yet confirmed concerns only offsets from stableOffset.
+    for (AbortedTransaction aborted : result.abortedTransactions()) {
+      checkInvariant(
+          Math.max(offset, aborted.firstOffset()) >= stableOffset
+              || reference.getState().isAborted(aborted),
+          "aborted transactions",
+          "%s listed %s, which was not aborted",
+          reference,
+          aborted);
+    }
     var listed = new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
     listed.addAll(result.abortedTransactions());
     Set<Long> abortedProducerIds = new HashSet<>();
@@ -300,7 +310,7 @@ final class SimulatedReader {
         continue;
       }
       if (batch.isControlBatch()) {
-        if (RecordBatches.isAbortMarker(batch)) {
+        if (ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT) {
           abortedProducerIds.remove(batch.producerId());
         }
       } else if (batch.isTransactional() && batch.lastOffset() >= reference.getLogStartOffset()) {

@@ -18,11 +18,14 @@ final class Trace {
       Pattern.compile(
           "refused with status=(STALE_EPOCH|UNAVAILABLE)|writer epoch .* has ended|is below logStartOffset|volume has been deleted");
 
+  private static final Pattern CORRUPTION_REPORT =
+      Pattern.compile("(Codec|CorruptWal)Exception|lacks a tail");
+
   private final ManualScheduler scheduler;
   private final Map<String, Long> countsByName = new TreeMap<>();
   private String nodeName = "simulation";
   private String loggedViolation;
-  private boolean errorsTolerated;
+  private boolean corruptionTolerated;
   private long eventCount;
   private long digest;
 
@@ -55,13 +58,13 @@ final class Trace {
   }
 
   /** For tests that damage stored data, which the nodes report as errors. */
-  void tolerateErrors() {
-    errorsTolerated = true;
+  void tolerateCorruption() {
+    corruptionTolerated = true;
   }
 
   /** Records a violation, which ends the current event, unless a fault can explain the error. */
   void checkError(String error) {
-    if (!errorsTolerated
+    if (!(corruptionTolerated && CORRUPTION_REPORT.matcher(error).find())
         && UNEXPECTED_EXCEPTION.matcher(error).find()
         && !EXPECTED_REFUSAL.matcher(error).find()) {
       loggedViolation = error;

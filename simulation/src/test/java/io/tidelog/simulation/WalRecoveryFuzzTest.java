@@ -54,7 +54,9 @@ class WalRecoveryFuzzTest {
       try {
         outcome = runCase(damage, new SplittableRandom(seed));
       } catch (RuntimeException | Violation e) {
-        if (damage != Damage.VALID_CHECKSUM || !(e instanceof Violation)) {
+        if (damage != Damage.VALID_CHECKSUM
+            || !(e instanceof Violation)
+            || e.getMessage().startsWith("[no unexpected error]")) {
           throw new AssertionError("damage=" + damage + ", seed=" + seed, e);
         }
         outcome = Outcome.WRONG_CONTENT;
@@ -78,7 +80,7 @@ class WalRecoveryFuzzTest {
     cluster.getScheduler().runFor(10);
     damageBlock(cluster.getVolumes().getStorage().getBlocks(volumeId), damage, random);
 
-    cluster.getTrace().tolerateErrors();
+    cluster.getTrace().tolerateCorruption();
     cluster.getObjects().setUnavailable(false);
     CompletableFuture<Void> reads =
         CompletableFuture.allOf(
