@@ -24,6 +24,18 @@ therefore harmless at 2,000.
 Distinct names with colliding hash codes can still make those five responses slow. That needs an authenticated client,
 and Kafka's handlers use the same collections.
 
+## Two more, found by review
+
+**DeleteTopics with unknown ids.** The repetition limit compared the request's ids, which were distinct. But the response
+is keyed by name, and the result for an unknown or denied id has none. Collecting 512 such results took 0.05 s and 1,000
+took 0.4 s; a request with 20,000 was not answered within 90 s. Limiting all ids would refuse the deletion of many
+existing topics, so only those without a name in the result count, and 512 are allowed. `TopicDeletionLimitTest`.
+
+**Deleting another group's config.** An entry is named `KEY/GROUP`, and only the keys that remain after a change were
+validated. Deleting `consumer.heartbeat.interval.ms/team` from the group `orders` therefore deleted that setting of
+`team/orders`, with ACLs checked only for `orders`. Such a key is now ignored, like any other key that is not set.
+`GroupConfigTest`.
+
 ## The differential test
 
 | Option | Result |

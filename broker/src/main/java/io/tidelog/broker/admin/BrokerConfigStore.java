@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.CoordinatorTopic;
@@ -34,6 +35,7 @@ final class BrokerConfigStore implements ConfigStore {
   private final String brokerName;
   private final Map<String, String> staticValues = new TreeMap<>();
   private final GroupSettings groupSettings;
+  private final ConfigEntries configEntries = ConfigEntries.createForBrokers();
 
   BrokerConfigStore(Settings settings, GroupSettings groupSettings) {
     this.groupSettings = groupSettings;
@@ -106,7 +108,7 @@ final class BrokerConfigStore implements ConfigStore {
     if (!resourceName.matches("\\d{0,10}")) {
       throw new InvalidRequestException("Broker id must be an integer, but it is: " + resourceName);
     }
-    return ConfigEntries.BROKER.getOverrides(view, resourceName);
+    return configEntries.getOverrides(view, resourceName);
   }
 
   @Override
@@ -127,11 +129,7 @@ final class BrokerConfigStore implements ConfigStore {
   }
 
   @Override
-  public Command buildCommand(
-      ClusterView view,
-      String resourceName,
-      Map<String, String> updates,
-      List<String> removedKeys) {
-    return ConfigEntries.BROKER.buildCommand(resourceName, updates, removedKeys);
+  public Command buildCommand(ClusterView view, ConfigChange change) {
+    return configEntries.buildCommand(change);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
@@ -17,7 +18,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
@@ -52,13 +55,10 @@ final class ConfigHandlers {
   /** An operation on one setting. */
   private record Edit(String key, @Nullable OpType operation, @Nullable String value) {}
 
+  private record ResourceKey(byte type, String name) {}
+
   /** The edits of one resource. With {@code replace}, settings without an edit are removed. */
-  private record Alteration(
-      byte resourceType,
-      String resourceName,
-      List<Edit> edits,
-      boolean replace,
-      boolean validateOnly) {}
+  private record Alteration(ResourceKey resource, List<Edit> edits, boolean replace) {}
 
   ConfigHandlers(
       Settings settings,
@@ -79,9 +79,9 @@ final class ConfigHandlers {
     var response = new DescribeConfigsResponseData();
     // A result is a thousand times the size of its request, so a repeated resource is answered
     // once.
-    Set<Map.Entry<Byte, String>> described = new HashSet<>();
+    Set<ResourceKey> described = new HashSet<>();
     for (DescribeConfigsResource resource : data.resources()) {
-      if (!described.add(Map.entry(resource.resourceType(), resource.resourceName()))) {
+      if (!described.add(new ResourceKey(resource.resourceType(), resource.resourceName()))) {
         continue;
       }
       var result =
@@ -107,32 +107,15 @@ final class ConfigHandlers {
 
   CompletableFuture<AlterConfigsResponseData> alterConfigs(KafkaRequest request) {
     AlterConfigsRequestData data = request.getBody(AlterConfigsRequest.class).data();
-    return Futures.mapConcurrently(
-            data.resources(),
-            resource -> {
-              List<Edit> edits =
-                  resource.configs().stream()
-                      .map(config -> new Edit(config.name(), OpType.SET, config.value()))
-                      .toList();
-              boolean repeated =
-                  data.resources().findAll(resource.resourceType(), resource.resourceName()).size()
-                      > 1;
-              return alterResource(
-                      new Alteration(
-                          resource.resourceType(),
-                          resource.resourceName(),
-                          edits,
-                          true,
-                          data.validateOnly()),
-                      repeated)
-                  .thenApply(
-                      error ->
-                          new AlterConfigsResponseData.AlterConfigsResourceResponse()
-                              .setResourceType(resource.resourceType())
-                              .setResourceName(resource.resourceName())
-                              .setErrorCode(error.error().code())
-                              .setErrorMessage(error.message()));
-            })
+    return applyAlterations(
+            data.resources().stream().map(ConfigHandlers::toReplacement).toList(),
+            data.validateOnly(),
+            (resource, error) ->
+                new AlterConfigsResponseData.AlterConfigsResourceResponse()
+                    .setResourceType(resource.type())
+                    .setResourceName(resource.name())
+                    .setErrorCode(error.error().code())
+                    .setErrorMessage(error.message()))
         .thenApply(results -> new AlterConfigsResponseData().setResponses(results));
   }
 
@@ -140,37 +123,15 @@ final class ConfigHandlers {
       KafkaRequest request) {
     IncrementalAlterConfigsRequestData data =
         request.getBody(IncrementalAlterConfigsRequest.class).data();
-    return Futures.mapConcurrently(
-            data.resources(),
-            resource -> {
-              List<Edit> edits =
-                  resource.configs().stream()
-                      .map(
-                          config ->
-                              new Edit(
-                                  config.name(),
-                                  OpType.forId(config.configOperation()),
-                                  config.value()))
-                      .toList();
-              boolean repeated =
-                  data.resources().findAll(resource.resourceType(), resource.resourceName()).size()
-                      > 1;
-              return alterResource(
-                      new Alteration(
-                          resource.resourceType(),
-                          resource.resourceName(),
-                          edits,
-                          false,
-                          data.validateOnly()),
-                      repeated)
-                  .thenApply(
-                      error ->
-                          new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
-                              .setResourceType(resource.resourceType())
-                              .setResourceName(resource.resourceName())
-                              .setErrorCode(error.error().code())
-                              .setErrorMessage(error.message()));
-            })
+    return applyAlterations(
+            data.resources().stream().map(ConfigHandlers::toIncrementalAlteration).toList(),
+            data.validateOnly(),
+            (resource, error) ->
+                new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
+                    .setResourceType(resource.type())
+                    .setResourceName(resource.name())
+                    .setErrorCode(error.error().code())
+                    .setErrorMessage(error.message()))
         .thenApply(results -> new IncrementalAlterConfigsResponseData().setResponses(results));
   }
 
@@ -204,17 +165,53 @@ final class ConfigHandlers {
     return store;
   }
 
-  private CompletableFuture<ApiError> alterResource(Alteration alteration, boolean repeated) {
-    return repeated
-        ? CompletableFuture.completedFuture(
-            new ApiError(Errors.INVALID_REQUEST, "Each resource must appear at most once."))
-        : Futures.toApiError(Futures.captureApiException(() -> applyAlteration(alteration)));
+  private static Alteration toReplacement(AlterConfigsRequestData.AlterConfigsResource resource) {
+    return new Alteration(
+        new ResourceKey(resource.resourceType(), resource.resourceName()),
+        resource.configs().stream()
+            .map(config -> new Edit(config.name(), OpType.SET, config.value()))
+            .toList(),
+        true);
   }
 
-  private CompletableFuture<Void> applyAlteration(Alteration alteration) {
-    ConfigStore store = getStore(alteration.resourceType());
+  private static Alteration toIncrementalAlteration(
+      IncrementalAlterConfigsRequestData.AlterConfigsResource resource) {
+    return new Alteration(
+        new ResourceKey(resource.resourceType(), resource.resourceName()),
+        resource.configs().stream()
+            .map(
+                config ->
+                    new Edit(config.name(), OpType.forId(config.configOperation()), config.value()))
+            .toList(),
+        false);
+  }
+
+  /** Returns a result for each alteration, in order. */
+  private <R> CompletableFuture<List<R>> applyAlterations(
+      List<Alteration> alterations,
+      boolean validateOnly,
+      BiFunction<ResourceKey, ApiError, R> buildResult) {
+    Map<ResourceKey, Long> countsByResource =
+        alterations.stream()
+            .collect(Collectors.groupingBy(Alteration::resource, Collectors.counting()));
+    return Futures.mapConcurrently(
+        alterations,
+        alteration ->
+            Futures.captureApiError(
+                    () -> {
+                      if (countsByResource.getOrDefault(alteration.resource(), 0L) > 1) {
+                        throw new InvalidRequestException(
+                            "Each resource must appear at most once.");
+                      }
+                      return applyAlteration(alteration, validateOnly);
+                    })
+                .thenApply(error -> buildResult.apply(alteration.resource(), error)));
+  }
+
+  private CompletableFuture<Void> applyAlteration(Alteration alteration, boolean validateOnly) {
+    ConfigStore store = getStore(alteration.resource().type());
     ClusterView view = logAccess.getView();
-    String name = alteration.resourceName();
+    String name = alteration.resource().name();
     Map<String, String> current = store.getOverrides(view, name);
     Map<String, String> updates = new TreeMap<>();
     Set<String> removedKeys = new TreeSet<>(alteration.replace() ? current.keySet() : Set.of());
@@ -235,11 +232,11 @@ final class ConfigHandlers {
     overrides.putAll(updates);
     store.validateOverrides(name, overrides);
     // This view may lag, so a change that looks redundant is submitted too.
-    return alteration.validateOnly()
+    return validateOnly
         ? CompletableFuture.completedFuture(null)
         : controller
             .submitAndAwaitView(
-                store.buildCommand(view, name, updates, List.copyOf(removedKeys)),
+                store.buildCommand(view, new ConfigChange(name, updates, List.copyOf(removedKeys))),
                 ControllerAccess.DEFAULT_TIMEOUT_MS)
             .thenAccept(_ -> {});
   }

@@ -1,11 +1,15 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
 import java.util.List;
 import java.util.Map;
 
-/** The settings of one type of resource. Methods throw an ApiException for an invalid resource. */
+/**
+ * The settings of one type of resource. Methods throw an ApiException for an invalid resource.
+ * Confined to the handler thread.
+ */
 interface ConfigStore {
   List<String> listResources(ClusterView view);
 
@@ -16,6 +20,5 @@ interface ConfigStore {
   /** Throws {@link InvalidConfigurationException} unless the resource may have these overrides. */
   void validateOverrides(String resourceName, Map<String, String> overrides);
 
-  Command buildCommand(
-      ClusterView view, String resourceName, Map<String, String> updates, List<String> removedKeys);
+  Command buildCommand(ClusterView view, ConfigChange change);
 }

@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.metadata.model.ClusterView;
@@ -19,6 +20,7 @@ import org.apache.kafka.coordinator.group.GroupConfig;
 final class GroupConfigStore implements ConfigStore {
 
   private final GroupSettings groupSettings;
+  private final ConfigEntries configEntries = ConfigEntries.createForGroups();
 
   GroupConfigStore(GroupSettings groupSettings) {
     this.groupSettings = groupSettings;
@@ -26,7 +28,7 @@ final class GroupConfigStore implements ConfigStore {
 
   @Override
   public List<String> listResources(ClusterView view) {
-    return List.copyOf(ConfigEntries.GROUP.getOverridesByResource(view).keySet());
+    return List.copyOf(configEntries.getOverridesByResource(view).keySet());
   }
 
   @Override
@@ -49,7 +51,7 @@ final class GroupConfigStore implements ConfigStore {
     if (resourceName.isEmpty()) {
       throw new InvalidRequestException("Group name must not be empty");
     }
-    return ConfigEntries.GROUP.getOverrides(view, resourceName);
+    return configEntries.getOverrides(view, resourceName);
   }
 
   @Override
@@ -68,12 +70,8 @@ final class GroupConfigStore implements ConfigStore {
   }
 
   @Override
-  public Command buildCommand(
-      ClusterView view,
-      String resourceName,
-      Map<String, String> updates,
-      List<String> removedKeys) {
-    return ConfigEntries.GROUP.buildCommand(resourceName, updates, removedKeys);
+  public Command buildCommand(ClusterView view, ConfigChange change) {
+    return configEntries.buildCommand(change);
   }
 
   private static boolean isSupported(String key) {

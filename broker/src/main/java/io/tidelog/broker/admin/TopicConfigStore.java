@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.ClusterView;
@@ -48,12 +49,10 @@ final class TopicConfigStore implements ConfigStore {
   }
 
   @Override
-  public Command buildCommand(
-      ClusterView view,
-      String resourceName,
-      Map<String, String> updates,
-      List<String> removedKeys) {
+  public Command buildCommand(ClusterView view, ConfigChange change) {
     return new TopicCommand.AlterTopicConfigs(
-        TopicLookup.getTopic(view, resourceName).topicId(), updates, removedKeys);
+        TopicLookup.getTopic(view, change.resourceName()).topicId(),
+        change.updates(),
+        change.removedKeys());
   }
 }

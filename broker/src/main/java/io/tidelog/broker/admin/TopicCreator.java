@@ -64,7 +64,7 @@ public final class TopicCreator {
     if (pending != null) {
       return pending;
     }
-    return Futures.toApiError(Futures.captureApiException(() -> createWithDefaults(name)))
+    return Futures.captureApiError(() -> createWithDefaults(name))
         .thenApply(
             error -> {
               pendingByName.remove(name);

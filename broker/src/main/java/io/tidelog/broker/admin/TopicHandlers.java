@@ -103,7 +103,7 @@ final class TopicHandlers {
     return Futures.mapConcurrently(
             names,
             name ->
-                Futures.toApiError(Futures.captureApiException(() -> growTopic(data, name)))
+                Futures.captureApiError(() -> growTopic(data, name))
                     .thenApply(
                         error ->
                             new CreatePartitionsTopicResult()
@@ -208,7 +208,7 @@ final class TopicHandlers {
     var command =
         new TopicCommand.DeleteTopics(
             results.stream().map(result -> TopicLookup.fromKafkaId(result.topicId())).toList());
-    return Futures.toApiError(controller.submitAndAwaitView(command, timeoutMs))
+    return Futures.captureApiError(() -> controller.submitAndAwaitView(command, timeoutMs))
         .thenAccept(
             error ->
                 results.forEach(

@@ -4,38 +4,41 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * Dynamic settings in the controller's key-value entries. Each setting has its own entry, {@code
  * PREFIX/KEY/RESOURCE}, so that concurrent changes to one resource do not overwrite each other.
+ * Caches the last decoded entries, and so is confined to one thread.
  */
-public enum ConfigEntries {
-  GROUP("config.v1.group/"),
-  BROKER("config.v1.broker/");
+public final class ConfigEntries {
+  private static final char SEPARATOR = '/';
 
   private final String prefix;
+  private Map<String, byte[]> decodedEntries = Map.of();
+  private Map<String, Map<String, String>> overridesByResource = Map.of();
 
-  ConfigEntries(String prefix) {
+  private ConfigEntries(String prefix) {
     this.prefix = prefix;
   }
 
+  public static ConfigEntries createForGroups() {
+    return new ConfigEntries("config.v1.group/");
+  }
+
+  public static ConfigEntries createForBrokers() {
+    return new ConfigEntries("config.v1.broker/");
+  }
+
+  /** The caller must not modify the result. */
+  @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
   public Map<String, Map<String, String>> getOverridesByResource(ClusterView view) {
-    Map<String, Map<String, String>> overridesByResource = new TreeMap<>();
-    view.entries()
-        .forEach(
-            (entryKey, value) -> {
-              if (entryKey.startsWith(prefix)) {
-                int separatorIndex = entryKey.indexOf('/', prefix.length());
-                overridesByResource
-                    .computeIfAbsent(entryKey.substring(separatorIndex + 1), _ -> new TreeMap<>())
-                    .put(
-                        entryKey.substring(prefix.length(), separatorIndex),
-                        new String(value, StandardCharsets.UTF_8));
-              }
-            });
+    if (view.entries() != decodedEntries) {
+      overridesByResource = new TreeMap<>();
+      view.entries().forEach(this::decodeEntry);
+      decodedEntries = view.entries();
+    }
     return overridesByResource;
   }
 
@@ -43,17 +46,34 @@ public enum ConfigEntries {
     return getOverridesByResource(view).getOrDefault(resourceName, Map.of());
   }
 
-  public Command buildCommand(
-      String resourceName, Map<String, String> updates, List<String> removedKeys) {
+  public Command buildCommand(ConfigChange change) {
     Map<String, byte[]> entries = new TreeMap<>();
-    updates.forEach(
-        (key, value) ->
-            entries.put(buildEntryKey(key, resourceName), value.getBytes(StandardCharsets.UTF_8)));
+    change
+        .updates()
+        .forEach(
+            (key, value) ->
+                entries.put(buildEntryKey(key, change), value.getBytes(StandardCharsets.UTF_8)));
+    // Removed keys are not validated, and one with a separator would name another resource's entry.
     return new TopicCommand.UpdateEntries(
-        entries, removedKeys.stream().map(key -> buildEntryKey(key, resourceName)).toList());
+        entries,
+        change.removedKeys().stream()
+            .filter(key -> key.indexOf(SEPARATOR) < 0)
+            .map(key -> buildEntryKey(key, change))
+            .toList());
   }
 
-  private String buildEntryKey(String key, String resourceName) {
-    return prefix + key + "/" + resourceName;
+  private void decodeEntry(String entryKey, byte[] value) {
+    if (entryKey.startsWith(prefix)) {
+      int separatorIndex = entryKey.indexOf(SEPARATOR, prefix.length());
+      overridesByResource
+          .computeIfAbsent(entryKey.substring(separatorIndex + 1), _ -> new TreeMap<>())
+          .put(
+              entryKey.substring(prefix.length(), separatorIndex),
+              new String(value, StandardCharsets.UTF_8));
+    }
+  }
+
+  private String buildEntryKey(String key, ConfigChange change) {
+    return prefix + key + SEPARATOR + change.resourceName();
   }
 }

@@ -34,9 +34,12 @@ public final class Futures {
     }
   }
 
-  /** Returns the outcome of {@code future} as a Kafka error, which is NONE on success. */
-  public static CompletableFuture<ApiError> toApiError(CompletableFuture<?> future) {
-    return future.handle(
-        (_, failure) -> failure == null ? ApiError.NONE : ApiError.fromThrowable(failure));
+  /**
+   * Calls {@code operation}, and returns its outcome as a Kafka error, which is NONE on success.
+   */
+  public static <T> CompletableFuture<ApiError> captureApiError(
+      Supplier<CompletableFuture<T>> operation) {
+    return captureApiException(operation)
+        .handle((_, failure) -> failure == null ? ApiError.NONE : ApiError.fromThrowable(failure));
   }
 }

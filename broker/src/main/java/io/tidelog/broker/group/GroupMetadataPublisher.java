@@ -26,6 +26,7 @@ import org.apache.kafka.image.TopicImage;
  */
 final class GroupMetadataPublisher {
   private final GroupCoordinator coordinator;
+  private final ConfigEntries configEntries = ConfigEntries.createForGroups();
   private MetadataImage image = MetadataImage.EMPTY;
   private Map<String, Map<String, String>> configsByGroup = Map.of();
 
@@ -40,7 +41,7 @@ final class GroupMetadataPublisher {
   }
 
   void publishView(ClusterView view) {
-    publishConfigs(ConfigEntries.GROUP.getOverridesByResource(view));
+    publishConfigs(configEntries.getOverridesByResource(view));
     MetadataDelta delta = new MetadataDelta.Builder().setImage(image).build();
     for (Uuid topicId : image.topics().topicsById().keySet()) {
       if (!view.topicsById().containsKey(TopicLookup.fromKafkaId(topicId))) {

@@ -31,8 +31,9 @@ record EntryStore(Supplier<ClusterView> view, ControllerAccess controller) {
       EntryFormat<R> format, Collection<R> updates, Collection<R> removals) {
     return updates.isEmpty() && removals.isEmpty()
         ? CompletableFuture.completedFuture(ApiError.NONE)
-        : Futures.toApiError(
-            controller.submitAndAwaitView(
-                format.buildCommand(updates, removals), ControllerAccess.DEFAULT_TIMEOUT_MS));
+        : Futures.captureApiError(
+            () ->
+                controller.submitAndAwaitView(
+                    format.buildCommand(updates, removals), ControllerAccess.DEFAULT_TIMEOUT_MS));
   }
 }

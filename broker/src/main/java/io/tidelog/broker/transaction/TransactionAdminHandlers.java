@@ -166,22 +166,21 @@ final class TransactionAdminHandlers {
 
   private CompletableFuture<WritableTxnMarkerPartitionResult> abortOnPartition(
       WritableTxnMarker marker, String topicName, int partitionIndex) {
-    return Futures.toApiError(
-            Futures.captureApiException(
-                () -> {
-                  if (marker.transactionResult()
-                      || marker.producerId() < 0
-                      || marker.producerEpoch() < 0) {
-                    throw Errors.INVALID_REQUEST.exception();
-                  }
-                  return markerWriter.abortHangingTransaction(
-                      TopicLookup.getPartitionId(logAccess.getView(), topicName, partitionIndex),
-                      new Marker(
-                          marker.producerId(),
-                          marker.producerEpoch(),
-                          marker.coordinatorEpoch(),
-                          false));
-                }))
+    return Futures.captureApiError(
+            () -> {
+              if (marker.transactionResult()
+                  || marker.producerId() < 0
+                  || marker.producerEpoch() < 0) {
+                throw Errors.INVALID_REQUEST.exception();
+              }
+              return markerWriter.abortHangingTransaction(
+                  TopicLookup.getPartitionId(logAccess.getView(), topicName, partitionIndex),
+                  new Marker(
+                      marker.producerId(),
+                      marker.producerEpoch(),
+                      marker.coordinatorEpoch(),
+                      false));
+            })
         .thenApply(
             error ->
                 new WritableTxnMarkerPartitionResult()

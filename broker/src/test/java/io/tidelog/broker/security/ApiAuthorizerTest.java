@@ -1,10 +1,12 @@
 package io.tidelog.broker.security;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.security.authorization.ApiAuthorizer;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
@@ -18,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
@@ -105,6 +108,14 @@ class ApiAuthorizerTest {
   }
 
   @Test
+  void countsDeniedButNotDeletableTopicIdsAgainstTheLimitOfDeletion() {
+    allowOperation(AclOperation.DELETE, ResourceType.TOPIC, VISIBLE.name());
+
+    assertEquals(512, deleteWithUnknownIds(VISIBLE).responses().size());
+    assertThrows(MalformedRequestException.class, () -> deleteWithUnknownIds(HIDDEN));
+  }
+
+  @Test
   void acceptsClusterActionForOffsetForLeaderEpoch() {
     allowOperation(AclOperation.CLUSTER_ACTION, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     var request = new OffsetForLeaderEpochRequestData();
@@ -159,6 +170,23 @@ class ApiAuthorizerTest {
     if (version >= OffsetFetchRequest.TOP_LEVEL_ERROR_AND_NULL_TOPICS_MIN_VERSION) {
       assertEquals(List.of(visibleResult), fetchOffsets(version, true));
     }
+  }
+
+  /** Deletes {@code topic} and 512 unknown ids. The handler returns no result. */
+  private DeleteTopicsResponseData deleteWithUnknownIds(Topic topic) {
+    return sendRequest(
+        new DeleteTopicsRequestData()
+            .setTopics(
+                Stream.concat(
+                        Stream.of(topic.topicId()),
+                        IntStream.range(0, 512).mapToObj(index -> new UUID(2, index)))
+                    .map(
+                        id ->
+                            new DeleteTopicsRequestData.DeleteTopicState()
+                                .setTopicId(TopicLookup.toKafkaId(id)))
+                    .toList()),
+        6,
+        _ -> CompletableFuture.completedFuture(new DeleteTopicsResponseData()));
   }
 
   /** Returns the partition results for a group that has an offset in both topics. */

@@ -1,5 +1,6 @@
 package io.tidelog.broker.security.authorization;
 
+import io.tidelog.broker.protocol.MalformedRequestException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules for the APIs that act on topics. */
 final class TopicRules {
+  private static final int MAX_NAMELESS_RESULT_COUNT = 512;
+
   private TopicRules() {}
 
   static void addRules(Map<ApiKeys, Rule> rules) {
@@ -113,7 +116,9 @@ final class TopicRules {
   }
 
   private static CompletableFuture<? extends ApiMessage> deleteTopics(Call call) {
-    if (call.isAllowedOnCluster(AclOperation.DELETE)) {
+    boolean allowedOnCluster = call.isAllowedOnCluster(AclOperation.DELETE);
+    limitNamelessResults(call, allowedOnCluster);
+    if (allowedOnCluster) {
       return call.callHandler();
     }
     return call.getData(DeleteTopicsRequestData.class).topics().isEmpty()
@@ -129,6 +134,33 @@ final class TopicRules {
             topic -> checkDeletion(call, topic.name(), topic.topicId()),
             DeleteTopicsResponseData.class,
             DeleteTopicsResponseData::responses);
+  }
+
+  /**
+   * The result for an unknown, denied or repeated topic id has no name. The name is the key of
+   * Kafka's response collection, which needs cubic time for equal keys.
+   */
+  private static void limitNamelessResults(Call call, boolean allowedOnCluster) {
+    List<Uuid> topicIds =
+        call.getData(DeleteTopicsRequestData.class).topics().stream()
+            .filter(topic -> topic.name() == null)
+            .map(topic -> topic.topicId())
+            .toList();
+    long deletableCount =
+        topicIds.stream()
+            .distinct()
+            .map(topicId -> call.findTopicName(null, topicId))
+            .filter(
+                name ->
+                    name != null
+                        && (allowedOnCluster
+                            || call.isAllowed(AclOperation.DELETE, ResourceType.TOPIC, name)))
+            .count();
+    if (topicIds.size() - deletableCount > MAX_NAMELESS_RESULT_COUNT) {
+      throw new MalformedRequestException(
+          "DeleteTopics lists %d topic ids that are unknown, denied or repeated; the limit is %d"
+              .formatted(topicIds.size() - deletableCount, MAX_NAMELESS_RESULT_COUNT));
+    }
   }
 
   /** A client that may describe a topic also learns that it does not exist. */
