@@ -2,7 +2,6 @@ package io.tidelog.common;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,8 +42,7 @@ public interface Scheduler extends Executor {
           if (error == null) {
             execute(() -> onSuccess.accept(value));
           } else {
-            Throwable cause = error instanceof CompletionException ? error.getCause() : null;
-            execute(() -> onFailure.accept(cause == null ? error : cause));
+            execute(() -> onFailure.accept(Completions.unwrapFailure(error)));
           }
         });
   }

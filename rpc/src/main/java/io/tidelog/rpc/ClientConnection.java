@@ -43,7 +43,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     this.closeListener = closeListener;
   }
 
-  void connect(Bootstrap bootstrap, InetSocketAddress address) {
+  void connectSocket(Bootstrap bootstrap, InetSocketAddress address) {
     if (address.isUnresolved()) {
       closeWithError(Kind.UNREACHABLE, "unknown host");
     } else if (phase == Phase.CONNECTING) {
@@ -65,7 +65,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
             ? !requireNonNull(channel).isWritable()
             : unsentBytes > RpcChannels.MAX_QUEUED_BYTES;
     if (queueFull || callsById.size() >= MAX_PENDING_CALL_COUNT) {
-      call.fail(Kind.LIMIT_EXCEEDED, "the queue is full with callCount=" + callsById.size());
+      call.failCall(Kind.LIMIT_EXCEEDED, "the queue is full with callCount=" + callsById.size());
       return;
     }
     callsById.put(call.getCallId(), call);
@@ -87,7 +87,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private void expireCall(PendingCall<?> call, long timeoutMs) {
     callsById.remove(call.getCallId());
     unsentBytes -= call.getUnsentBytes();
-    call.fail(Kind.TIMEOUT, "no response within timeoutMs=" + timeoutMs);
+    call.failCall(Kind.TIMEOUT, "no response within timeoutMs=" + timeoutMs);
   }
 
   @Override
@@ -106,7 +106,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     var response = Frame.Received.parseFrame(frame);
     PendingCall<?> call = callsById.remove(response.callId());
     if (call != null) {
-      call.complete(response);
+      call.completeCall(response);
     }
   }
 
@@ -139,6 +139,6 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
     List<PendingCall<?>> calls = List.copyOf(callsById.values());
     callsById.clear();
-    calls.forEach(call -> call.fail(kind, reason));
+    calls.forEach(call -> call.failCall(kind, reason));
   }
 }

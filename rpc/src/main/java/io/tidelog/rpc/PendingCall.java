@@ -48,21 +48,21 @@ final class PendingCall<R> {
     return frame;
   }
 
-  void complete(Frame.Received response) {
+  void completeCall(Frame.Received response) {
     try {
       if (response.code() == Frame.STATUS_SUCCESS) {
         R value = response.decodeBody(method.responseType());
         cancelTimer();
         result.complete(value);
       } else {
-        fail(RpcException.Kind.REMOTE_ERROR, response.decodeBody(String.class));
+        failCall(RpcException.Kind.REMOTE_ERROR, response.decodeBody(String.class));
       }
     } catch (CodecException e) {
-      fail(RpcException.Kind.REMOTE_ERROR, "malformed response: " + e.getMessage());
+      failCall(RpcException.Kind.REMOTE_ERROR, "malformed response: " + e.getMessage());
     }
   }
 
-  void fail(RpcException.Kind kind, String reason) {
+  void failCall(RpcException.Kind kind, String reason) {
     cancelTimer();
     if (unsentFrame != null) {
       takeFrame().releaseBuffers();

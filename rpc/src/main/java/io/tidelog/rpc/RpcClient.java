@@ -66,7 +66,7 @@ public final class RpcClient implements AutoCloseable {
     if (eventLoop.inEventLoop()) {
       startCall(address, call, timeoutMs);
     } else if (!tryExecute(() -> startCall(address, call, timeoutMs))) {
-      call.fail(RpcException.Kind.UNREACHABLE, "the event loop has stopped");
+      call.failCall(RpcException.Kind.UNREACHABLE, "the event loop has stopped");
     }
     return call.getResult();
   }
@@ -96,7 +96,7 @@ public final class RpcClient implements AutoCloseable {
 
   private void startCall(Address address, PendingCall<?> call, long timeoutMs) {
     if (closed) {
-      call.fail(RpcException.Kind.UNREACHABLE, "the client is closed");
+      call.failCall(RpcException.Kind.UNREACHABLE, "the client is closed");
       return;
     }
     connections.computeIfAbsent(address, this::openConnection).startCall(call, timeoutMs);
@@ -127,7 +127,7 @@ public final class RpcClient implements AutoCloseable {
     RESOLVER.execute(
         () -> {
           var socketAddress = new InetSocketAddress(address.host(), address.port());
-          tryExecute(() -> connection.connect(bootstrap, socketAddress));
+          tryExecute(() -> connection.connectSocket(bootstrap, socketAddress));
         });
     return connection;
   }

@@ -37,14 +37,8 @@ final class RpcSecurity {
       throw new ConfigurationException(
           "Set all or none of rpc.tls.trust.file, rpc.tls.certificate.file and rpc.tls.key.file");
     }
-    try {
-      return tlsEnabled
-          ? SslContextBuilder.forServer(new File(certificateFile), new File(keyFile)).build()
-          : null;
-    } catch (SSLException | IllegalArgumentException e) {
-      throw new ConfigurationException(
-          "Cannot load rpc.tls.certificate.file and rpc.tls.key.file: " + e.getMessage());
-    }
+    return TlsContexts.loadServerContext(
+        settings, RpcSettings.TLS_CERTIFICATE_FILE, RpcSettings.TLS_KEY_FILE);
   }
 
   static void verifyListenerIsProtected(Settings settings) {

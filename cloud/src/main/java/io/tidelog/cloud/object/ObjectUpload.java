@@ -49,9 +49,10 @@ final class ObjectUpload extends Transfer<Void> {
   @Override
   void readSuccess(ChannelHandlerContext context, HttpObject message) {
     if (!isRequestSent()) {
-      fail(Kind.UNAVAILABLE, "the server reported success with remainingBytes=" + remainingBytes);
+      failTransfer(
+          Kind.UNAVAILABLE, "the server reported success with remainingBytes=" + remainingBytes);
     } else if (message instanceof LastHttpContent) {
-      succeed(null);
+      completeTransfer(null);
     }
   }
 
@@ -74,14 +75,14 @@ final class ObjectUpload extends Transfer<Void> {
           .addListener(
               write -> {
                 if (!write.isSuccess()) {
-                  fail(write.cause());
+                  failTransfer(write.cause());
                 } else if (remainingBytes > 0) {
                   // A new task lets the other transfers of this event loop take turns.
                   channel.eventLoop().execute(() -> sendNextChunk(channel));
                 }
               });
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
-      fail(e);
+      failTransfer(e);
     }
   }
 

@@ -48,9 +48,9 @@ final class RangeDownload extends Transfer<ByteBuf> {
     if (message instanceof HttpContent part && received != null) {
       received.writeBytes(part.content());
       if (part instanceof LastHttpContent && received.isWritable()) {
-        fail(Kind.UNAVAILABLE, "the body has only " + received.readableBytes() + " bytes");
+        failTransfer(Kind.UNAVAILABLE, "the body has only " + received.readableBytes() + " bytes");
       } else if (part instanceof LastHttpContent) {
-        succeed(received.retain());
+        completeTransfer(received.retain());
       }
     }
   }
@@ -68,7 +68,7 @@ final class RangeDownload extends Transfer<ByteBuf> {
       content = context.alloc().directBuffer((int) sizeBytes, (int) sizeBytes);
     } else {
       boolean isClamped = !hasRange && contentRange.startsWith("bytes " + position + "-");
-      fail(
+      failTransfer(
           isClamped ? Kind.INVALID_RANGE : Kind.UNAVAILABLE,
           "range=" + formatRange() + " returned Content-Range '" + contentRange + "'");
     }

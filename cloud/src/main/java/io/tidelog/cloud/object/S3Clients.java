@@ -7,6 +7,7 @@ import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -15,6 +16,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.zip.CRC32C;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -69,6 +71,16 @@ public final class S3Clients {
 
   Duration getTimeout() {
     return timeout;
+  }
+
+  /**
+   * Returns the index of the endpoint that stores {@code key}. Stored data depends on this hash.
+   */
+  int getEndpointIndex(String key) {
+    var checksum = new CRC32C();
+    checksum.update(key.getBytes(StandardCharsets.UTF_8));
+    // A CRC is linear in the key's bits; the multiplication spreads keys that differ in a counter.
+    return (int) (((checksum.getValue() * 0x9E3779B97F4A7C15L) >>> 32) % endpoints.size());
   }
 
   /** Returns a new connection pool, which the caller closes. */

@@ -54,7 +54,10 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
 
   abstract boolean isRequestSent();
 
-  /** Receives the parts of a 2xx response, and ends with {@link #succeed} or {@link #fail}. */
+  /**
+   * Receives the parts of a 2xx response, and ends with {@link #completeTransfer} or {@link
+   * #failTransfer}.
+   */
   abstract void readSuccess(ChannelHandlerContext context, HttpObject message);
 
   /** Releases the resources of a transfer that has finished. */
@@ -68,26 +71,26 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
     return finished;
   }
 
-  final void succeed(@Nullable T value) {
-    finish(true);
+  final void completeTransfer(@Nullable T value) {
+    finishTransfer(true);
     if (!result.complete(value)) {
       ReferenceCountUtil.release(value);
     }
   }
 
   /** Fails the request and closes its connection, unless it has finished. */
-  final void fail(Kind kind, String reason) {
+  final void failTransfer(Kind kind, String reason) {
     finishWithFailure(kind, reason, null, false);
   }
 
-  final void fail(Throwable cause) {
+  final void failTransfer(Throwable cause) {
     finishWithFailure(Kind.UNAVAILABLE, cause.toString(), cause, false);
   }
 
   @Override
   protected final void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message.decoderResult().isFailure()) {
-      fail(message.decoderResult().cause());
+      failTransfer(message.decoderResult().cause());
       return;
     }
     if (message instanceof HttpResponse response) {
@@ -103,12 +106,12 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public final void channelInactive(ChannelHandlerContext context) {
-    fail(Kind.UNAVAILABLE, "the connection closed, or was idle for object.timeout.ms");
+    failTransfer(Kind.UNAVAILABLE, "the connection closed, or was idle for object.timeout.ms");
   }
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(cause);
+    failTransfer(cause);
   }
 
   private void readError(HttpContent content) {
@@ -142,7 +145,7 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
   private void finishWithFailure(
       Kind kind, String reason, @Nullable Throwable cause, boolean responseComplete) {
     if (!finished) {
-      finish(responseComplete);
+      finishTransfer(responseComplete);
       result.completeExceptionally(
           new ObjectStoreException(
               kind,
@@ -151,7 +154,7 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void finish(boolean responseComplete) {
+  private void finishTransfer(boolean responseComplete) {
     finished = true;
     releaseResources();
     finishListener.onFinish(responseComplete && keepAlive && isRequestSent());

@@ -23,7 +23,6 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.rpc.Transport;
 import java.net.URI;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -42,6 +41,7 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 final class TransferClient implements AutoCloseable {
   private static final int MAX_HEAD_BYTES = 16 << 10;
   private static final int MAX_RECEIVE_BYTES = 256 << 10;
+  private static final long MIN_BYTES_PER_SECOND = 2 << 20;
 
   private final S3Clients clients;
   private final String bucket;
@@ -63,8 +63,9 @@ final class TransferClient implements AutoCloseable {
                     endpoint -> createPool(endpoint, maxConnectionCount, maxQueuedCount)));
   }
 
-  /** Runs {@code transfer}, within {@code timeout} once it has a connection. */
-  <T> CompletableFuture<T> startTransfer(URI endpoint, Transfer<T> transfer, Duration timeout) {
+  /** Runs {@code transfer} on its key's endpoint. Its timeout starts once it has a connection. */
+  <T> CompletableFuture<T> startTransfer(Transfer<T> transfer) {
+    URI endpoint = clients.getEndpoints().get(clients.getEndpointIndex(transfer.key));
     ChannelPool pool = requireNonNull(poolByEndpoint.get(endpoint));
     try {
       group.execute(
@@ -73,14 +74,13 @@ final class TransferClient implements AutoCloseable {
                   .addListener(
                       acquisition -> {
                         if (acquisition.isSuccess()) {
-                          sendRequest(
-                              pool, (Channel) acquisition.getNow(), endpoint, transfer, timeout);
+                          sendRequest(pool, (Channel) acquisition.getNow(), endpoint, transfer);
                         } else {
-                          transfer.fail(acquisition.cause());
+                          transfer.failTransfer(acquisition.cause());
                         }
                       }));
     } catch (RejectedExecutionException _) {
-      transfer.fail(Kind.UNAVAILABLE, "the client is closed");
+      transfer.failTransfer(Kind.UNAVAILABLE, "the client is closed");
     }
     return transfer.result;
   }
@@ -94,14 +94,17 @@ final class TransferClient implements AutoCloseable {
     }
   }
 
-  private void sendRequest(
-      ChannelPool pool, Channel channel, URI endpoint, Transfer<?> transfer, Duration timeout) {
+  private void sendRequest(ChannelPool pool, Channel channel, URI endpoint, Transfer<?> transfer) {
+    long timeoutMs =
+        clients.getTimeout().toMillis() + transfer.sizeBytes * 1000 / MIN_BYTES_PER_SECOND;
     var deadline =
         channel
             .eventLoop()
             .schedule(
-                () -> transfer.fail(Kind.UNAVAILABLE, "no complete response within " + timeout),
-                timeout.toMillis(),
+                () ->
+                    transfer.failTransfer(
+                        Kind.UNAVAILABLE, "no complete response within timeoutMs=" + timeoutMs),
+                timeoutMs,
                 TimeUnit.MILLISECONDS);
     transfer.setFinishListener(
         reusable -> {
@@ -118,7 +121,7 @@ final class TransferClient implements AutoCloseable {
       channel.pipeline().addBefore(ConnectionCloser.NAME, null, transfer);
       transfer.sendRequest(channel, createRequest(endpoint, transfer));
     } catch (RuntimeException e) {
-      transfer.fail(e);
+      transfer.failTransfer(e);
     }
   }
 

@@ -26,8 +26,6 @@ public final class MemoryVolumeStorage implements VolumeStorage {
   private final Map<String, VolumeState> statesByVolumeId = new TreeMap<>();
   private long readCount;
   private long readBytes;
-  private long writeCount;
-  private long writtenBytes;
 
   MemoryVolumeStorage(Scheduler scheduler, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -40,14 +38,6 @@ public final class MemoryVolumeStorage implements VolumeStorage {
 
   public long getReadBytes() {
     return readBytes;
-  }
-
-  public long getWriteCount() {
-    return writeCount;
-  }
-
-  public long getWrittenBytes() {
-    return writtenBytes;
   }
 
   /** Returns the live blocks of a volume by position, which a test may inspect or corrupt. */
@@ -73,8 +63,7 @@ public final class MemoryVolumeStorage implements VolumeStorage {
 
   @Override
   public CompletableFuture<Void> write(String volumeId, long position, ByteBuf data) {
-    writeCount++;
-    writtenBytes += data.readableBytes();
+
     return CompletableFuture.runAsync(
         () -> {
           for (int offset = 0; offset < data.readableBytes(); offset += BLOCK_SIZE_BYTES) {

@@ -11,4 +11,8 @@ public final class CodecException extends RuntimeException {
   CodecException(String message, Throwable cause) {
     super(message, cause);
   }
+
+  static CodecException ofUndeclaredNull(Class<?> type) {
+    return new CodecException("A " + type.getName() + " is null but not declared @Nullable");
+  }
 }

@@ -41,7 +41,7 @@ final class ComponentsCodec implements ValueCodec {
   @Override
   public void write(Encoder encoder, @Nullable Object value) {
     if (value == null) {
-      throw new CodecException("A " + type.getName() + " is null but not declared @Nullable");
+      throw CodecException.ofUndeclaredNull(type);
     }
     if (components.isEmpty()) {
       encoder.writeLong(0);

@@ -47,7 +47,7 @@ enum ScalarCodec implements ValueCodec {
   public void write(Encoder encoder, @Nullable Object value) {
     if (value == null) {
       if (this != VOID) {
-        throw new CodecException("A " + type.getName() + " is null but not declared @Nullable");
+        throw CodecException.ofUndeclaredNull(type);
       }
       encoder.writeLong(0);
       return;

@@ -17,7 +17,7 @@ interface ValueCodec {
       @Override
       public void write(Encoder encoder, @Nullable Object value) {
         if (value == null) {
-          throw new CodecException("A " + type.getName() + " is null but not declared @Nullable");
+          throw CodecException.ofUndeclaredNull(type);
         }
         writer.accept(encoder, type.cast(value));
       }

@@ -6,6 +6,7 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.protocol.DeviceCommand;
 import io.tidelog.cloud.volume.protocol.VolumeResponse;
 import io.tidelog.cloud.volume.service.FaultInjector.Target;
+import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,9 @@ final class IoExecutor {
 
   /** Takes over the data. {@code reply} runs once the write can no longer change the volume. */
   void executeWrite(Target target, DeviceCommand.Write write, Consumer<VolumeResponse> reply) {
-    long deadlineNs = reserveDeadlineNs(target, write.data().readableBytes());
+    long timeNs = scheduler.getTimeNs();
+    long deadlineNs =
+        timeNs + latencyModel.reserveDurationNs(target, write.data().readableBytes(), timeNs);
     Runnable start =
         () ->
             faults.runUnlessHeld(
@@ -77,11 +80,6 @@ final class IoExecutor {
         });
   }
 
-  private long reserveDeadlineNs(Target target, int sizeBytes) {
-    long timeNs = scheduler.getTimeNs();
-    return timeNs + latencyModel.reserveDurationNs(target, sizeBytes, timeNs);
-  }
-
   private CompletableFuture<VolumeResponse> storeData(Target target, DeviceCommand.Write write) {
     if (faults.drawFault(VolumeFault.DISK_FULL, target)) {
       return CompletableFuture.completedFuture(
@@ -103,7 +101,7 @@ final class IoExecutor {
                 data.slice(data.readerIndex() + offset, BlockVolume.BLOCK_SIZE_BYTES)));
       }
     }
-    return CompletableFuture.allOf(blockWrites.toArray(CompletableFuture<?>[]::new))
+    return Completions.awaitAll(blockWrites)
         .thenApply(_ -> VolumeService.createFaultResponse(VolumeFault.TORN_WRITE));
   }
 

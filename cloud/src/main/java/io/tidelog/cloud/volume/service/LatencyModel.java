@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 /** Computes how long each read or write takes under the limits of its volume and its host. */
 final class LatencyModel {
   private record Limits(TokenBucket bytes, TokenBucket operations) {
-    static Limits create(double bytesPerSecond, double iops, long timeNs) {
+    static Limits createLimits(double bytesPerSecond, double iops, long timeNs) {
       return new Limits(
           new TokenBucket(bytesPerSecond, bytesPerSecond * BURST_SECONDS, timeNs),
           new TokenBucket(iops, iops * BURST_SECONDS, timeNs));
@@ -51,12 +51,13 @@ final class LatencyModel {
         limitsByVolumeId
             .computeIfAbsent(
                 target.volumeId(),
-                _ -> Limits.create((double) volumeBytesPerSecond, volumeIops, timeNs))
+                _ -> Limits.createLimits((double) volumeBytesPerSecond, volumeIops, timeNs))
             .reserveCapacity(sizeBytes, timeNs);
     long hostDelayNs =
         limitsByHostId
             .computeIfAbsent(
-                target.hostId(), _ -> Limits.create((double) hostBytesPerSecond, hostIops, timeNs))
+                target.hostId(),
+                _ -> Limits.createLimits((double) hostBytesPerSecond, hostIops, timeNs))
             .reserveCapacity(sizeBytes, timeNs);
     long transferNs =
         TimeUnit.SECONDS.toNanos(sizeBytes) / Math.min(volumeBytesPerSecond, hostBytesPerSecond);

@@ -73,8 +73,7 @@ final class ManagementApi {
     }
   }
 
-  /** Executes {@code call} without a rate limit or delay. */
-  void executeCall(ManagementCall call, Consumer<VolumeResponse> reply) {
+  private void executeCall(ManagementCall call, Consumer<VolumeResponse> reply) {
     Runnable complete = () -> reply.accept(new VolumeResponse.Completed());
     VolumeService.reportFailure(
         reply,

@@ -1,0 +1,23 @@
+package io.tidelog.common;
+
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Operations on the completion of futures that the JDK lacks. */
+public final class Completions {
+  private Completions() {}
+
+  /** Completes once every future has, and then fails if one did. */
+  public static CompletableFuture<Void> awaitAll(
+      Collection<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns the failure that a dependent stage wraps. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+}
