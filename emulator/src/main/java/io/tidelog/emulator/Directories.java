@@ -6,27 +6,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Operations on the data directory of a service. */
 public final class Directories {
   private Directories() {}
-
-  /** Makes an existing directory durable, and locks it until the returned channel is closed. */
-  public static FileChannel lockDirectory(Path directory) throws IOException {
-    syncDirectory(directory);
-    syncDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
-    FileChannel lockFile =
-        FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lockFile.tryLock() == null) {
-      lockFile.close();
-      throw new IOException("Another process uses the directory");
-    }
-    return lockFile;
-  }
 
   public static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
@@ -38,5 +23,12 @@ public final class Directories {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }
+  }
+
+  /** Creates {@code directory} unless it exists, makes its name durable and returns it. */
+  public static Path createDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    syncDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
+    return directory;
   }
 }

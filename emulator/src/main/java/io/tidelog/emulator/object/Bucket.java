@@ -3,6 +3,7 @@ package io.tidelog.emulator.object;
 import static io.tidelog.emulator.Directories.listFiles;
 import static io.tidelog.emulator.Directories.syncDirectory;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.emulator.Directories;
 import io.tidelog.emulator.object.ObjectFile.Metadata;
 import java.io.IOException;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The objects of one service node. Thread-safe. A file is named by the SHA-256 of its key, so no
  * key can address another path. It is written under {@code uploads/} and renamed when durable.
  */
-final class Bucket implements AutoCloseable {
+final class Bucket {
   /** An object's content as of the call; it stays readable if the key is replaced or deleted. */
   record OpenObject(Metadata metadata, FileChannel content) {}
 
@@ -34,14 +35,17 @@ final class Bucket implements AutoCloseable {
 
   private final Path objectDirectory;
   private final Path uploadDirectory;
-  private final FileChannel lockFile;
+
+  @GuardedBy("this")
   private final TreeMap<String, Metadata> metadataByKey = new TreeMap<>(KEY_ORDER);
+
+  @GuardedBy("this")
   private long storedBytes;
 
   Bucket(Path directory) throws IOException {
-    objectDirectory = Files.createDirectories(directory.resolve("objects"));
-    uploadDirectory = Files.createDirectories(directory.resolve("uploads"));
-    lockFile = Directories.lockDirectory(directory);
+    objectDirectory = Directories.createDirectory(directory.resolve("objects"));
+    uploadDirectory = Directories.createDirectory(directory.resolve("uploads"));
+
     for (Path file : listFiles(uploadDirectory)) {
       Files.delete(file);
     }
@@ -121,12 +125,7 @@ final class Bucket implements AutoCloseable {
     return storedBytes;
   }
 
-  @Override
-  public void close() throws IOException {
-    lockFile.close();
-  }
-
-  private void addToIndex(Metadata metadata) {
+  private synchronized void addToIndex(Metadata metadata) {
     Metadata previous = metadataByKey.put(metadata.key(), metadata);
     storedBytes += metadata.sizeBytes() - (previous == null ? 0 : previous.sizeBytes());
   }

@@ -12,29 +12,34 @@ record ByteRange(long position, long sizeBytes) {
    * Resolves a Range header. Returns null for a malformed, reversed or multiple range, which S3
    * ignores.
    */
-  static @Nullable ByteRange parse(String header, long objectBytes) {
+  static @Nullable ByteRange parseHeader(String header, long objectBytes) {
     Matcher range = RANGE.matcher(header);
     if (!range.matches() || header.equals("bytes=-")) {
       return null;
     }
-    long first;
-    long last = objectBytes - 1;
+    long firstPosition;
+    long lastPosition = objectBytes - 1;
     if (range.group(1).isEmpty()) {
-      first = Math.max(0, objectBytes - Long.parseLong(range.group(2)));
+      firstPosition = Math.max(0, objectBytes - Long.parseLong(range.group(2)));
     } else {
-      first = Long.parseLong(range.group(1));
+      firstPosition = Long.parseLong(range.group(1));
       if (!range.group(2).isEmpty()) {
-        long requestedLast = Long.parseLong(range.group(2));
-        if (requestedLast < first) {
+        long requestedLastPosition = Long.parseLong(range.group(2));
+        if (requestedLastPosition < firstPosition) {
           return null;
         }
-        last = Math.min(last, requestedLast);
+        lastPosition = Math.min(lastPosition, requestedLastPosition);
       }
     }
-    if (first >= objectBytes) {
+    if (firstPosition >= objectBytes) {
       throw new S3Error(
           416, "InvalidRange", "The range starts past the object's " + objectBytes + " bytes");
     }
-    return new ByteRange(first, last - first + 1);
+    return new ByteRange(firstPosition, lastPosition - firstPosition + 1);
+  }
+
+  /** Returns the value of the Content-Range header. */
+  String formatHeader(long objectBytes) {
+    return "bytes " + position + "-" + (position + sizeBytes - 1) + "/" + objectBytes;
   }
 }

@@ -1,5 +1,7 @@
 package io.tidelog.emulator.object;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.tidelog.common.TokenBucket;
 import io.tidelog.common.settings.Settings;
 import java.time.Duration;
 import java.util.List;
@@ -14,25 +16,20 @@ final class CloudModel {
 
   /** A token bucket that holds one second's worth of requests. */
   private static final class RequestLimit {
-    private final double requestsPerSecond;
-    private double tokenCount;
-    private long refillTimeNs = System.nanoTime();
+    @GuardedBy("this")
+    private final TokenBucket tokens;
 
     RequestLimit(int requestsPerSecond) {
-      this.requestsPerSecond = requestsPerSecond;
-      tokenCount = requestsPerSecond;
+      tokens = new TokenBucket(requestsPerSecond, requestsPerSecond, System.nanoTime());
     }
 
+    /** One token admits all {@code count} requests; the others become a debt. */
     synchronized void admitRequests(int count) {
-      long nowNs = System.nanoTime();
-      tokenCount =
-          Math.min(
-              requestsPerSecond, tokenCount + (nowNs - refillTimeNs) * requestsPerSecond / 1e9);
-      refillTimeNs = nowNs;
-      if (tokenCount < 1) {
+      long timeNs = System.nanoTime();
+      if (!tokens.tryTakeToken(timeNs)) {
         throw createSlowDown();
       }
-      tokenCount -= count;
+      var _ = tokens.reserveTokens(count - 1L, timeNs);
     }
   }
 

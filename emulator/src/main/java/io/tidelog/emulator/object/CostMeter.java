@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.cloud.object.RequestPrices;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ final class CostMeter {
   private static final long FORMAT_VERSION = 1;
   private static final double USD_PER_MIB_SECOND = 0.023 / 1024 / (30 * 24 * 3600);
 
+  @GuardedBy("this")
   private final LongBuffer counters;
 
   CostMeter(Path file) throws IOException {
@@ -68,6 +70,7 @@ final class CostMeter {
         costUsd);
   }
 
+  @GuardedBy("this")
   private long getCount(Counter counter) {
     return counters.get(1 + counter.ordinal());
   }

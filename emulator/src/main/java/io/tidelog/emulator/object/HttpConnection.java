@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Date;
 import java.util.concurrent.BlockingQueue;
@@ -134,6 +136,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Reada
     startResponse(status, headers, body.length);
     var _ = channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(body)));
     finishResponse();
+  }
+
+  void sendEmptyResponse(HttpResponseStatus status) throws IOException {
+    sendResponse(status, new DefaultHttpHeaders(), new byte[0]);
+  }
+
+  void sendXml(HttpResponseStatus status, String document) throws IOException {
+    sendResponse(
+        status,
+        new DefaultHttpHeaders().set("Content-Type", "application/xml"),
+        document.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns once the socket has accepted {@code message}. */

@@ -1,7 +1,9 @@
 package io.tidelog.emulator.object;
 
+import io.tidelog.common.codec.CodecException;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.emulator.DirectIo;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -49,8 +51,7 @@ final class ObjectFile {
         FileChannel channel =
             FileChannel.open(
                 file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, DirectIo.OPTION)) {
-      int chunkBytes =
-          Math.min(CHUNK_BYTES, roundUpToBlock((int) Math.min(expectedBytes + 1, CHUNK_BYTES)));
+      int chunkBytes = roundUpToBlock((int) Math.min(expectedBytes + 1, CHUNK_BYTES));
       ByteBuffer buffer =
           arena.allocate(chunkBytes + BLOCK_BYTES, BLOCK_BYTES).asByteBuffer().limit(chunkBytes);
       long sizeBytes = 0;
@@ -66,10 +67,7 @@ final class ObjectFile {
         }
       }
       if (sizeBytes != expectedBytes) {
-        throw new S3Error(
-            400,
-            "IncompleteBody",
-            "The body does not have the declared length of " + expectedBytes);
+        throw S3Error.ofWrongBodyLength(expectedBytes);
       }
       listener.onProgress(sizeBytes);
       var metadata =
@@ -105,6 +103,8 @@ final class ObjectFile {
                 .formatted(file, version, metadataBytes));
       }
       return METADATA_CODEC.decode(Arrays.copyOfRange(bytes, endIndex - metadataBytes, endIndex));
+    } catch (CodecException | EOFException e) {
+      throw new IOException("Invalid trailer in " + file + ": " + e.getMessage(), e);
     }
   }
 
@@ -112,7 +112,7 @@ final class ObjectFile {
     ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
     while (buffer.hasRemaining()) {
       if (channel.read(buffer, position + buffer.position()) < 0) {
-        throw new IOException("Object file ends before position=" + (position + sizeBytes));
+        throw new EOFException("Object file ends before position=" + (position + sizeBytes));
       }
     }
     return buffer.array();

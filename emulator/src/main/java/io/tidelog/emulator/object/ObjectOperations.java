@@ -10,7 +10,6 @@ import io.tidelog.emulator.object.ObjectFile.Metadata;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -81,19 +80,12 @@ final class ObjectOperations {
               .set("Content-Type", "application/octet-stream")
               .set("Accept-Ranges", "bytes")
               .set("Last-Modified", HttpConnection.formatDate(metadata.modifiedTimeMs()));
-      ByteRange range = ByteRange.parse(request.getHeader("range"), metadata.sizeBytes());
+      ByteRange range = ByteRange.parseHeader(request.getHeader("range"), metadata.sizeBytes());
       if (range == null) {
         range = new ByteRange(0, metadata.sizeBytes());
         connection.startResponse(HttpResponseStatus.OK, headers, range.sizeBytes());
       } else {
-        headers.set(
-            "Content-Range",
-            "bytes "
-                + range.position()
-                + "-"
-                + (range.position() + range.sizeBytes() - 1)
-                + "/"
-                + metadata.sizeBytes());
+        headers.set("Content-Range", range.formatHeader(metadata.sizeBytes()));
         connection.startResponse(HttpResponseStatus.PARTIAL_CONTENT, headers, range.sizeBytes());
       }
       if (request.method().equals("GET")) {
@@ -141,7 +133,7 @@ final class ObjectOperations {
   void deleteObject(S3Request request, HttpConnection connection)
       throws IOException, InterruptedException {
     deleteKeys(List.of(request.getKey()), current -> checkIfMatch(request, current));
-    connection.sendResponse(HttpResponseStatus.NO_CONTENT, new DefaultHttpHeaders(), new byte[0]);
+    connection.sendEmptyResponse(HttpResponseStatus.NO_CONTENT);
   }
 
   void deleteObjects(RequestPayload payload, HttpConnection connection)
@@ -152,7 +144,7 @@ final class ObjectOperations {
     S3Xml.DeleteRequest request =
         S3Xml.parseDeleteRequest(payload.readAllBytes(MAX_DELETE_BODY_BYTES));
     deleteKeys(request.keys(), _ -> {});
-    sendXml(connection, HttpResponseStatus.OK, S3Xml.formatDeleteResult(request));
+    connection.sendXml(HttpResponseStatus.OK, S3Xml.formatDeleteResult(request));
   }
 
   private void deleteKeys(List<String> keys, Consumer<@Nullable Metadata> precondition)
@@ -186,19 +178,10 @@ final class ObjectOperations {
     List<Metadata> objects =
         bucket.listObjects(request.getParameter("prefix", ""), startAfter, maxCount + 1);
     boolean truncated = maxCount > 0 && objects.size() > maxCount;
-    sendXml(
-        connection,
+    connection.sendXml(
         HttpResponseStatus.OK,
         S3Xml.formatListing(
             request, objects.subList(0, Math.min(maxCount, objects.size())), truncated));
-  }
-
-  static void sendXml(HttpConnection connection, HttpResponseStatus status, String document)
-      throws IOException {
-    connection.sendResponse(
-        status,
-        new DefaultHttpHeaders().set("Content-Type", "application/xml"),
-        document.getBytes(StandardCharsets.UTF_8));
   }
 
   private void drawLostResponse() throws ClosedChannelException {

@@ -36,7 +36,7 @@ public final class ObjectServiceAdmin implements AutoCloseable {
             endpoint ->
                 S3Endpoint.USAGE_CODEC.decode(
                     sendRequest(SdkHttpMethod.GET, endpoint.resolve(S3Endpoint.USAGE_PATH))))
-        .reduce(ObjectUsage.ZERO, ObjectUsage::add);
+        .reduce(ObjectUsage.ZERO, ObjectUsage::addUsage);
   }
 
   /** Sets the share of requests, from 0 to 1, that have {@code fault} until the node restarts. */

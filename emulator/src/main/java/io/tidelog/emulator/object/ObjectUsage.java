@@ -17,7 +17,7 @@ public record ObjectUsage(
     double costUsd) {
   public static final ObjectUsage ZERO = new ObjectUsage(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
-  public ObjectUsage add(ObjectUsage other) {
+  public ObjectUsage addUsage(ObjectUsage other) {
     return new ObjectUsage(
         putCount + other.putCount,
         getCount + other.getCount,

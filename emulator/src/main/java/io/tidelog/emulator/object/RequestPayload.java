@@ -82,8 +82,7 @@ final class RequestPayload implements ReadableByteChannel {
     ByteBuffer buffer = ByteBuffer.allocate((int) getDeclaredBytes(maxBytes) + 1);
     while (buffer.hasRemaining() && read(buffer) >= 0) {}
     if (buffer.position() != declaredBytes) {
-      throw new S3Error(
-          400, "IncompleteBody", "The body does not have the declared length of " + declaredBytes);
+      throw S3Error.ofWrongBodyLength(declaredBytes);
     }
     return Arrays.copyOf(buffer.array(), buffer.position());
   }

@@ -13,7 +13,6 @@ import java.nio.channels.ClosedChannelException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,8 @@ final class S3Endpoint {
   private final @Nullable SignatureVerifier verifier;
   private final CloudModel model;
   private final ObjectOperations operations;
-  private final Supplier<ObjectUsage> usageSupplier;
+  private final Bucket bucket;
+  private final CostMeter meter;
 
   S3Endpoint(Settings settings, Bucket bucket, CostMeter meter) {
     bucketName = settings.get(ObjectStoreSettings.BUCKET);
@@ -42,11 +42,12 @@ final class S3Endpoint {
         keys == null ? null : new SignatureVerifier(keys, settings.get(ObjectStoreSettings.REGION));
     model = new CloudModel(settings);
     operations = new ObjectOperations(bucket, model, meter);
-    usageSupplier = () -> meter.getUsage(bucket.getObjectCount(), bucket.getStoredBytes());
+    this.bucket = bucket;
+    this.meter = meter;
   }
 
   ObjectUsage getUsage() {
-    return usageSupplier.get();
+    return meter.getUsage(bucket.getObjectCount(), bucket.getStoredBytes());
   }
 
   /** Serves requests until the connection closes, which {@link ClosedChannelException} signals. */
@@ -55,7 +56,7 @@ final class S3Endpoint {
       while (true) {
         HttpRequest request = connection.readRequest();
         try {
-          routeRequest(S3Request.parse(request), connection);
+          routeRequest(S3Request.parseRequest(request), connection);
         } catch (S3Error error) {
           sendError(connection, error);
         } catch (ClosedChannelException e) {
@@ -74,7 +75,7 @@ final class S3Endpoint {
     if (connection.hasStartedResponse()) {
       throw new ClosedChannelException();
     }
-    ObjectOperations.sendXml(connection, error.getStatus(), S3Xml.formatError(error));
+    connection.sendXml(error.getStatus(), S3Xml.formatError(error));
   }
 
   private void routeRequest(S3Request request, HttpConnection connection)
@@ -88,7 +89,7 @@ final class S3Endpoint {
     }
     if (request.path().equals(FAULT_PATH) && request.method().equals("PUT")) {
       setFaultProbability(request);
-      connection.sendResponse(HttpResponseStatus.OK, new DefaultHttpHeaders(), new byte[0]);
+      connection.sendEmptyResponse(HttpResponseStatus.OK);
       return;
     }
     if (!request.getBucket().equals(bucketName)) {
@@ -113,7 +114,7 @@ final class S3Endpoint {
     } else if (request.method().equals("POST") && request.parameters().containsKey("delete")) {
       operations.deleteObjects(new RequestPayload(request, connection, signatures), connection);
     } else if (request.method().equals("HEAD")) {
-      connection.sendResponse(HttpResponseStatus.OK, new DefaultHttpHeaders(), new byte[0]);
+      connection.sendEmptyResponse(HttpResponseStatus.OK);
     } else {
       throw S3Error.ofNotImplemented("this bucket operation");
     }

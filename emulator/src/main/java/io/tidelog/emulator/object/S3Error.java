@@ -23,6 +23,11 @@ final class S3Error extends RuntimeException {
     return new S3Error(501, "NotImplemented", "The object service does not implement " + feature);
   }
 
+  static S3Error ofWrongBodyLength(long declaredBytes) {
+    return new S3Error(
+        400, "IncompleteBody", "The body does not have the declared length of " + declaredBytes);
+  }
+
   static S3Error ofMissingKey() {
     return new S3Error(404, "NoSuchKey", "The key does not exist");
   }

@@ -16,7 +16,7 @@ record S3Request(
     String method, String path, Map<String, List<String>> parameters, HttpHeaders headers) {
   static final int MAX_KEY_BYTES = 1024;
 
-  static S3Request parse(HttpRequest request) {
+  static S3Request parseRequest(HttpRequest request) {
     if (request.decoderResult().isFailure() || !request.uri().startsWith("/")) {
       throw new S3Error(
           400, "BadRequest", "The HTTP request is malformed or its head is too large");

@@ -43,12 +43,12 @@ final class ConnectionLoops implements Scheduler, AutoCloseable {
 
   @Override
   public long getTimeNs() {
-    return System.nanoTime();
+    return loops.getFirst().scheduler().getTimeNs();
   }
 
   @Override
   public long getWallTimeMs() {
-    return System.currentTimeMillis();
+    return loops.getFirst().scheduler().getWallTimeMs();
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.tidelog.cloud.volume.service.VolumeState;
 import io.tidelog.cloud.volume.service.VolumeStorage;
 import io.tidelog.emulator.DirectIo;
 import io.tidelog.emulator.Directories;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -39,11 +40,11 @@ import org.slf4j.LoggerFactory;
  * Keeps each volume as a state file and a sparse data file. Data moves with O_DIRECT and O_DSYNC,
  * so a write is one system call and nothing enters the page cache. A small write blocks its
  * connection's loop while the disk is fast. Other writes, and reads, have separate thread pools. A
- * volume exists exactly while its state file does.
+ * volume exists exactly while its state file does. Thread-safe.
  */
-final class FileVolumeStorage implements VolumeStorage, AutoCloseable {
+final class FileVolumeStorage implements VolumeStorage, Closeable {
   private interface Transfer<T extends @Nullable Object> {
-    T run(FileChannel channel, ByteBuffer alignedBuffer) throws IOException;
+    T transferData(FileChannel channel, ByteBuffer alignedBuffer) throws IOException;
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(FileVolumeStorage.class);
@@ -64,7 +65,6 @@ final class FileVolumeStorage implements VolumeStorage, AutoCloseable {
                   .alignedSlice(BlockVolume.BLOCK_SIZE_BYTES));
 
   private final Path directory;
-  private final FileChannel lockFile;
   private final Map<String, FileChannel> channelsByVolumeId = new ConcurrentHashMap<>();
   private final ExecutorService writeThreads =
       createThreadPool("volume-write-", WRITE_THREAD_COUNT);
@@ -74,8 +74,7 @@ final class FileVolumeStorage implements VolumeStorage, AutoCloseable {
 
   FileVolumeStorage(Path dataDirectory, ConnectionLoops loops) throws IOException {
     this.loops = loops;
-    directory = Files.createDirectories(dataDirectory.resolve("volumes"));
-    lockFile = Directories.lockDirectory(dataDirectory);
+    directory = Directories.createDirectory(dataDirectory.resolve("volumes"));
   }
 
   /** Opens the existing volumes, and deletes the files of interrupted creations and deletions. */
@@ -183,7 +182,6 @@ final class FileVolumeStorage implements VolumeStorage, AutoCloseable {
     for (FileChannel channel : channelsByVolumeId.values()) {
       channel.close();
     }
-    lockFile.close();
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> submitTransfer(
@@ -195,7 +193,7 @@ final class FileVolumeStorage implements VolumeStorage, AutoCloseable {
             if (channel == null) {
               throw new NoSuchFileException(volumeId);
             }
-            return transfer.run(channel, ALIGNED_BUFFER.get());
+            return transfer.transferData(channel, ALIGNED_BUFFER.get());
           } catch (IOException e) {
             throw new CompletionException(e);
           }

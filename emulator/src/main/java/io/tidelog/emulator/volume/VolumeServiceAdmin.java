@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.cloud.volume.service.VolumeFault;
 import io.tidelog.common.Address;
+import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcException;
@@ -64,7 +65,7 @@ public final class VolumeServiceAdmin implements AutoCloseable {
             .map(address -> client.call(address, method, request, TIMEOUT_MS))
             .toList();
     try {
-      CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)).join();
+      Completions.awaitAll(calls).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RpcException cause ? cause : e;
     }

@@ -9,12 +9,11 @@ import io.tidelog.cloud.volume.protocol.DeviceCommand;
 import io.tidelog.cloud.volume.protocol.VolumeRequest;
 import io.tidelog.cloud.volume.service.VolumeService;
 import io.tidelog.common.Node;
-import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.ResourceStack;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.emulator.ServiceNode;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -22,39 +21,34 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** A stand-in for multi-attach cloud disks: a {@link VolumeService} on files, behind RPC. */
-public final class VolumeServiceNode implements Node {
+public final class VolumeServiceNode {
+  /** Guards {@link #service}. The tasks of its scheduler hold it too. */
   private final Object lock = new Object();
-  private final ConnectionLoops loops = new ConnectionLoops(lock);
-  private final FileVolumeStorage storage;
 
-  private VolumeServiceNode(Path directory) throws IOException {
+  private final ConnectionLoops loops = new ConnectionLoops(lock);
+  private final VolumeService service;
+
+  private VolumeServiceNode(Settings settings, Path directory, ResourceStack resources)
+      throws IOException {
+    FileVolumeStorage storage;
     try {
       storage = new FileVolumeStorage(directory, loops);
-    } catch (IOException | ConfigurationException e) {
-      loops.close();
-      throw e;
+      resources.addResource(storage);
+    } finally {
+      // The loops close first, since their tasks use the storage.
+      resources.addResource(loops::close);
     }
+    service = new VolumeService(settings, loops, new Random(), storage, storage.loadVolumes());
   }
 
-  public static VolumeServiceNode start(Settings settings, PrometheusRegistry registry) {
-    Path directory = Path.of(settings.get(NodeSettings.DATA_DIRECTORY));
-    VolumeServiceNode node = null;
-    try {
-      node = new VolumeServiceNode(directory);
-      node.startServing(settings, registry);
-      return node;
-    } catch (IOException | ConfigurationException e) {
-      if (node != null) {
-        node.close();
-      }
-      throw e instanceof ConfigurationException invalid
-          ? invalid
-          : new ConfigurationException("Cannot use data.directory=" + directory + ": " + e);
-    }
+  public static Node start(Settings settings, PrometheusRegistry registry) {
+    return ServiceNode.startNode(
+        settings,
+        (directory, resources) ->
+            new VolumeServiceNode(settings, directory, resources).startServer(settings, registry));
   }
 
-  private void startServing(Settings settings, PrometheusRegistry registry) throws IOException {
-    var service = new VolumeService(settings, loops, new Random(), storage, storage.loadVolumes());
+  private void startServer(Settings settings, PrometheusRegistry registry) {
     Counter operations =
         Counter.builder()
             .name("tidelog_volume_service_operations_total")
@@ -117,21 +111,6 @@ public final class VolumeServiceNode implements Node {
   private <T> T callLocked(Supplier<T> action) {
     synchronized (lock) {
       return action.get();
-    }
-  }
-
-  @Override
-  public boolean isReady() {
-    return !loops.getGroup().isShuttingDown();
-  }
-
-  @Override
-  public void close() {
-    loops.close();
-    try {
-      storage.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

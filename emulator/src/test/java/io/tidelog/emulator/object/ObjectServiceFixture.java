@@ -2,18 +2,15 @@ package io.tidelog.emulator.object;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.object.S3Clients;
+import io.tidelog.common.Node;
 import io.tidelog.common.settings.Settings;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import io.tidelog.emulator.FreePorts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
@@ -36,12 +33,11 @@ final class ObjectServiceFixture implements AutoCloseable {
               "object.service.writes.per.second",
               "1000000"));
   private final List<Integer> ports;
-  private final List<ObjectServiceNode> nodes = new ArrayList<>();
+  private final List<Node> nodes = new ArrayList<>();
 
   ObjectServiceFixture(Path directory, int nodeCount, Map<String, String> overrides) {
     this.directory = directory;
-    ports =
-        Stream.generate(ObjectServiceFixture::findFreePort).distinct().limit(nodeCount).toList();
+    ports = FreePorts.findFreePorts(nodeCount);
     String scheme = overrides.containsKey("object.service.tls.key.file") ? "https" : "http";
     textByKey.put(
         "object.endpoints",
@@ -49,10 +45,10 @@ final class ObjectServiceFixture implements AutoCloseable {
             .map(port -> scheme + "://localhost:" + port)
             .collect(Collectors.joining(",")));
     textByKey.putAll(overrides);
-    start();
+    startNodes();
   }
 
-  void start() {
+  void startNodes() {
     for (int port : ports) {
       nodes.add(
           ObjectServiceNode.start(
@@ -93,15 +89,7 @@ final class ObjectServiceFixture implements AutoCloseable {
 
   @Override
   public void close() {
-    nodes.forEach(ObjectServiceNode::close);
+    nodes.forEach(Node::close);
     nodes.clear();
-  }
-
-  private static int findFreePort() {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

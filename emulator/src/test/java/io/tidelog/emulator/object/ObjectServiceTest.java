@@ -12,6 +12,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.S3ObjectStore;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -74,6 +76,17 @@ final class ObjectServiceTest {
                   .getBytes(StandardCharsets.UTF_8));
       return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
+  }
+
+  private static String getStartError(Settings settings) {
+    return assertThrows(
+            ConfigurationException.class,
+            () -> ObjectServiceNode.start(settings, new PrometheusRegistry()))
+        .getMessage();
+  }
+
+  private static void assertStatus(int expectedStatusCode, Executable request) {
+    assertEquals(expectedStatusCode, assertThrows(S3Exception.class, request).statusCode());
   }
 
   private static void assertContains(String expected, String actual) {
@@ -149,26 +162,18 @@ final class ObjectServiceTest {
                   request -> request.bucket("tidelog").key("a b").ifNoneMatch("*"),
                   RequestBody.fromString("1"))
               .eTag();
-      assertEquals(
+      assertStatus(
           412,
-          assertThrows(
-                  S3Exception.class,
-                  () ->
-                      client.putObject(
-                          request -> request.bucket("tidelog").key("a b").ifNoneMatch("*"),
-                          RequestBody.fromString("2")))
-              .statusCode());
+          () ->
+              client.putObject(
+                  request -> request.bucket("tidelog").key("a b").ifNoneMatch("*"),
+                  RequestBody.fromString("2")));
       client.putObject(
           request -> request.bucket("tidelog").key("a b").ifMatch(etag),
           RequestBody.fromString("3"));
-      assertEquals(
+      assertStatus(
           412,
-          assertThrows(
-                  S3Exception.class,
-                  () ->
-                      client.deleteObject(
-                          request -> request.bucket("tidelog").key("a b").ifMatch(etag)))
-              .statusCode());
+          () -> client.deleteObject(request -> request.bucket("tidelog").key("a b").ifMatch(etag)));
       assertEquals(
           "3",
           client.getObjectAsBytes(request -> request.bucket("tidelog").key("a b")).asUtf8String());
@@ -182,12 +187,8 @@ final class ObjectServiceTest {
               .stream()
               .map(S3Object::key)
               .toList());
-      assertEquals(
-          501,
-          assertThrows(
-                  S3Exception.class,
-                  () -> client.createMultipartUpload(request -> request.bucket("tidelog").key("c")))
-              .statusCode());
+      assertStatus(
+          501, () -> client.createMultipartUpload(request -> request.bucket("tidelog").key("c")));
     }
   }
 
@@ -279,22 +280,28 @@ final class ObjectServiceTest {
                   "data.directory",
                   directory.resolve("second").toString()));
       assertContains(
-          "object.port=" + service.getPort(),
-          assertThrows(
-                  ConfigurationException.class,
-                  () ->
-                      ObjectServiceNode.start(
-                          service.getSettings(overrides), new PrometheusRegistry()))
-              .getMessage());
+          "object.port=" + service.getPort(), getStartError(service.getSettings(overrides)));
       overrides.put("bind.host", "0.0.0.0");
+      assertContains("object.access.key", getStartError(service.getSettings(overrides)));
+    }
+  }
+
+  @Test
+  void namesAnObjectFileWithADamagedTrailer() throws IOException {
+    var service = new ObjectServiceFixture(directory, 1, ANONYMOUS);
+    try (service) {
+      assertContains("200 OK", sendRaw(service, "PUT /tidelog/a", "Content-Length: 1\r\n\r\nx"));
+    }
+    Path dataDirectory = directory.resolve("node-" + service.getPort());
+    Path file = dataDirectory.resolve("objects").resolve(Digests.computeSha256Hex("a"));
+    byte[] content = Files.readAllBytes(file);
+    Arrays.fill(content, 0, content.length - 2 * Integer.BYTES, (byte) -1);
+
+    for (byte[] damaged : List.of(content, new byte[1])) {
+      Files.write(file, damaged);
       assertContains(
-          "object.access.key",
-          assertThrows(
-                  ConfigurationException.class,
-                  () ->
-                      ObjectServiceNode.start(
-                          service.getSettings(overrides), new PrometheusRegistry()))
-              .getMessage());
+          "Invalid trailer in " + file,
+          assertThrows(ConfigurationException.class, service::startNodes).getMessage());
     }
   }
 }

@@ -79,7 +79,7 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
     awaitResult(store.deleteObjects(List.of(prefix + "deleted")));
     readRange("o4096", 6, 10);
     service.close();
-    service.start();
+    service.startNodes();
     replaceStore(Map.of());
     try (var restartedAdmin = new ObjectServiceAdmin(service.getSettings())) {
       ObjectUsage usage = restartedAdmin.getUsage();
@@ -152,11 +152,11 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
             Map.of("object.access.key", "", "object.secret.key", ""))) {
       replaceStore(overrides);
       assertFailure(Kind.UNAVAILABLE, () -> putObject("a", createContent(10)));
-      try (var intruder = new ObjectServiceAdmin(service.getSettings(overrides))) {
+      try (var unauthorizedAdmin = new ObjectServiceAdmin(service.getSettings(overrides))) {
         assertTrue(
             assertThrows(
                     UncheckedIOException.class,
-                    () -> intruder.setFaultProbability(ObjectFault.UNAVAILABLE, 1))
+                    () -> unauthorizedAdmin.setFaultProbability(ObjectFault.UNAVAILABLE, 1))
                 .getMessage()
                 .contains("403"));
       }
@@ -194,7 +194,7 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
     readRange("a", 0, 10);
     service.close();
     assertFailure(Kind.UNAVAILABLE, () -> readRange("a", 0, 10));
-    service.start();
+    service.startNodes();
     assertArrayEquals(createContent(10), readRange("a", 0, 10));
   }
 

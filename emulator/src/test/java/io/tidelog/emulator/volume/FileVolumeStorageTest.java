@@ -26,7 +26,8 @@ class FileVolumeStorageTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void theKernelSyncsEveryWriteToADataFile() throws IOException {
-    try (var storage = new FileVolumeStorage(directory, new ConnectionLoops(new Object()))) {
+    try (var loops = new ConnectionLoops(new Object());
+        var storage = new FileVolumeStorage(directory, loops)) {
       storage.saveState(
           new VolumeState("vol-0-1", "token", 1 << 20, Map.of(), new Reservation(Map.of(), null)));
       assertEquals(

@@ -13,14 +13,13 @@ import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.common.Node;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.emulator.FreePorts;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.Transport;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,20 +41,14 @@ class VolumeServiceNodeTest extends VolumeContractTest {
   @TempDir Path directory;
   private final EventLoopGroup group = Transport.createGroup("volume-test", 1);
   private final Map<String, String> settings = new HashMap<>();
-  private final List<Integer> ports = new ArrayList<>();
-  private final List<VolumeServiceNode> nodes = new ArrayList<>();
+  private final List<Integer> ports = FreePorts.findFreePorts(SERVICE_COUNT);
+  private final List<Node> nodes = new ArrayList<>();
   private final List<RemoteVolumeHost> hosts = new ArrayList<>();
   private VolumeServiceAdmin admin;
 
   @Override
   protected VolumeManager startService(Map<String, String> modelSettings) {
-    while (ports.size() < SERVICE_COUNT) {
-      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        ports.add(socket.getLocalPort());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+
     settings.putAll(modelSettings);
     settings.put("volume.lock.directory", directory.toString());
     settings.put(
@@ -76,7 +69,7 @@ class VolumeServiceNodeTest extends VolumeContractTest {
   }
 
   private void stopNodes() {
-    nodes.forEach(VolumeServiceNode::close);
+    nodes.forEach(Node::close);
     nodes.clear();
   }
 
@@ -127,6 +120,7 @@ class VolumeServiceNodeTest extends VolumeContractTest {
   @Test
   void spreadsVolumesOverNodesAndNeverListsOnlySome() {
     setUpVolume();
+    // The hash of this token differs from that of the first volume's by one.
     String otherVolumeId = await(manager.createVolume("tokem", CAPACITY_BYTES));
     assertEquals(
         Set.of("vol-0-", "vol-1-"),
