@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.object.S3ObjectStore;
 import io.tidelog.cloud.volume.RemoteVolumeManager;
 import io.tidelog.common.Node;
+import io.tidelog.common.ResourceStack;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.backup.BackupWriter;
@@ -21,15 +22,13 @@ import io.tidelog.controller.supervisor.SupervisorMetrics;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.ToLongFunction;
 
 /** A controller process: a member of the Raft group that supervises the fleet while it leads. */
 public final class ControllerNode implements Node {
   private static final long PROBE_TIMEOUT_MS = BrokerProbes.PING_TIMEOUT_MS + 500;
 
-  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final ResourceStack resources = new ResourceStack();
   private final RaftMember member;
 
   public static ControllerNode start(Settings settings, PrometheusRegistry registry) {
@@ -48,9 +47,9 @@ public final class ControllerNode implements Node {
       member =
           new RaftMember(
               settings, networkGroup.next(), server, service, service::onLeaderTermChanged);
-      closeActions.push(member::close);
-      closeActions.push(server::close);
-      closeActions.push(service::close);
+      resources.addResource(member::close);
+      resources.addResource(server::close);
+      resources.addResource(service::close);
       service.start(member, server);
       server.start();
     } catch (RuntimeException e) {
@@ -82,15 +81,13 @@ public final class ControllerNode implements Node {
   }
 
   @Override
-  public synchronized void close() {
-    while (!closeActions.isEmpty()) {
-      closeActions.pop().run();
-    }
+  public void close() {
+    resources.close();
   }
 
   private EventLoopGroup createGroup(String name) {
     EventLoopGroup group = Transport.createGroup(name, 1);
-    closeActions.push(() -> Transport.closeGroup(group));
+    resources.addResource(() -> Transport.closeGroup(group));
     return group;
   }
 
@@ -128,7 +125,7 @@ public final class ControllerNode implements Node {
 
   private BackupStore createBackupStore(Settings settings) {
     var objects = new S3ObjectStore(settings, "backup", 1);
-    closeActions.push(objects::close);
+    resources.addResource(objects::close);
     return new BackupStore(
         objects, task -> Thread.ofPlatform().name("backup-compression").daemon().start(task));
   }

@@ -1,15 +1,22 @@
 package io.tidelog.controller;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.controller.client.ControllerProtocol;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Tells clients when this controller gains or loses the leadership. Thread-safe. */
 final class LeaderTermPolls {
-  private final Map<Long, CompletableFuture<Long>> pollsByNumber = new ConcurrentHashMap<>();
+  @GuardedBy("this")
+  private final Map<Long, CompletableFuture<Long>> pollsByNumber = new HashMap<>();
+
+  @GuardedBy("this")
   private long nextPollNumber;
+
+  @GuardedBy("this")
   private long leaderTerm = ControllerProtocol.NOT_LEADER;
 
   synchronized long getLeaderTerm() {
@@ -18,7 +25,7 @@ final class LeaderTermPolls {
 
   synchronized void setLeaderTerm(long term) {
     leaderTerm = term;
-    pollsByNumber.values().forEach(poll -> poll.complete(term));
+    List.copyOf(pollsByNumber.values()).forEach(poll -> poll.complete(term));
   }
 
   /** Returns the leader term once it differs from {@code knownTerm}, or after a timeout. */
@@ -31,6 +38,10 @@ final class LeaderTermPolls {
     pollsByNumber.put(number, poll);
     return poll.completeOnTimeout(
             knownTerm, ControllerProtocol.LEADER_TERM_POLL_MS, TimeUnit.MILLISECONDS)
-        .whenComplete((_, _) -> pollsByNumber.remove(number));
+        .whenComplete((_, _) -> removePoll(number));
+  }
+
+  private synchronized void removePoll(long number) {
+    pollsByNumber.remove(number);
   }
 }

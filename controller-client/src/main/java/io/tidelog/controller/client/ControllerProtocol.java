@@ -46,7 +46,7 @@ public final class ControllerProtocol {
   /** The encoded result, or the reason why the query is invalid. */
   public record QueryResponse(byte[] result, @Nullable String error) {}
 
-  /** A sign of life. {@code load} is null if it was not measured again. */
+  /** Shows that a broker is running. {@code load} is null if it was not measured again. */
   public record Heartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {}
 
   /**

@@ -3,24 +3,20 @@ package io.tidelog.controller.raft;
 import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 
 import io.netty.channel.EventLoop;
-import io.tidelog.common.Address;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.client.ControllerProtocol;
 import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.rpc.EventLoopScheduler;
-import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -43,7 +39,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
  * into it that may block go through two executors, so the event loop never waits for the disk.
  */
 public final class RaftMember implements AutoCloseable {
-  private static final long CONFIRMATION_TIMEOUT_MS = 2000;
 
   private final Peers peers;
   private final RecoveryGate gate;
@@ -67,7 +62,7 @@ public final class RaftMember implements AutoCloseable {
       RpcServer rpcServer,
       ReplicatedState state,
       Runnable leaderTermListener) {
-    peers = readPeers(settings, eventLoop);
+    peers = Peers.fromSettings(settings, eventLoop);
     gate = new RecoveryGate(peers.getRemoteIds());
     Path dataDirectory = Path.of(settings.get(NodeSettings.DATA_DIRECTORY)).toAbsolutePath();
     var storageSync = new StorageSync(RaftConfiguration.getLogDirectory(dataDirectory));
@@ -98,24 +93,6 @@ public final class RaftMember implements AutoCloseable {
 
   private static ExecutorService createExecutor(String name) {
     return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
-  }
-
-  private static Peers readPeers(Settings settings, EventLoop eventLoop) {
-    List<Address> addresses = settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES);
-    int nodeId = settings.get(NodeSettings.NODE_ID);
-    if ((addresses.size() != 1 && addresses.size() != 3)
-        || Set.copyOf(addresses).size() != addresses.size()) {
-      throw new ConfigurationException(
-          "Invalid setting controller.addresses="
-              + addresses
-              + ": expected 1 or 3 different addresses");
-    }
-    if (nodeId >= addresses.size()) {
-      throw new ConfigurationException(
-          "Invalid setting node.id=%d: expected this controller's index in controller.addresses, from 0 to %d"
-              .formatted(nodeId, addresses.size() - 1));
-    }
-    return new Peers(nodeId, addresses, new RpcClient(eventLoop, settings));
   }
 
   private RaftServer createServer(Settings settings, Path dataDirectory, StorageSync storageSync)
@@ -228,30 +205,7 @@ public final class RaftMember implements AutoCloseable {
     if (leaderTerm == NOT_LEADER) {
       return CompletableFuture.failedFuture(new IOException("This controller is not the leader"));
     }
-    if (peers.getRemoteIds().isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    var confirmation = new CompletableFuture<Void>();
-    CompletableFuture<?>[] answers =
-        peers.getRemoteIds().stream()
-            .map(
-                id ->
-                    peers
-                        .call(id, RaftProtocol.CONFIRM_TERM, leaderTerm, CONFIRMATION_TIMEOUT_MS)
-                        .thenAccept(
-                            confirmed -> {
-                              if (confirmed) {
-                                confirmation.complete(null);
-                              }
-                            }))
-            .toArray(CompletableFuture<?>[]::new);
-    var _ =
-        CompletableFuture.allOf(answers)
-            .whenComplete(
-                (_, _) ->
-                    confirmation.completeExceptionally(
-                        new IOException("No peer confirmed leaderTerm=" + leaderTerm)));
-    return confirmation;
+    return peers.confirmTerm(leaderTerm);
   }
 
   @Override

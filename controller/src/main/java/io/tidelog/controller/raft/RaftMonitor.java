@@ -113,7 +113,7 @@ final class RaftMonitor implements AutoCloseable {
     }
     Runnable repeat = () -> scheduler.scheduleMs(REPORT_INTERVAL_MS, () -> requestReport(peerId));
     scheduler.onCompletion(
-        peers.call(peerId, RaftProtocol.REPORT_STATE, peerId, REPORT_TIMEOUT_MS),
+        peers.callPeer(peerId, RaftProtocol.REPORT_STATE, peerId, REPORT_TIMEOUT_MS),
         report -> {
           gate.recordReport(peerId, report);
           repeat.run();

@@ -28,7 +28,10 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Applies committed entries to a {@link ReplicatedState} and keeps its snapshot files. */
+/**
+ * Applies committed entries to a {@link ReplicatedState} and keeps its snapshot files. Ratis's
+ * updater thread applies entries and loads snapshots; other threads read the volatile fields.
+ */
 final class RaftStateMachine extends BaseStateMachine {
   /** The reply to a command. It never leaves the process, so it has no content. */
   record ResultMessage(CommandResult result) implements Message {

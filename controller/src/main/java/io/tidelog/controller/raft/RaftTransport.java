@@ -96,7 +96,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       throws IOException {
     try {
       return peers
-          .call(
+          .callPeer(
               Peers.toNodeId(RaftPeerId.valueOf(header.getReplyId())),
               method,
               request,

@@ -1,8 +1,10 @@
 package io.tidelog.controller.raft;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Keeps a controller whose disk may be empty or old from contradicting what it did before. A
@@ -18,8 +20,14 @@ final class RecoveryGate {
   record PeerReport(long term, LogPosition lastEntry) {}
 
   private final List<Integer> peerIds;
+
+  @GuardedBy("this")
   private final Map<Integer, LogPosition> lastEntryByPeerId = new HashMap<>();
+
+  @GuardedBy("this")
   private long floorTerm;
+
+  @GuardedBy("this")
   private boolean open;
 
   RecoveryGate(List<Integer> peerIds) {
@@ -49,7 +57,8 @@ final class RecoveryGate {
 
   /** Returns the peers for whose report the gate waits. */
   synchronized List<Integer> getAwaitedPeerIds() {
-    return peerIds.stream().filter(id -> !open && !lastEntryByPeerId.containsKey(id)).toList();
+    Set<Integer> reportedIds = lastEntryByPeerId.keySet();
+    return open ? List.of() : peerIds.stream().filter(id -> !reportedIds.contains(id)).toList();
   }
 
   /** Returns whether the gate is open and {@code lastEntry} is not below the floor. */

@@ -2,6 +2,7 @@ package io.tidelog.controller.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,6 +23,8 @@ final class StorageSync {
   private record DirectoryState(Set<Path> files, long currentTerm, long lastEntryTerm) {}
 
   private final Path logDirectory;
+
+  @GuardedBy("this")
   private @Nullable DirectoryState syncedState;
 
   /** {@code logDirectory} has the log segments and the file with the term and the vote. */
