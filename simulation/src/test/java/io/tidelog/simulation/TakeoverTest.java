@@ -67,6 +67,11 @@ class TakeoverTest {
     scenario.produceBytes(scenario.createProducer(100), 10_000, 1_000);
     scenario.movePartition(2);
     scenario.runUntil(() -> scenario.isServedBy(2) && scenario.getPartition().tails().size() == 1);
+    // Until a snapshot rotation the WAL still has the tail, and a stale view would match it.
+    var log = cluster.getBroker(0).getLog();
+    long rotationCount = log.getEventCount(LogEvent.SNAPSHOT_ROTATION);
+    var _ = new Workload(cluster, 5, 2_000);
+    scenario.runUntil(() -> log.getEventCount(LogEvent.SNAPSHOT_ROTATION) > rotationCount + 1);
     cluster.getBroker(0).killProcess(false);
     scenario.runUntilApplied(SupervisorCommand.AssignRecoverer.class);
     scenario.runUntil(scenario::isEveryPartitionServed);
