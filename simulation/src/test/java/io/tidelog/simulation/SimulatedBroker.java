@@ -122,6 +122,11 @@ final class SimulatedBroker {
         : null;
   }
 
+  /** Delivers an update that the controller has not sent, even to a paused process. */
+  void applyUpdate(ClusterUpdate update) {
+    applyUpdate(session.getBrokerEpoch(), update);
+  }
+
   void delayNextWorkerTask(long delayMs) {
     nextWorkerDelayNs = delayMs * 1_000_000;
   }

@@ -4,6 +4,7 @@ import io.tidelog.common.ManualScheduler;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** The record of one run: a digest of its events, coverage counts and an optional printed log. */
@@ -18,14 +19,13 @@ final class Trace {
       Pattern.compile(
           "refused with status=(STALE_EPOCH|UNAVAILABLE)|writer epoch .* has ended|is below logStartOffset|volume has been deleted");
 
-  private static final Pattern CORRUPTION_REPORT =
-      Pattern.compile("(Codec|CorruptWal)Exception|lacks a tail");
+  private static final Pattern CORRUPTION_REPORT = Pattern.compile("(Codec|CorruptWal)Exception");
 
   private final ManualScheduler scheduler;
   private final Map<String, Long> countsByName = new TreeMap<>();
   private String nodeName = "simulation";
   private String loggedViolation;
-  private boolean corruptionTolerated;
+  private Predicate<String> isTolerated = _ -> false;
   private long eventCount;
   private long digest;
 
@@ -59,12 +59,17 @@ final class Trace {
 
   /** For tests that damage stored data, which the nodes report as errors. */
   void tolerateCorruption() {
-    corruptionTolerated = true;
+    isTolerated = CORRUPTION_REPORT.asPredicate();
+  }
+
+  /** For tests in which any exception may be logged, as long as no node stops. */
+  void tolerateErrors() {
+    isTolerated = _ -> true;
   }
 
   /** Records a violation, which ends the current event, unless a fault can explain the error. */
   void checkError(String error) {
-    if (!(corruptionTolerated && CORRUPTION_REPORT.matcher(error).find())
+    if (!isTolerated.test(error)
         && UNEXPECTED_EXCEPTION.matcher(error).find()
         && !EXPECTED_REFUSAL.matcher(error).find()) {
       loggedViolation = error;

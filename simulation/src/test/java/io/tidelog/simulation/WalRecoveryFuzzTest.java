@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.storage.log.LogEvent;
-import io.tidelog.storage.wal.Frames;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -15,7 +14,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -41,8 +39,6 @@ class WalRecoveryFuzzTest {
   }
 
   private static final int CASE_COUNT = Integer.getInteger("fuzz.cases", 250);
-  private static final int CHECKSUM_SIZE_BYTES = 4;
-  private static final int PAYLOAD_SIZE_OFFSET = 32;
 
   @ParameterizedTest
   @EnumSource
@@ -120,12 +116,8 @@ class WalRecoveryFuzzTest {
     List<byte[]> all = List.copyOf(blocks.values());
     // The markers and the state ring come first, and recovery reads much more of them.
     byte[] block = all.get(random.nextInt(random.nextBoolean() ? all.size() : 1 + all.size() / 4));
-    int payloadSizeBytes = ByteBuffer.wrap(block).getInt(PAYLOAD_SIZE_OFFSET);
-    int usedBytes =
-        Math.clamp(
-            Frames.HEADER_SIZE_BYTES + (long) payloadSizeBytes,
-            Frames.HEADER_SIZE_BYTES,
-            block.length);
+    var frame = new StoredFrame(block);
+    int usedBytes = frame.getUsedBytes();
     switch (damage) {
       case INVERTED_BIT -> block[random.nextInt(usedBytes)] ^= (byte) (1 << random.nextInt(8));
       case ZEROED_BLOCK -> Arrays.fill(block, (byte) 0);
@@ -133,16 +125,14 @@ class WalRecoveryFuzzTest {
       case MISDIRECTED_BLOCK ->
           System.arraycopy(all.get(random.nextInt(all.size())), 0, block, 0, block.length);
       case VALID_CHECKSUM -> {
-        var frame = ByteBuffer.wrap(block);
         for (int count = random.nextInt(1, 4); count > 0; count--) {
-          frame.putInt(
-              random.nextInt(Math.min(usedBytes, random.nextBoolean() ? 160 : usedBytes) - 3),
-              ClusterConfiguration.drawValue(
-                  random, 0, -1, -4, -20, Integer.MAX_VALUE, random.nextInt()));
+          ByteBuffer.wrap(block)
+              .putInt(
+                  random.nextInt(Math.min(usedBytes, random.nextBoolean() ? 160 : usedBytes) - 3),
+                  ClusterConfiguration.drawValue(
+                      random, 0, -1, -4, -20, Integer.MAX_VALUE, random.nextInt()));
         }
-        var checksum = new CRC32C();
-        checksum.update(block, CHECKSUM_SIZE_BYTES, usedBytes - CHECKSUM_SIZE_BYTES);
-        frame.putInt(0, (int) checksum.getValue());
+        frame.updateChecksum();
       }
     }
   }

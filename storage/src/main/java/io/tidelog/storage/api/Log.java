@@ -48,7 +48,7 @@ public interface Log {
   /** Returns the view on which the log has acted. Needs no lock. */
   ClusterView getView();
 
-  /** Returns the size of the largest batch that the WAL can store. Needs no lock. */
+  /** Returns the size of the largest batch that every written WAL can store. Needs no lock. */
   int getMaxBatchSizeBytes();
 
   /** Returns the total size of keyed records for which the WAL has room. Needs no lock. */

@@ -21,30 +21,34 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A broker's log. It acts on the controller's state alone: each update decides which WALs it holds
  * and which partitions it serves. Guarded by the lock, which the scheduler holds during each task.
  */
 public final class BrokerLog implements Log {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerLog.class);
+
   private final Map<Long, HeldWal> heldWalsByHolderEpoch = new TreeMap<>();
-  private final Long2ObjectHashMap<OwnedPartition> partitionsById = new Long2ObjectHashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
   private final Tickets tickets = new Tickets();
   private final WalOwner walOwner = new WalOwner();
   private final LogContext context;
   private final Scheduler scheduler;
-  private List<OwnedPartition> changedPartitions = new ArrayList<>();
-  private @Nullable HeldWal writerWal;
+  private final OwnedPartitionTable partitions;
+  private @Nullable WriterWal writerWal;
+  private volatile ClusterView view = ClusterView.EMPTY;
   private volatile int maxBatchSizeBytes = Integer.MAX_VALUE;
   private volatile long maxKeyedSizeBytes;
   private boolean closed;
 
   public BrokerLog(LogDependencies dependencies) {
-    context = new LogContext(dependencies, heldWalsByHolderEpoch::size);
+    context = new LogContext(dependencies, this::getView, heldWalsByHolderEpoch::size);
     scheduler = dependencies.scheduler();
+    partitions = new OwnedPartitionTable(context);
   }
 
   /** Starts the periodic work. */
@@ -57,10 +61,13 @@ public final class BrokerLog implements Log {
     if (closed) {
       return;
     }
-    ClusterView view = context.getView().applyUpdate(update);
-    context.setView(view);
+    ClusterView updatedView = view.applyUpdate(update);
+    view = updatedView;
+    if (update.wals() != null) {
+      updateMaxBatchSize();
+    }
     // A fenced WAL must stop before any of its partitions follows the new view.
-    reconcileWals(brokerEpoch, view);
+    reconcileWals(brokerEpoch);
     List<HeldWal> activated = activateWals();
     if (update.full() || !update.deletedTopicNumbers().isEmpty()) {
       reconcileWalPartitions(heldWalsByHolderEpoch.values());
@@ -69,7 +76,7 @@ public final class BrokerLog implements Log {
       update.partitions().forEach(partition -> reconcilePartition(partition.partitionId()));
     }
     finishReconciliation();
-    listeners.forEach(listener -> listener.onViewChanged(view));
+    listeners.forEach(listener -> listener.onViewChanged(updatedView));
   }
 
   /** Answers another broker's {@link PeerClient}. Call it on the scheduler. */
@@ -89,14 +96,14 @@ public final class BrokerLog implements Log {
     Wal wal =
         writerWal == null || !writerWal.isWritable()
             ? null
-            : getView().wals().get(writerWal.getWal().walEpoch());
+            : view.wals().get(writerWal.getWal().walEpoch());
     return wal != null && wal.phase() == Wal.Phase.OPEN;
   }
 
   public LogStatistics getStatistics() {
     WalAppender appender = findAppender();
     return new LogStatistics(
-        partitionsById.size(),
+        partitions.getPartitionCount(),
         heldWalsByHolderEpoch.size(),
         sumOverTails(WalTail::getUnuploadedBytes),
         appender == null ? 0 : appender.getUsedBytes(),
@@ -122,7 +129,7 @@ public final class BrokerLog implements Log {
 
   @Override
   public ClusterView getView() {
-    return context.getView();
+    return view;
   }
 
   @Override
@@ -142,7 +149,7 @@ public final class BrokerLog implements Log {
 
   @Override
   public @Nullable LeaderPartition findPartition(long partitionId) {
-    return partitionsById.get(partitionId);
+    return partitions.findPartition(partitionId);
   }
 
   @Override
@@ -169,11 +176,20 @@ public final class BrokerLog implements Log {
 
   private long sumOverTails(ToLongFunction<WalTail> getValue) {
     return heldWalsByHolderEpoch.values().stream()
-        .mapToLong(held -> held.getTails().sumOverTails(getValue))
+        .mapToLong(held -> held.sumOverTails(getValue))
         .sum();
   }
 
-  private void reconcileWals(long brokerEpoch, ClusterView view) {
+  /** Any WAL that is written can receive a partition, so the smallest sets the limit. */
+  private void updateMaxBatchSize() {
+    view.wals().values().stream()
+        .filter(Wal::isWritable)
+        .mapToInt(wal -> WalAppender.getMaxBatchSizeBytes(WalLayout.of(wal).dataRing()))
+        .min()
+        .ifPresent(sizeBytes -> maxBatchSizeBytes = sizeBytes);
+  }
+
+  private void reconcileWals(long brokerEpoch) {
     int brokerId = context.dependencies.brokerId();
     Broker broker = view.brokers().get(brokerId);
     boolean registered =
@@ -192,8 +208,8 @@ public final class BrokerLog implements Log {
       Wal wal = view.wals().get(held.getWal().walEpoch());
       if (wal == null || !heldWalsByHolderEpoch.containsKey(held.getWal().holderEpoch())) {
         held.close(wal != null || !registered);
-      } else if (wal.phase() == Wal.Phase.RETIRED) {
-        held.retire();
+      } else if (wal.phase() == Wal.Phase.RETIRED && held instanceof WriterWal writer) {
+        writer.retireWal();
       }
     }
     for (Wal wal : view.wals().values()) {
@@ -202,16 +218,23 @@ public final class BrokerLog implements Log {
           && granted
           && wal.holderBrokerId() == brokerId
           && !heldWalsByHolderEpoch.containsKey(wal.holderEpoch())) {
-        var held = new HeldWal(context, wal, walOwner);
-        heldWalsByHolderEpoch.put(wal.holderEpoch(), held);
-        if (held.isWriter()) {
-          writerWal = held;
-          maxBatchSizeBytes = WalAppender.getMaxBatchSizeBytes(WalLayout.of(wal).dataRing());
-          maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 8;
-        }
-        held.open();
+        openWal(wal);
       }
     }
+  }
+
+  private void openWal(Wal wal) {
+    LOG.info("Opening {}", wal);
+    HeldWal held;
+    if (wal.phase() == Wal.Phase.REVOKED) {
+      held = new RecoveredWal(context, wal, walOwner::onOpened);
+    } else {
+      writerWal = new WriterWal(context, wal, tickets, walOwner);
+      maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 8;
+      held = writerWal;
+    }
+    heldWalsByHolderEpoch.put(wal.holderEpoch(), held);
+    held.openWal();
   }
 
   /** Returns the WALs that became ready. */
@@ -234,9 +257,9 @@ public final class BrokerLog implements Log {
     Set<Long> walEpochs = new HashSet<>();
     for (HeldWal held : wals) {
       walEpochs.add(held.getWal().walEpoch());
-      held.getTails().getAllTails().forEach(tail -> partitionIds.add(tail.key.partitionId()));
+      held.getAllTails().forEach(tail -> partitionIds.add(tail.key.partitionId()));
     }
-    for (TopicView topic : getView().topicsByNumber().values()) {
+    for (TopicView topic : view.topicsByNumber().values()) {
       for (Partition partition : topic.partitions()) {
         for (Tail tail : partition.tails()) {
           if (walEpochs.contains(tail.walEpoch())) {
@@ -249,58 +272,16 @@ public final class BrokerLog implements Log {
   }
 
   private void reconcilePartition(long partitionId) {
-    Partition partition = getView().findPartition(partitionId);
-    HeldWal leaderWal = null;
-    WalTail leaderTail = null;
+    Partition partition = view.findPartition(partitionId);
     for (HeldWal held : heldWalsByHolderEpoch.values()) {
       if (held.isReady()) {
         held.reconcilePartition(partitionId, partition);
-        for (WalTail tail :
-            held.isWriter() ? held.getTails().getTails(partitionId) : List.<WalTail>of()) {
-          // The open tail leads. Without one, requests wait for the newest incoming handoff.
-          if (tail.phase == WalTail.Phase.OPEN
-              || (tail.phase == WalTail.Phase.INCOMING
-                  && (leaderTail == null
-                      || (leaderTail.phase != WalTail.Phase.OPEN
-                          && leaderTail.key.leaderEpoch() < tail.key.leaderEpoch())))) {
-            leaderWal = held;
-            leaderTail = tail;
-          }
-        }
       }
     }
-    updateLeader(
-        partitionId, leaderWal, leaderTail, partition == null ? 0 : partition.logStartOffset());
-  }
-
-  private void updateLeader(
-      long partitionId, @Nullable HeldWal held, @Nullable WalTail tail, long logStartOffset) {
-    OwnedPartition owned = partitionsById.get(partitionId);
-    if (owned != null && owned.getTail() != tail) {
-      owned.close();
-      owned.getTail().leader = null;
-      partitionsById.remove(partitionId);
-      changedPartitions.add(owned);
-      owned = null;
-    }
-    if (held == null || tail == null) {
-      return;
-    }
-    boolean created = owned == null;
-    if (owned == null) {
-      owned = new OwnedPartition(context, held.getAppender(), tail);
-      tail.leader = owned;
-      partitionsById.put(partitionId, owned);
-    }
-    boolean active =
-        tail.phase == WalTail.Phase.OPEN
-            && tail.frozenAttemptEpoch == WalTail.NOT_FROZEN
-            && held.isWritable();
-    if (owned.update(
-            active ? LeaderPartition.Status.ACTIVE : LeaderPartition.Status.PAUSED, logStartOffset)
-        || created) {
-      changedPartitions.add(owned);
-    }
+    partitions.updatePartition(
+        partitionId,
+        heldWalsByHolderEpoch.values(),
+        partition == null ? 0 : partition.logStartOffset());
   }
 
   private void finishReconciliation() {
@@ -313,9 +294,8 @@ public final class BrokerLog implements Log {
   }
 
   private void publishChanges() {
-    if (!changedPartitions.isEmpty()) {
-      List<OwnedPartition> changed = changedPartitions;
-      changedPartitions = new ArrayList<>();
+    if (partitions.hasChanges()) {
+      List<OwnedPartition> changed = partitions.takeChanges();
       listeners.forEach(listener -> listener.onPartitionsChanged(changed));
     }
   }
@@ -331,15 +311,10 @@ public final class BrokerLog implements Log {
     }
   }
 
-  /** Receives the events of every held WAL. */
-  private final class WalOwner implements HeldWal.Owner {
+  /** Receives the events of every WAL that this broker writes. */
+  private final class WalOwner implements WriterWal.Owner {
     @Override
-    public Tickets getTickets() {
-      return tickets;
-    }
-
-    @Override
-    public void onReady() {
+    public void onOpened() {
       List<HeldWal> activated = activateWals();
       if (!activated.isEmpty()) {
         reconcileWalPartitions(activated);
@@ -351,7 +326,7 @@ public final class BrokerLog implements Log {
     @Override
     public void onTailsChanged(List<WalTail> tails) {
       tails.forEach(tail -> reconcilePartition(tail.key.partitionId()));
-      if (!changedPartitions.isEmpty()) {
+      if (partitions.hasChanges()) {
         scheduler.execute(BrokerLog.this::publishChanges);
       }
     }

@@ -13,24 +13,48 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
-/** What the parts of one log share: its dependencies, its view and its event counts. */
+/** What the parts of one log share: dependencies, view and event counts. Guarded by its lock. */
 final class LogContext {
   private static final long MAX_COLD_BYTES = 256 << 20;
+  private static final long RETRY_DELAY_MS = 100;
 
   final LogDependencies dependencies;
   final Scheduler scheduler;
   final long hotCacheBytes;
 
-  private final long[] eventCounts = new long[LogEvent.values().length];
+  private final Supplier<ClusterView> getView;
   private final IntSupplier getHeldWalCount;
-  private volatile ClusterView view = ClusterView.EMPTY;
+  private final long[] eventCounts;
 
-  LogContext(LogDependencies dependencies, IntSupplier getHeldWalCount) {
+  LogContext(
+      LogDependencies dependencies, Supplier<ClusterView> getView, IntSupplier getHeldWalCount) {
+    this(
+        dependencies,
+        dependencies.scheduler(),
+        getView,
+        getHeldWalCount,
+        new long[LogEvent.values().length]);
+  }
+
+  private LogContext(
+      LogDependencies dependencies,
+      Scheduler scheduler,
+      Supplier<ClusterView> getView,
+      IntSupplier getHeldWalCount,
+      long[] eventCounts) {
     this.dependencies = dependencies;
-    this.scheduler = dependencies.scheduler();
+    this.scheduler = scheduler;
     this.hotCacheBytes = getSetting(LogSettings.HOT_CACHE_BYTES);
+    this.getView = getView;
     this.getHeldWalCount = getHeldWalCount;
+    this.eventCounts = eventCounts;
+  }
+
+  /** Returns a context of the same log. {@code wrapper} must delegate to its scheduler. */
+  LogContext withScheduler(Scheduler wrapper) {
+    return new LogContext(dependencies, wrapper, getView, getHeldWalCount, eventCounts);
   }
 
   <T> T getSetting(Setting<T> setting) {
@@ -38,11 +62,7 @@ final class LogContext {
   }
 
   ClusterView getView() {
-    return view;
-  }
-
-  void setView(ClusterView view) {
-    this.view = view;
+    return getView.get();
   }
 
   /** Returns how many segments one WAL may reread into the heap for a flush; readers get half. */
@@ -60,7 +80,7 @@ final class LogContext {
     return eventCounts[event.ordinal()];
   }
 
-  /** Submits a command. A client that gives up counts as UNAVAILABLE. */
+  /** Submits a command. A failure of the client counts as UNAVAILABLE. */
   void submitCommand(Command command, Consumer<CommandResult> onResult) {
     scheduler.onCompletion(
         dependencies.controller().submit(command),
@@ -81,7 +101,8 @@ final class LogContext {
         command,
         result -> {
           if (result.status() == CommandResult.Status.UNAVAILABLE) {
-            scheduler.scheduleMs(100, () -> submitUntilDecided(command, isNeeded, onResult));
+            scheduler.scheduleMs(
+                RETRY_DELAY_MS, () -> submitUntilDecided(command, isNeeded, onResult));
           } else if (isNeeded.getAsBoolean()) {
             onResult.accept(result);
           }
@@ -90,9 +111,9 @@ final class LogContext {
 
   /** Sends a request to the holder of a WAL. */
   CompletableFuture<PeerResponse> callHolder(PeerRequest request, long timeoutMs) {
-    ClusterView currentView = view;
-    Wal wal = currentView.wals().get(request.walEpoch());
-    Broker holder = wal == null ? null : currentView.brokers().get(wal.holderBrokerId());
+    ClusterView view = getView();
+    Wal wal = view.wals().get(request.walEpoch());
+    Broker holder = wal == null ? null : view.brokers().get(wal.holderBrokerId());
     return holder == null
         ? PeerResponse.refuse("walEpoch=%d has no holder", request.walEpoch())
         : dependencies.peers().call(holder, request, timeoutMs);

@@ -38,7 +38,7 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   /** Returns whether anything changed. */
-  boolean update(Status newStatus, long newLogStartOffset) {
+  boolean updateStatus(Status newStatus, long newLogStartOffset) {
     boolean changed = status != newStatus || logStartOffset != newLogStartOffset;
     status = newStatus;
     logStartOffset = newLogStartOffset;

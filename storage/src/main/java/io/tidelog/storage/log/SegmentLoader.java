@@ -32,6 +32,12 @@ final class SegmentLoader {
     }
   }
 
+  /** Why a segment is loaded. */
+  enum Purpose {
+    READ,
+    UPLOAD
+  }
+
   private static final int READ_PARALLELISM = 2;
 
   private final LogContext context;
@@ -59,14 +65,14 @@ final class SegmentLoader {
   }
 
   /** Completes on the scheduler. */
-  CompletableFuture<LoadedSegment> loadSegment(long number, boolean forUpload) {
+  CompletableFuture<LoadedSegment> loadSegment(long number, Purpose purpose) {
     LoadedSegment cached = cachedSegments.get(number);
     if (cached != null) {
       cachedSegments.putLast(number, cached);
       return CompletableFuture.completedFuture(cached);
     }
     CompletableFuture<LoadedSegment> load =
-        (forUpload ? uploadLoads : readerLoads)
+        (purpose == Purpose.UPLOAD ? uploadLoads : readerLoads)
             .computeIfAbsent(number, _ -> new CompletableFuture<>());
     startNextLoad();
     return load;

@@ -1,9 +1,11 @@
 package io.tidelog.storage.log;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.TopicView;
+import io.tidelog.storage.wal.CorruptWalException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,13 @@ final class TailTable {
     List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
     tails.remove(tail);
     tailsByPartitionId.compute(tail.key.partitionId(), (_, _) -> tails.isEmpty() ? null : tails);
+  }
+
+  @CanIgnoreReturnValue
+  List<WalTail> removeAllTails() {
+    List<WalTail> tails = getAllTails();
+    tails.forEach(this::removeTail);
+    return tails;
   }
 
   @Nullable WalTail findTail(TailKey key) {
@@ -53,18 +62,17 @@ final class TailTable {
     return tails;
   }
 
-  /** Returns a partition whose tail in the view is missing from this table or longer, or null. */
-  @Nullable Partition findMismatch(long walEpoch, ClusterView view) {
+  /** Throws if a tail that the view has in this WAL is missing from this table or shorter. */
+  void checkCoverage(long walEpoch, ClusterView view) {
     for (TopicView topic : view.topicsByNumber().values()) {
       for (Partition partition : topic.partitions()) {
         for (Tail bounds : partition.tails()) {
           if (bounds.walEpoch() == walEpoch && !coversBounds(partition.partitionId(), bounds)) {
-            return partition;
+            throw new CorruptWalException("The WAL lacks %s of %s", bounds, partition);
           }
         }
       }
     }
-    return null;
   }
 
   /** A partition's first tail has no state until its first append. */

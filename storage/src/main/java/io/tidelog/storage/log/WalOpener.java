@@ -4,26 +4,20 @@ import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.protocol.BrokerCommand;
-import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.storage.wal.ReopeningVolume;
 import io.tidelog.storage.wal.VolumeFencer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reserves the volume of a WAL and, for a recoverer, recovers it and commits its end. */
+/**
+ * Opens and reserves the volume of a WAL, with retries, and owns its handle. Guarded by the log's
+ * lock.
+ */
 final class WalOpener {
-  /** Receives the outcome. */
+  /** Receives the outcome, unless the opener has been closed. */
   interface Listener {
-    boolean isClosed();
-
-    /** The listener must close {@code volume}. */
-    void onVolumeOpened(BlockVolume volume);
-
-    void onReservedForWriting(BlockVolume volume);
-
-    /** The tails are complete for every view from {@code commitVersion}. */
-    void onRecovered(BlockVolume volume, WalRecovery.Result result, long commitVersion);
+    void onReserved(BlockVolume volume);
 
     void onSuperseded();
 
@@ -37,7 +31,9 @@ final class WalOpener {
   private final LogContext context;
   private final Wal wal;
   private final Listener listener;
+  private @Nullable BlockVolume openedVolume;
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
+  private boolean closed;
 
   WalOpener(LogContext context, Wal wal, Listener listener) {
     this.context = context;
@@ -50,65 +46,31 @@ final class WalOpener {
     context.scheduler.onCompletion(
         host.openVolume(wal.volumeId()),
         handle -> {
-          var volume = new ReopeningVolume(host, wal.volumeId(), handle, context.scheduler);
-          listener.onVolumeOpened(volume);
-          reserveVolume(volume);
+          if (closed) {
+            handle.close();
+          } else {
+            openedVolume = new ReopeningVolume(host, wal.volumeId(), handle, context.scheduler);
+            reserveVolume(openedVolume);
+          }
         },
         error -> retryStep(this::openVolume, error));
   }
 
-  private void reserveVolume(BlockVolume volume) {
-    if (listener.isClosed()) {
-      return;
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Stops the retries and closes the volume. The reservation remains. */
+  void close() {
+    closed = true;
+    if (openedVolume != null) {
+      openedVolume.close();
     }
-    context.scheduler.onCompletion(
-        VolumeFencer.reserveVolume(
-            volume, context.dependencies.volumeHost().getHostId(), wal.holderEpoch()),
-        reserved -> {
-          if (listener.isClosed()) {
-            return;
-          }
-          if (!reserved) {
-            listener.onSuperseded();
-          } else if (wal.phase() == Wal.Phase.REVOKED) {
-            recoverWal(volume);
-          } else {
-            listener.onReservedForWriting(volume);
-          }
-        },
-        error -> retryStep(() -> reserveVolume(volume), error));
   }
 
-  private void recoverWal(BlockVolume volume) {
-    context.scheduler.onCompletion(
-        WalRecovery.recoverWal(volume, wal, context.dependencies.worker(), context.getView()),
-        result -> {
-          if (wal.endPosition() == Wal.UNKNOWN_END) {
-            commitEnd(volume, result);
-          } else if (!listener.isClosed()) {
-            context.countEvent(LogEvent.WAL_RECOVERED_AT_COMMITTED_END);
-            listener.onRecovered(volume, result, 0);
-          }
-        },
-        error -> retryStep(() -> recoverWal(volume), error));
-  }
-
-  private void commitEnd(BlockVolume volume, WalRecovery.Result recovered) {
-    context.submitUntilDecided(
-        new BrokerCommand.CommitWalEnd(wal.walEpoch(), wal.holderEpoch(), recovered.endPosition()),
-        () -> !listener.isClosed(),
-        result -> {
-          if (result.status() == CommandResult.Status.OK) {
-            context.countEvent(LogEvent.WAL_RECOVERED);
-            listener.onRecovered(volume, recovered, result.version());
-          } else {
-            listener.onSuperseded();
-          }
-        });
-  }
-
-  private void retryStep(Runnable step, Throwable error) {
-    if (listener.isClosed()) {
+  /** Reports {@code error}, and runs {@code step} after a growing delay. */
+  void retryStep(Runnable step, Throwable error) {
+    if (closed) {
       return;
     }
     if (error instanceof VolumeException) {
@@ -118,12 +80,7 @@ final class WalOpener {
           wal.volumeId(),
           error.getMessage());
     } else {
-      context.countEvent(LogEvent.WAL_CORRUPT);
-      LOG.error(
-          "Cannot recover walEpoch={} on volumeId={}; its partitions stay offline",
-          wal.walEpoch(),
-          wal.volumeId(),
-          error);
+      reportCorruption(error);
     }
     if (VolumeException.hasKind(error, VolumeException.Kind.NOT_FOUND)) {
       listener.onVolumeMissing();
@@ -131,10 +88,35 @@ final class WalOpener {
     context.scheduler.scheduleMs(
         retryDelayMs,
         () -> {
-          if (!listener.isClosed()) {
+          if (!closed) {
             step.run();
           }
         });
     retryDelayMs = Math.min(retryDelayMs * 2, MAX_RETRY_DELAY_MS);
+  }
+
+  void reportCorruption(Throwable error) {
+    context.countEvent(LogEvent.WAL_CORRUPT);
+    LOG.error(
+        "Cannot recover walEpoch={} on volumeId={}; its partitions stay offline",
+        wal.walEpoch(),
+        wal.volumeId(),
+        error);
+  }
+
+  private void reserveVolume(BlockVolume volume) {
+    context.scheduler.onCompletion(
+        VolumeFencer.reserveVolume(
+            volume, context.dependencies.volumeHost().getHostId(), wal.holderEpoch()),
+        outcome -> {
+          if (closed) {
+            return;
+          }
+          switch (outcome) {
+            case RESERVED -> listener.onReserved(volume);
+            case SUPERSEDED -> listener.onSuperseded();
+          }
+        },
+        error -> retryStep(() -> reserveVolume(volume), error));
   }
 }

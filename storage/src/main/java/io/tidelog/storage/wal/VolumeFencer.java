@@ -15,10 +15,17 @@ import java.util.concurrent.CompletableFuture;
 ///     another host is the holder      preempt its key
 ///     this host is the holder         done
 public final class VolumeFencer {
+  /** The terminal outcomes. */
+  public enum Outcome {
+    RESERVED,
+    /** A later holder exists. */
+    SUPERSEDED
+  }
+
   private VolumeFencer() {}
 
-  /** Completes with whether {@code epoch} holds the volume; false is terminal, a failure is not. */
-  public static CompletableFuture<Boolean> reserveVolume(
+  /** Reserves the volume for {@code epoch}. After a failure, the call may be repeated. */
+  public static CompletableFuture<Outcome> reserveVolume(
       BlockVolume volume, String hostId, long epoch) {
     return volume
         .reportReservation()
@@ -28,7 +35,7 @@ public final class VolumeFencer {
               Registrant holder = null;
               for (Registrant registrant : report.registrants()) {
                 if (registrant.key() > epoch) {
-                  return CompletableFuture.completedFuture(false);
+                  return CompletableFuture.completedFuture(Outcome.SUPERSEDED);
                 }
                 self = registrant.hostId().equals(hostId) ? registrant : self;
                 holder = registrant.holder() ? registrant : holder;
@@ -43,7 +50,7 @@ public final class VolumeFencer {
               } else if (!self.holder()) {
                 step = volume.preempt(epoch, holder.key());
               } else {
-                return CompletableFuture.completedFuture(true);
+                return CompletableFuture.completedFuture(Outcome.RESERVED);
               }
               return step.thenCompose(_ -> reserveVolume(volume, hostId, epoch));
             });

@@ -1,0 +1,190 @@
+package io.tidelog.simulation;
+
+import static io.tidelog.simulation.ClusterConfiguration.drawValue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.log.LogEvent;
+import io.tidelog.storage.log.PeerRequest;
+import io.tidelog.storage.log.PeerResponse;
+import io.tidelog.storage.log.TailKey;
+import io.tidelog.storage.wal.Frames;
+import io.tidelog.storage.wal.Ring;
+import io.tidelog.storage.wal.WalLayout;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Broker 1 recovers a WAL of broker 0 that violates an invariant, and keeps its own partition. */
+class WalContainmentTest {
+  private static final int CASE_COUNT = Integer.getInteger("fuzz.cases", 2_000);
+  private static final int RECOVERER_ID = 1;
+
+  @Test
+  void closesOnlyTheWalWhenALaterViewNamesATailThatItLacks() {
+    Scenario scenario = createScenario();
+    SimulatedCluster cluster = scenario.cluster;
+    ReferenceLog ownReference = cluster.getReferences().getLast();
+    scenario.produceBytes(scenario.createProducer(100), 10_000, 1_000);
+    long walEpoch = scenario.getPartition().walEpoch();
+    cluster.getBroker(0).killProcess(false);
+    scenario.runUntil(() -> scenario.isServedBy(RECOVERER_ID));
+
+    SimulatedBroker recoverer = cluster.getBroker(RECOVERER_ID);
+    ClusterView view = recoverer.getView();
+    Partition partition = scenario.getPartition();
+    List<Tail> tails = new ArrayList<>(partition.tails());
+    tails.addFirst(new Tail(partition.leaderEpoch() + 1, walEpoch, 0, 1));
+    var inconsistent =
+        new Partition(
+            partition.partitionId(), partition.leaderEpoch(), partition.walEpoch(), null, 0, tails);
+    cluster.getTrace().tolerateErrors();
+    recoverer.applyUpdate(
+        new ClusterUpdate(
+            view.version(),
+            false,
+            view.clusterId(),
+            null,
+            null,
+            List.of(),
+            List.of(),
+            List.of(inconsistent),
+            null));
+
+    assertEquals(1, recoverer.getLog().getEventCount(LogEvent.WAL_CORRUPT));
+    var read = new PeerRequest.ReadTail(walEpoch, new TailKey(partition.partitionId(), 0), 0, 1, 1);
+    assertInstanceOf(PeerResponse.Refused.class, recoverer.getLog().handlePeerRequest(read).join());
+    assertAcceptsAppends(scenario, ownReference);
+  }
+
+  @Test
+  void refusesAHandoffWhoseStateIsInvalid() {
+    Scenario scenario = createScenario();
+    SimulatedBroker target = scenario.cluster.getBroker(0);
+    var state =
+        new PeerRequest.TransferredState(
+            new TailKey(scenario.cluster.getReferences().getLast().getPartitionId(), 1),
+            new byte[] {1});
+    var request =
+        new PeerRequest.TransferStates(
+            scenario.getPartition().walEpoch(), target.getView().version(), List.of(state));
+
+    assertInstanceOf(PeerResponse.Refused.class, target.getLog().handlePeerRequest(request).join());
+    assertEquals(1, target.getLog().getEventCount(LogEvent.WAL_CORRUPT));
+    assertAcceptsAppends(scenario, scenario.getReference());
+  }
+
+  /** No reference log checks the damaged partitions, so that wrong content ends no case early. */
+  @Test
+  @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void keepsRunningWhateverTheStateRingContains() {
+    long reportedCount =
+        IntStream.range(0, CASE_COUNT)
+            .parallel()
+            .filter(WalContainmentTest::isCorruptionReported)
+            .count();
+    System.out.println("caseCount=" + CASE_COUNT + ", reportedCount=" + reportedCount);
+    assertTrue(reportedCount > 0);
+  }
+
+  private static boolean isCorruptionReported(int seed) {
+    try {
+      SimulatedBroker recoverer = recoverDamagedWal(new SplittableRandom(seed));
+      return recoverer.getLog().getEventCount(LogEvent.WAL_CORRUPT) > 0;
+    } catch (RuntimeException | Violation e) {
+      throw new AssertionError("seed=" + seed, e);
+    }
+  }
+
+  /** The last reference is the partition that broker 1 owns. Nothing is uploaded. */
+  private static Scenario createScenario() {
+    var scenario = new Scenario(2, 1, 512 << 10, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    cluster.getObjects().setUnavailable(true);
+    cluster
+        .getScheduler()
+        .await(cluster.createTopic(Topic.CONSUMER_OFFSETS, 1, Map.of(), List.of(0)));
+    cluster.getScheduler().await(cluster.createTopic("own", 1, Map.of(), List.of(RECOVERER_ID)));
+    scenario.runUntil(scenario::isEveryPartitionServed);
+    return scenario;
+  }
+
+  private static SimulatedBroker recoverDamagedWal(RandomGenerator random) {
+    Scenario scenario = createScenario();
+    SimulatedCluster cluster = scenario.cluster;
+    var workload = new Workload(cluster, 5, 3_000);
+    cluster.getScheduler().runFor(random.nextInt(300, 600));
+    workload.finishProducers();
+    cluster.getScheduler().runFor(1_500);
+    Wal wal = cluster.getBroker(0).getView().wals().get(scenario.getPartition().walEpoch());
+    cluster.getBroker(0).killProcess(false);
+    damageStateFrame(cluster, wal, random);
+
+    List<ReferenceLog> damagedReferences = List.copyOf(cluster.getReferences().subList(0, 2));
+    cluster.getReferences().removeAll(damagedReferences);
+    cluster.getTrace().tolerateErrors();
+    cluster.getObjects().setUnavailable(false);
+    SimulatedBroker recoverer = cluster.getBroker(RECOVERER_ID);
+    for (int round = 0; round < 4; round++) {
+      cluster.getScheduler().runFor(1_000);
+      damagedReferences.forEach(reference -> startReads(recoverer, reference, random));
+    }
+    assertAcceptsAppends(scenario, cluster.getReferences().getLast());
+    return recoverer;
+  }
+
+  /** Changes a few bytes of one of the newest frames, which has the snapshots or follows them. */
+  private static void damageStateFrame(SimulatedCluster cluster, Wal wal, RandomGenerator random) {
+    Ring ring = WalLayout.of(wal).stateRing();
+    List<StoredFrame> frames =
+        cluster.getVolumes().getStorage().getBlocks(wal.volumeId()).values().stream()
+            .map(StoredFrame::new)
+            .filter(frame -> frame.getChecksumSeed() == ring.checksumSeed())
+            .filter(frame -> frame.getUsedBytes() < BlockVolume.BLOCK_SIZE_BYTES)
+            .sorted(Comparator.comparingLong(StoredFrame::getPosition).reversed())
+            .limit(3)
+            .toList();
+    StoredFrame frame = frames.get(random.nextInt(frames.size()));
+    for (int count = random.nextInt(1, 3); count > 0; count--) {
+      // A snapshot starts with the tail's offsets in each segment.
+      int endIndex = Math.min(frame.getUsedBytes(), drawValue(random, 128, Integer.MAX_VALUE));
+      int index = random.nextInt(Frames.HEADER_SIZE_BYTES, endIndex);
+      frame.block()[index] = drawValue(random, 0, 1, 2, 126, random.nextInt()).byteValue();
+    }
+    frame.updateChecksum();
+  }
+
+  private static void startReads(
+      SimulatedBroker broker, ReferenceLog reference, RandomGenerator random) {
+    LeaderPartition partition = broker.findActivePartition(reference.getPartitionId());
+    if (partition != null && partition.getHighWatermark() > 0) {
+      long endOffset = partition.getHighWatermark();
+      var _ = partition.readCold(random.nextLong(endOffset), endOffset, 1 << 20);
+      var _ = partition.findMaxTimestamp();
+    }
+  }
+
+  private static void assertAcceptsAppends(Scenario scenario, ReferenceLog reference) {
+    long endOffset = reference.getEndOffset();
+    var producer =
+        new SimulatedProducer(scenario.cluster, reference, SimulatedProducer.Mode.IDEMPOTENT, 200);
+    scenario.produceBytes(producer, 100, 100);
+    assertTrue(reference.getEndOffset() > endOffset);
+  }
+}
