@@ -18,7 +18,7 @@ public enum Anomaly {
   FAILED_WRITE_STORED,
   /** A consumer received a record that is absent from the final log. */
   UNCOMMITTED_READ,
-  /** A consumer passed over a record. */
+  /** A consumer skipped a record. */
   SKIPPED_READ,
   /** A consumer's offsets went backwards. */
   REPEATED_READ,
@@ -42,7 +42,7 @@ public enum Anomaly {
   CORRUPT_HISTORY,
   /** Moving the partitions transferred a large part of their records. */
   COPIED_HISTORY,
-  /** A send took over 5 seconds or failed, with moves but no fault. */
+  /** With moves but no fault, a send took over 5 seconds, or failed in spite of retries. */
   SLOW_MOVE,
   /** A client reported an error that no tolerated fault may cause, such as an offset reset. */
   CLIENT_ERROR,

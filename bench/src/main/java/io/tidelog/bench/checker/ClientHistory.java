@@ -1,5 +1,6 @@
 package io.tidelog.bench.checker;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -18,6 +19,8 @@ public final class ClientHistory {
   private static final Logger LOG = LoggerFactory.getLogger(ClientHistory.class);
 
   private final long originNs = System.nanoTime();
+
+  @GuardedBy("this")
   private final List<Event> events = new ArrayList<>();
 
   /** Returns the monotonic time since the run began. */

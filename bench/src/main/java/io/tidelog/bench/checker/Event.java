@@ -3,7 +3,7 @@ package io.tidelog.bench.checker;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 
-/** Something that a client did or observed. Times are from {@link ClientHistory#getTimeNs}. */
+/** An operation or observation of a client. Times are from {@link ClientHistory#getTimeNs}. */
 public sealed interface Event {
   /** The transaction id of an operation outside any transaction. */
   long NO_TRANSACTION = -1;
@@ -59,12 +59,14 @@ public sealed interface Event {
   /**
    * A commit of a group's position.
    *
+   * @param transactionId the transaction that contains the commit, or {@link #NO_TRANSACTION}
    * @param resent whether the client may have abandoned an attempt, which can take effect later
    */
   record OffsetCommit(
       String group,
       TopicPartition partition,
       long offset,
+      long transactionId,
       long startNs,
       long endNs,
       Outcome outcome,

@@ -53,8 +53,9 @@ public final class HistoryChecker {
       checker.violations.addViolation(
           failure.anomaly(), "%s at timeNs=%d", failure.description(), failure.timeNs());
     }
-    checker.checkLogs(checker.createLogs());
-    checker.checkCommittedOffsets();
+    List<ObservedLog> logs = checker.createLogs();
+    checker.checkLogs(logs);
+    checker.checkTransactionsAndOffsets(logs);
     checker.checkMoveDelays();
     checker.checkMoveTraffic();
     return checker.violations;
@@ -95,80 +96,44 @@ public final class HistoryChecker {
 
   private void checkLogs(List<ObservedLog> logs) {
     var queriesByPartition = groupEvents(OffsetQuery.class, OffsetQuery::partition);
+    var deletionsByPartition = groupEvents(Deletion.class, Deletion::partition);
+    var limitsByPartition = groupEvents(SizeLimit.class, SizeLimit::partition);
+    var expirationsByPartition = groupEvents(Expiration.class, Expiration::partition);
     List<Subscription> subscriptions = history.getEvents(Subscription.class);
     for (ObservedLog log : logs) {
       new WriteChecks(log, violations).runChecks();
       var readChecks = new ReadChecks(log, violations);
       readChecks.checkPolls();
+      TopicPartition partition = log.partition();
+      var bounds = new RetentionBounds(log);
+      var deletions = new ArrayList<>(deletionsByPartition.getOrDefault(partition, List.of()));
+      limitsByPartition
+          .getOrDefault(partition, List.of())
+          .forEach(limit -> deletions.addAll(bounds.listDeletions(limit)));
+      expirationsByPartition
+          .getOrDefault(partition, List.of())
+          .forEach(expiration -> deletions.add(bounds.toDeletion(expiration)));
       readChecks.checkOffsetQueries(
-          queriesByPartition.getOrDefault(log.partition(), List.of()), listDeletions(log));
+          queriesByPartition.getOrDefault(partition, List.of()), deletions);
       subscriptions.stream()
-          .filter(subscription -> subscription.partitions().contains(log.partition()))
+          .filter(subscription -> subscription.partitions().contains(partition))
           .map(Subscription::reader)
           .distinct()
-          .forEach(readChecks::checkSubscriberSawEverything);
+          .forEach(readChecks::checkSubscriberReceivedAllRecords);
     }
-    new TransactionChecks(logs, transactionsById, violations).runChecks();
   }
 
-  /** Returns the requested deletions of a partition, and those that its retention allows. */
-  private List<Deletion> listDeletions(ObservedLog log) {
-    var bounds = new RetentionBounds(log);
-    var deletions = new ArrayList<Deletion>();
-    for (Event event : history.getEvents(Event.class)) {
-      switch (event) {
-        case Deletion deletion when deletion.partition().equals(log.partition()) ->
-            deletions.add(deletion);
-        case SizeLimit limit when limit.partition().equals(log.partition()) ->
-            deletions.addAll(bounds.listDeletions(limit));
-        case Expiration expiration when expiration.partition().equals(log.partition()) ->
-            deletions.add(bounds.toDeletion(expiration));
-        default -> {}
-      }
-    }
-    return deletions;
-  }
-
-  /** A fetch must return a commit that no other had certainly replaced when the fetch began. */
-  private void checkCommittedOffsets() {
+  private void checkTransactionsAndOffsets(List<ObservedLog> logs) {
+    var transactionChecks = new TransactionChecks(transactionsById, violations);
+    transactionChecks.checkLogs(logs);
     var commitsByPosition =
         groupEvents(OffsetCommit.class, commit -> new Position(commit.group(), commit.partition()));
     groupEvents(OffsetFetch.class, fetch -> new Position(fetch.group(), fetch.partition()))
         .forEach(
-            (position, fetches) -> {
-              List<OffsetCommit> commits = commitsByPosition.getOrDefault(position, List.of());
-              var commitsByOffset = commits.stream().collect(groupingBy(OffsetCommit::offset));
-              var acknowledgedStartTimes = new RunningMaximum();
-              commits.stream()
-                  .filter(commit -> commit.outcome() == Outcome.SUCCEEDED)
-                  .forEach(
-                      commit ->
-                          acknowledgedStartTimes.addObservation(commit.endNs(), commit.startNs()));
-              for (OffsetFetch fetch : fetches) {
-                long latestStartNs = acknowledgedStartTimes.getMaximumBefore(fetch.startNs());
-                List<OffsetCommit> candidates =
-                    commitsByOffset.getOrDefault(fetch.offset(), List.of());
-                boolean valid =
-                    fetch.offset() < 0
-                        ? latestStartNs < 0
-                        : candidates.stream()
-                            .anyMatch(
-                                commit ->
-                                    commit.outcome() != Outcome.FAILED
-                                        && commit.startNs() < fetch.endNs()
-                                        && (commit.outcome() == Outcome.UNKNOWN
-                                            || commit.resent()
-                                            || commit.endNs() >= latestStartNs));
-                if (!valid) {
-                  violations.addViolation(
-                      Anomaly.WRONG_COMMITTED_OFFSET,
-                      "%s; the latest acknowledged commit has startNs=%d, and those of that offset are %s",
-                      fetch,
-                      latestStartNs,
-                      candidates);
-                }
-              }
-            });
+            (position, fetches) ->
+                transactionChecks
+                    .createOffsetChecks(commitsByPosition.getOrDefault(position, List.of()))
+                    .checkFetches(fetches));
   }
 
   private void checkMoveTraffic() {
@@ -180,15 +145,16 @@ public final class HistoryChecker {
     }
   }
 
+  /** A producer without retries may be refused, but it too must get its response in time. */
   private void checkMoveDelays() {
     for (FaultFreePeriod period : history.getEvents(FaultFreePeriod.class)) {
       for (Send send : history.getEvents(Send.class)) {
         long deadlineNs = send.startNs() + MAX_MOVE_DELAY_NS;
-        boolean retriedByClient = send.idempotent() && send.transactionId() == Event.NO_TRANSACTION;
-        if (retriedByClient
+        if (send.transactionId() == Event.NO_TRANSACTION
             && send.startNs() >= period.startNs()
             && Math.min(deadlineNs, send.endNs()) <= period.endNs()
-            && (send.endNs() > deadlineNs || send.outcome() != Outcome.SUCCEEDED)) {
+            && (send.endNs() > deadlineNs
+                || (send.idempotent() && send.outcome() != Outcome.SUCCEEDED))) {
           violations.addViolation(Anomaly.SLOW_MOVE, "%s", send);
         }
       }

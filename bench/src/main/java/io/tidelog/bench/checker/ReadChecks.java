@@ -42,7 +42,7 @@ record ReadChecks(ObservedLog log, Violations violations) {
     }
   }
 
-  void checkSubscriberSawEverything(String reader) {
+  void checkSubscriberReceivedAllRecords(String reader) {
     var receivedOffsets = new BitSet();
     log.polls().stream()
         .filter(poll -> poll.reader().equals(reader))
@@ -84,6 +84,8 @@ record ReadChecks(ObservedLog log, Violations violations) {
         acknowledgedStarts.addObservation(deletion.endNs(), deletion.beforeOffset());
       }
     }
+    queries.forEach(
+        query -> acknowledgedStarts.addObservation(query.endNs(), query.earliestOffset()));
     var finalQuery =
         new OffsetQuery(
             log.partition(), log.startOffset(), log.endOffset(), Long.MAX_VALUE, Long.MAX_VALUE);

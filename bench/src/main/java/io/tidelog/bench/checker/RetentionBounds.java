@@ -15,7 +15,9 @@ record RetentionBounds(ObservedLog log) {
   /** Bounds the batch header, the key and the record header of a batch with one record. */
   static final int MAX_RECORD_OVERHEAD_BYTES = 100;
 
-  /** A record may go once the records after it, as far as they were sent, fill the limit. */
+  /**
+   * A record may be deleted once the records after it, as far as they were sent, fill the limit.
+   */
   List<Deletion> listDeletions(SizeLimit limit) {
     var deletions = new ArrayList<Deletion>();
     var retainedSends = new ArrayDeque<Send>();
@@ -36,7 +38,7 @@ record RetentionBounds(ObservedLog log) {
     return deletions;
   }
 
-  /** Everything may go up to the first record that has not expired. */
+  /** All records before the first unexpired one may be deleted. */
   Deletion toDeletion(Expiration expiration) {
     return createDeletion(
         log.valuesByOffset().entrySet().stream()

@@ -4,7 +4,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Answers which was the highest value that had been observed before a given time. */
+/** The maximum of the values observed before any given time. Not thread-safe. */
 final class RunningMaximum {
   /** Increasing in both key and value. */
   private final TreeMap<Long, Long> valuesByTimeNs = new TreeMap<>();

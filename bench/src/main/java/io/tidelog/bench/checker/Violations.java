@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The number of violations of each kind, with the first few as examples. */
+/** The number of violations of each kind, with the first few as examples. Not thread-safe. */
 public final class Violations {
   private static final int MAX_EXAMPLE_COUNT = 10;
 

@@ -107,7 +107,15 @@ class HistoryCheckerTest {
 
   private void addCommit(long offset, long startNs, Outcome outcome) {
     history.addEvent(
-        new OffsetCommit("group", PARTITION, offset, startNs, startNs + 5, outcome, false));
+        new OffsetCommit(
+            "group",
+            PARTITION,
+            offset,
+            Event.NO_TRANSACTION,
+            startNs,
+            startNs + 5,
+            outcome,
+            false));
   }
 
   private void addFetch(long offset, long startNs) {
@@ -281,6 +289,67 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsOffsetWithoutTheRecordsOfItsTransaction() {
+    addTransaction(UNKNOWN);
+    addTransactionalCommit();
+    addFetch(1, 100);
+    assertAnomalies();
+    addFetch(2, 100);
+    assertAnomalies(WRONG_COMMITTED_OFFSET);
+  }
+
+  @Test
+  void detectsRecordsWithoutTheOffsetOfTheirTransaction() {
+    addTransaction(UNKNOWN, 0, 100, 1, 101);
+    addTransactionalCommit();
+    history.addEvent(new Poll("reader", PARTITION, true, 90, 0, createEntries(0, 100)));
+    addFetch(1, 80);
+    addFetch(2, 100);
+    assertAnomalies();
+    addFetch(1, 100);
+    assertAnomalies(WRONG_COMMITTED_OFFSET);
+  }
+
+  /** Commits offset 1, and then offset 2 in the transaction of {@link #addTransaction}. */
+  private void addTransactionalCommit() {
+    addCommit(1, 0, SUCCEEDED);
+    history.addEvent(new OffsetCommit("group", PARTITION, 2, 7, 10, 60, UNKNOWN, false));
+  }
+
+  @Test
+  void detectsExpiredRecordThatReappears() {
+    addLogWithoutFirstRecord();
+    history.addEvent(new Event.Expiration(PARTITION, 100, 20));
+    history.addEvent(new OffsetQuery(PARTITION, 1, 2, 30, 40));
+    history.addEvent(new OffsetQuery(PARTITION, 0, 2, 35, 45));
+    assertAnomalies();
+    history.addEvent(new OffsetQuery(PARTITION, 0, 2, 50, 60));
+    assertAnomalies(WRONG_START_OFFSET);
+  }
+
+  @Test
+  void detectsRequestWithoutResponseDuringMoves() {
+    addValidLog();
+    history.addEvent(new FaultFreePeriod(0, 12 * SECOND_NS));
+    history.addEvent(
+        new Send(
+            "no-retries", false, PARTITION, 103, Event.NO_TRANSACTION, 0, SECOND_NS, FAILED, -1));
+    assertAnomalies();
+    history.addEvent(
+        new Send(
+            "no-retries",
+            false,
+            PARTITION,
+            104,
+            Event.NO_TRANSACTION,
+            0,
+            10 * SECOND_NS,
+            UNKNOWN,
+            -1));
+    assertAnomalies(SLOW_MOVE);
+  }
+
+  @Test
   void detectsStaleEndOffset() {
     addValidLog();
     history.addEvent(new OffsetQuery(PARTITION, 0, 2, 9, 12));
@@ -291,9 +360,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsUnrequestedAndRevertedDeletion() {
-    addSend(100, SUCCEEDED, 0);
-    addSend(101, SUCCEEDED, 1);
-    addFinalLog(1, 101);
+    addLogWithoutFirstRecord();
     assertAnomalies(WRONG_START_OFFSET);
     history.addEvent(new Deletion(PARTITION, 1, 20, 30, SUCCEEDED));
     assertAnomalies();

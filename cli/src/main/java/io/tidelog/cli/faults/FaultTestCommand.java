@@ -102,7 +102,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     try (var faultLog =
         new PrintWriter(Files.newBufferedWriter(outputDirectory.resolve("faults.log")), true)) {
       ClientHistory history =
-          new FaultTest(cluster, output, faultLog)
+          new FaultRunner(cluster, output, faultLog)
               .runTest(
                   options,
                   faultCount,

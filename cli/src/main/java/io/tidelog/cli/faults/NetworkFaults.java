@@ -1,7 +1,7 @@
 package io.tidelog.cli.faults;
 
 import io.tidelog.cli.config.Role;
-import io.tidelog.cli.faults.Disruption.ActiveFault;
+import io.tidelog.cli.faults.FaultType.ActiveFault;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
 import io.tidelog.cli.sandbox.VirtualNetwork;
@@ -27,32 +27,38 @@ final class NetworkFaults {
     this.cluster = cluster;
   }
 
-  List<Disruption> listDisruptions() {
-    var disruptions = new ArrayList<Disruption>();
+  List<FaultType> listFaultTypes() {
+    var faultTypes = new ArrayList<FaultType>();
     for (Role role : Role.values()) {
-      int weight = role == Role.BROKER ? 6 : role == Role.CONTROLLER ? 3 : 1;
-      disruptions.add(
-          new Disruption(
+      int weight =
+          switch (role) {
+            case BROKER -> 6;
+            case CONTROLLER -> 3;
+            case VOLUME_SERVICE, OBJECT_SERVICE -> 1;
+          };
+      faultTypes.add(
+          new FaultType(
               "two-way partition " + role, weight, random -> partitionNode(random, role, true)));
-      disruptions.add(
-          new Disruption(
+      faultTypes.add(
+          new FaultType(
               "one-way partition " + role, weight, random -> partitionNode(random, role, false)));
-      disruptions.add(
-          new Disruption(
+      faultTypes.add(
+          new FaultType(
               "clock jump " + role, Math.ceilDiv(weight, 2), random -> shiftClock(random, role)));
     }
-    return disruptions;
+    return faultTypes;
   }
 
   /**
-   * Cuts a broker off from the controllers and its standbys, but not from clients or its volume.
+   * Partitions a broker from the controllers and its standbys, but not from clients or its volume.
    */
   Runnable isolateFromPeers(LocalNode broker) {
-    return cutBothWays(broker, listHosts(cluster.getNodes(Role.BROKER, Role.CONTROLLER), broker));
+    return dropPacketsBothWays(
+        broker, listHosts(cluster.getNodes(Role.BROKER, Role.CONTROLLER), broker));
   }
 
   private ActiveFault partitionNode(Random random, Role role, boolean bothWays) {
-    LocalNode node = Disruption.chooseElement(random, cluster.getNodes(role));
+    LocalNode node = FaultType.chooseElement(random, cluster.getNodes(role));
     List<String> peers =
         new ArrayList<>(
             listHosts(
@@ -68,16 +74,16 @@ final class NetworkFaults {
       peers.subList(1 + random.nextInt(peers.size()), peers.size()).clear();
     }
     if (bothWays) {
-      return new ActiveFault(node + " and " + peers, cutBothWays(node, peers)::run);
+      return new ActiveFault(node + " and " + peers, dropPacketsBothWays(node, peers)::run);
     }
-    List<List<String>> ends = new ArrayList<>(List.of(List.of(node.toString()), peers));
-    Collections.shuffle(ends, random);
+    List<List<String>> endpoints = new ArrayList<>(List.of(List.of(node.toString()), peers));
+    Collections.shuffle(endpoints, random);
     return new ActiveFault(
-        "from " + ends.getFirst() + " to " + ends.getLast(),
-        cluster.getNetwork().dropPackets(ends.getFirst(), ends.getLast())::run);
+        "from " + endpoints.getFirst() + " to " + endpoints.getLast(),
+        cluster.getNetwork().dropPackets(endpoints.getFirst(), endpoints.getLast())::run);
   }
 
-  private Runnable cutBothWays(LocalNode node, List<String> peers) {
+  private Runnable dropPacketsBothWays(LocalNode node, List<String> peers) {
     Runnable healOutput = cluster.getNetwork().dropPackets(List.of(node.toString()), peers);
     Runnable healInput = cluster.getNetwork().dropPackets(peers, List.of(node.toString()));
     return () -> {
@@ -87,9 +93,9 @@ final class NetworkFaults {
   }
 
   private @Nullable ActiveFault shiftClock(Random random, Role role) throws IOException {
-    LocalNode node = Disruption.chooseElement(random, cluster.getNodes(role));
+    LocalNode node = FaultType.chooseElement(random, cluster.getNodes(role));
     long offsetSeconds =
-        Disruption.chooseElement(random, CLOCK_OFFSETS_SECONDS) * (random.nextBoolean() ? 1 : -1);
+        FaultType.chooseElement(random, CLOCK_OFFSETS_SECONDS) * (random.nextBoolean() ? 1 : -1);
     if (!skewedIds.add(node.getId())) {
       return null;
     }

@@ -1,5 +1,6 @@
 package io.tidelog.cli.faults;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.bench.checker.Anomaly;
 import io.tidelog.bench.checker.ClientHistory;
 import io.tidelog.cli.config.Role;
@@ -22,7 +23,11 @@ final class NodeMonitor {
 
   private final List<LocalNode> nodes;
   private final ClientHistory history;
+
+  @GuardedBy("this")
   private final Set<NodeId> claimedIds = new HashSet<>();
+
+  @GuardedBy("this")
   private int retirementCount;
 
   NodeMonitor(List<LocalNode> nodes, ClientHistory history) {

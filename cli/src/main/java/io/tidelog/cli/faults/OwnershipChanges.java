@@ -73,10 +73,10 @@ final class OwnershipChanges implements AutoCloseable {
         admin.fetchView().topicsByName().values().stream()
             .sorted(Comparator.comparingInt(Topic::topicNumber))
             .toList();
-    int brokerId = Disruption.chooseElement(random, brokers).getId().id();
+    int brokerId = FaultType.chooseElement(random, brokers).getId().id();
     var assignments = new HashMap<Long, Integer>();
     for (int count = 1 + random.nextInt(MAX_PARTITIONS_PER_MOVE); count > 0; count--) {
-      Topic topic = Disruption.chooseElement(random, topics);
+      Topic topic = FaultType.chooseElement(random, topics);
       assignments.put(
           PartitionIds.of(topic.topicNumber(), random.nextInt(topic.partitionCount())), brokerId);
     }
@@ -92,7 +92,7 @@ final class OwnershipChanges implements AutoCloseable {
         .anyMatch(status -> status.broker().phase() == Broker.Phase.DRAINING)) {
       return;
     }
-    LocalNode broker = Disruption.chooseElement(random, brokers);
+    LocalNode broker = FaultType.chooseElement(random, brokers);
     admin.requestDrain(List.of(broker.getId().id()));
   }
 }

@@ -2,8 +2,8 @@ package io.tidelog.cli.faults;
 
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
-import io.tidelog.cli.faults.Disruption.Action;
-import io.tidelog.cli.faults.Disruption.ActiveFault;
+import io.tidelog.cli.faults.FaultType.Action;
+import io.tidelog.cli.faults.FaultType.ActiveFault;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.sandbox.Sandbox;
 import java.io.IOException;
@@ -36,8 +36,8 @@ final class ProcessFaults {
     this.monitor = monitor;
   }
 
-  List<Disruption> listDisruptions() {
-    var disruptions = new ArrayList<Disruption>();
+  List<FaultType> listFaultTypes() {
+    var faultTypes = new ArrayList<FaultType>();
     for (Role role : Role.values()) {
       int weight =
           switch (role) {
@@ -45,9 +45,9 @@ final class ProcessFaults {
             case CONTROLLER -> 4;
             case VOLUME_SERVICE, OBJECT_SERVICE -> 2;
           };
-      disruptions.add(createDisruption("kill " + role, weight, role, ProcessFaults::killNode));
-      disruptions.add(
-          createDisruption(
+      faultTypes.add(createFaultType("kill " + role, weight, role, ProcessFaults::killNode));
+      faultTypes.add(
+          createFaultType(
               "pause " + role,
               weight,
               role,
@@ -55,8 +55,8 @@ final class ProcessFaults {
                 node.pause();
                 return node::resume;
               }));
-      disruptions.add(
-          createDisruption(
+      faultTypes.add(
+          createFaultType(
               "restart " + role,
               weight / 2,
               role,
@@ -68,15 +68,15 @@ final class ProcessFaults {
                 return () -> {};
               }));
       if (role != Role.BROKER) {
-        disruptions.add(createDisruption("full disk " + role, 1, role, this::fillDisk));
+        faultTypes.add(createFaultType("full disk " + role, 1, role, this::fillDisk));
       }
     }
-    disruptions.add(new Disruption("kill many nodes", 1, this::killManyNodes));
-    disruptions.add(
-        new Disruption("empty disk controller", 2, random -> replaceControllerDisk(random, false)));
-    disruptions.add(
-        new Disruption("older disk controller", 2, random -> replaceControllerDisk(random, true)));
-    return disruptions;
+    faultTypes.add(new FaultType("kill many nodes", 1, this::killManyNodes));
+    faultTypes.add(
+        new FaultType("empty disk controller", 2, random -> replaceControllerDisk(random, false)));
+    faultTypes.add(
+        new FaultType("older disk controller", 2, random -> replaceControllerDisk(random, true)));
+    return faultTypes;
   }
 
   /**
@@ -92,11 +92,11 @@ final class ProcessFaults {
     }
   }
 
-  private Disruption createDisruption(String type, int weight, Role role, NodeFault fault) {
-    return new Disruption(
-        type,
+  private FaultType createFaultType(String name, int weight, Role role, NodeFault fault) {
+    return new FaultType(
+        name,
         weight,
-        random -> injectFault(Disruption.chooseElement(random, cluster.getNodes(role)), fault));
+        random -> injectFault(FaultType.chooseElement(random, cluster.getNodes(role)), fault));
   }
 
   private @Nullable ActiveFault injectFault(LocalNode node, NodeFault fault) throws IOException {
@@ -132,7 +132,7 @@ final class ProcessFaults {
   /** Kills all nodes, or all of one role, that no other fault controls. */
   private ActiveFault killManyNodes(Random random) {
     List<LocalNode> candidates =
-        Disruption.chooseElement(
+        FaultType.chooseElement(
             random,
             List.of(
                 cluster.getNodes(),
@@ -154,7 +154,7 @@ final class ProcessFaults {
       return null;
     }
     return injectFault(
-        Disruption.chooseElement(random, cluster.getNodes(Role.CONTROLLER)),
+        FaultType.chooseElement(random, cluster.getNodes(Role.CONTROLLER)),
         node -> {
           node.kill();
           Utils.delete(node.getDataDirectory().toFile());

@@ -97,12 +97,12 @@ final class SandboxCluster {
     var fileStore = Files.getFileStore(mountPoint);
     long capacityBytes = fileStore.getTotalSpace();
     // The kernel refuses a size below the current use, which grows meanwhile.
-    for (long slackBytes = fileStore.getBlockSize(); ; slackBytes *= 2) {
+    for (long marginBytes = fileStore.getBlockSize(); ; marginBytes *= 2) {
       try {
-        resizeFileSystem(mountPoint, capacityBytes - fileStore.getUnallocatedSpace() + slackBytes);
+        resizeFileSystem(mountPoint, capacityBytes - fileStore.getUnallocatedSpace() + marginBytes);
         return () -> resizeFileSystem(mountPoint, capacityBytes);
       } catch (OperationException e) {
-        if (slackBytes > capacityBytes) {
+        if (marginBytes > capacityBytes) {
           throw e;
         }
       }

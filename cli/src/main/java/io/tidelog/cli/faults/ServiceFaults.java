@@ -3,7 +3,7 @@ package io.tidelog.cli.faults;
 import io.tidelog.bench.checker.workload.Workload;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
-import io.tidelog.cli.faults.Disruption.ActiveFault;
+import io.tidelog.cli.faults.FaultType.ActiveFault;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cloud.volume.service.FaultInjector;
 import io.tidelog.cloud.volume.service.VolumeFault;
@@ -42,11 +42,11 @@ final class ServiceFaults implements AutoCloseable {
     objectAdmin = new ObjectServiceAdmin(cluster.getCluster().getClientSettings());
   }
 
-  List<Disruption> listDisruptions() {
-    var disruptions = new ArrayList<Disruption>();
+  List<FaultType> listFaultTypes() {
+    var faultTypes = new ArrayList<FaultType>();
     for (VolumeFault fault : VolumeFault.values()) {
-      disruptions.add(
-          new Disruption(
+      faultTypes.add(
+          new FaultType(
               "volume " + fault,
               2,
               random ->
@@ -55,12 +55,12 @@ final class ServiceFaults implements AutoCloseable {
                       random.nextInt(4) == 0
                           ? FaultInjector.ALL_VOLUMES
                           : chooseBroker(random).toString(),
-                      Disruption.chooseElement(random, PROBABILITIES))));
+                      FaultType.chooseElement(random, PROBABILITIES))));
     }
     for (ObjectFault fault : ObjectFault.values()) {
       boolean outage = fault == ObjectFault.UNAVAILABLE;
-      disruptions.add(
-          new Disruption(
+      faultTypes.add(
+          new FaultType(
               "object " + fault,
               outage ? 3 : 1,
               random ->
@@ -69,9 +69,9 @@ final class ServiceFaults implements AutoCloseable {
                       outage || random.nextBoolean() ? 1 : 0.3,
                       probability -> objectAdmin.setFaultProbability(fault, probability))));
     }
-    disruptions.add(
-        new Disruption("write completes after preempt", 5, this::completeWriteAfterPreempt));
-    return disruptions;
+    faultTypes.add(
+        new FaultType("write completes after preempt", 5, this::completeWriteAfterPreempt));
+    return faultTypes;
   }
 
   @Override
@@ -134,6 +134,6 @@ final class ServiceFaults implements AutoCloseable {
 
   /** A broker's node name is also its default host id. */
   private LocalNode chooseBroker(Random random) {
-    return Disruption.chooseElement(random, cluster.getNodes(Role.BROKER));
+    return FaultType.chooseElement(random, cluster.getNodes(Role.BROKER));
   }
 }

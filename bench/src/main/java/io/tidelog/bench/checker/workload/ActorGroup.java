@@ -8,7 +8,10 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs actors, each on its own thread, until they are stopped together. */
+/**
+ * Runs actors, each on its own thread, until they are stopped together. One thread starts and stops
+ * them.
+ */
 final class ActorGroup {
   /** The step of an actor that has nothing to close. */
   interface Step {

@@ -1,6 +1,7 @@
 package io.tidelog.bench.checker.workload;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.bench.checker.Event;
 import io.tidelog.bench.checker.Event.Deletion;
 import io.tidelog.bench.checker.Event.OffsetFetch;
 import io.tidelog.bench.checker.Event.OffsetQuery;
@@ -19,6 +20,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -81,7 +83,11 @@ final class AdminOperations implements AutoCloseable {
         awaitSuccess(
             admin.alterConsumerGroupOffsets(group, JavaConsumer.toKafkaOffsets(offsets)).all());
     context.addOffsetCommit(
-        group, offsets, startNs, succeeded ? Outcome.SUCCEEDED : Outcome.UNKNOWN);
+        group,
+        offsets,
+        Event.NO_TRANSACTION,
+        startNs,
+        succeeded ? Outcome.SUCCEEDED : Outcome.UNKNOWN);
     return succeeded;
   }
 
@@ -89,14 +95,8 @@ final class AdminOperations implements AutoCloseable {
   @CanIgnoreReturnValue
   List<OffsetQuery> queryOffsets(List<TopicPartition> partitions) throws InterruptedException {
     long startNs = context.getTimeNs();
-    var earliest =
-        admin.listOffsets(
-            partitions.stream()
-                .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.earliest())));
-    var latest =
-        admin.listOffsets(
-            partitions.stream()
-                .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())));
+    var earliest = listOffsets(partitions, OffsetSpec.earliest());
+    var latest = listOffsets(partitions, OffsetSpec.latest());
     var queries = new ArrayList<OffsetQuery>();
     for (TopicPartition partition : partitions) {
       if (awaitSuccess(earliest.partitionResult(partition))
@@ -164,6 +164,11 @@ final class AdminOperations implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
+  }
+
+  private ListOffsetsResult listOffsets(List<TopicPartition> partitions, OffsetSpec specification) {
+    return admin.listOffsets(
+        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> specification)));
   }
 
   /** Returns false after a retriable error, and throws any other. */

@@ -84,7 +84,7 @@ final class CleanupTopics {
         String.valueOf(System.currentTimeMillis() - Values.getTimestampMs(maxValueId)));
   }
 
-  /** Returns whether every partition has lost records. */
+  /** Returns whether records have been removed from every partition. */
   boolean isCleaned() throws InterruptedException {
     List<TopicPartition> partitions = getRetentionPartitions();
     if (admin.queryOffsets(partitions).stream().filter(query -> query.earliestOffset() > 0).count()
@@ -93,7 +93,7 @@ final class CleanupTopics {
     }
     for (TopicPartition partition : compactedPartitions) {
       List<Event.Entry> entries =
-          new FinalReader(context, admin).readPartition(partition, false).entries();
+          new FinalReader(context, admin).readPartition(partition).entries();
       long storedCount =
           context.getHistory().getEvents(Event.Send.class).stream()
               .filter(send -> send.partition().equals(partition) && send.offset() >= 0)

@@ -29,9 +29,9 @@ record FinalReader(WorkloadContext context, AdminOperations admin) {
     }
   }
 
-  FinalRead readPartition(TopicPartition partition, boolean committedOnly)
-      throws InterruptedException {
-    return readRange(queryBounds(partition), committedOnly);
+  /** Reads a partition without read_committed. */
+  FinalRead readPartition(TopicPartition partition) throws InterruptedException {
+    return readRange(queryBounds(partition), false);
   }
 
   private OffsetQuery queryBounds(TopicPartition partition) throws InterruptedException {
@@ -46,7 +46,7 @@ record FinalReader(WorkloadContext context, AdminOperations admin) {
     TopicPartition partition = bounds.partition();
     var entries = new ArrayList<Entry>();
     try (JavaConsumer consumer =
-        JavaConsumer.createUnassigned(context, "final-read", committedOnly)) {
+        JavaConsumer.createUnassigned(context, "final-read", committedOnly, Map.of())) {
       consumer.assignPositions(Map.of(partition, bounds.earliestOffset()));
       for (long deadlineNs = context.getTimeNs() + Workload.PROGRESS_TIMEOUT.toNanos();
           consumer.getPosition(partition) < bounds.latestOffset(); ) {

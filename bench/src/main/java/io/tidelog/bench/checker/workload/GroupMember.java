@@ -46,7 +46,7 @@ final class GroupMember implements Actor {
           context.reportProgress(group + " commits", progressId);
         }
       } finally {
-        context.addOffsetCommit(group, offsets, startNs, outcome);
+        context.addOffsetCommit(group, offsets, Event.NO_TRANSACTION, startNs, outcome);
       }
       nextCommitTimeNs = context.getTimeNs() + COMMIT_INTERVAL_NS;
     }

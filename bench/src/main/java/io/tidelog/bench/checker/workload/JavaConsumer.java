@@ -19,7 +19,7 @@ import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
-/** Kafka's Java consumer. */
+/** Kafka's Java consumer. Confined to one thread. */
 final class JavaConsumer implements ConsumerClient {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
@@ -31,11 +31,10 @@ final class JavaConsumer implements ConsumerClient {
 
   /** Returns a consumer without a group. */
   static JavaConsumer createUnassigned(
-      WorkloadContext context, String clientId, boolean committedOnly) {
-    return new JavaConsumer(
-        context,
-        clientId,
-        Map.of("isolation.level", committedOnly ? "read_committed" : "read_uncommitted"));
+      WorkloadContext context, String clientId, boolean committedOnly, Map<String, ?> overrides) {
+    var config = new HashMap<String, Object>(overrides);
+    config.put("isolation.level", committedOnly ? "read_committed" : "read_uncommitted");
+    return new JavaConsumer(context, clientId, config);
   }
 
   static KafkaConsumer<byte[], byte[]> createKafkaConsumer(

@@ -35,7 +35,7 @@ final class LibrdkafkaConsumer implements ConsumerClient {
     this.context = context;
     this.library = library;
     var config =
-        context.createConfig(
+        context.createLibrdkafkaConfig(
             group,
             Map.of(
                 "group.id",
@@ -49,13 +49,7 @@ final class LibrdkafkaConsumer implements ConsumerClient {
                 "session.timeout.ms",
                 WorkloadContext.SESSION_TIMEOUT_MS,
                 "heartbeat.interval.ms",
-                500,
-                "socket.timeout.ms",
-                WorkloadContext.REQUEST_TIMEOUT_MS,
-                "reconnect.backoff.max.ms",
-                1000,
-                "log_level",
-                2));
+                500));
     client =
         library.createClient(true, Librdkafka.EVENT_REBALANCE | Librdkafka.EVENT_ERROR, config);
     library.callChecked("poll_set_consumer", client);

@@ -27,19 +27,8 @@ class LibrdkafkaProducer implements ProducerClient {
       WorkloadContext context, String clientId, Librdkafka library, Map<String, ?> overrides) {
     this.library = library;
     var config =
-        context.createConfig(
-            clientId,
-            Map.of(
-                "enable.idempotence",
-                true,
-                "compression.type",
-                "lz4",
-                "socket.timeout.ms",
-                WorkloadContext.REQUEST_TIMEOUT_MS,
-                "reconnect.backoff.max.ms",
-                1000,
-                "log_level",
-                2));
+        context.createLibrdkafkaConfig(
+            clientId, Map.of("enable.idempotence", true, "compression.type", "lz4"));
     config.putAll(overrides);
     client =
         library.createClient(

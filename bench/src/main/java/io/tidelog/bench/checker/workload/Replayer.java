@@ -31,14 +31,8 @@ final class Replayer implements Actor {
     this.tailReader = tailReader;
     this.random = random;
     client =
-        new JavaConsumer(
-            context,
-            name,
-            Map.of(
-                "isolation.level",
-                committedOnly ? "read_committed" : "read_uncommitted",
-                "max.partition.fetch.bytes",
-                50_000));
+        JavaConsumer.createUnassigned(
+            context, name, committedOnly, Map.of("max.partition.fetch.bytes", 50_000));
     context.reportProgress(name, 0);
   }
 

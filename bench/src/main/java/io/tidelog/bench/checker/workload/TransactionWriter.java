@@ -88,7 +88,11 @@ final class TransactionWriter implements Actor {
     } finally {
       context.getHistory().addEvent(new Transaction(transactionId, commitRequestNs, outcome));
       context.addOffsetCommit(
-          context.qualifyName(name), Map.of(offsetPartition, transactionId), startNs, outcome);
+          context.qualifyName(name),
+          Map.of(offsetPartition, transactionId),
+          transactionId,
+          startNs,
+          outcome);
     }
     if (outcome == Outcome.SUCCEEDED) {
       context.reportProgress(name, transactionId);

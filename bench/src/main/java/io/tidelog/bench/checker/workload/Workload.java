@@ -27,7 +27,8 @@ public final class Workload {
       List.of("none", "gzip", "snappy", "lz4", "zstd");
   private static final String TAIL_READER = "tail-reader";
   private static final int SHORT_LIVED_STEP_COUNT = 200;
-  private static final int DELETION_MARGIN = 50;
+  private static final int RETAINED_RECORD_COUNT = 50;
+  private static final int LONG_REQUEST_TIMEOUT_MS = 10_000;
 
   private final WorkloadContext context;
   private final ClientHistory history;
@@ -59,6 +60,7 @@ public final class Workload {
     workload.startWriters(options.getRecordsPerSecond());
     workload.startTransactionWriters();
     workload.startDeletions();
+    workload.startLongTimeoutWriter(options.getRecordsPerSecond());
     return workload;
   }
 
@@ -180,7 +182,7 @@ public final class Workload {
   private void startAssignedReaders() {
     var recorder = new PollRecorder(context, TAIL_READER, false, new HashMap<>());
     context.getAllPartitions().forEach(partition -> recorder.positions().put(partition, 0L));
-    JavaConsumer consumer = JavaConsumer.createUnassigned(context, TAIL_READER, false);
+    JavaConsumer consumer = JavaConsumer.createUnassigned(context, TAIL_READER, false, Map.of());
     consumer.assignPositions(recorder.positions());
     context.addSubscription(TAIL_READER, context.getAllPartitions());
     readers.startLoop(TAIL_READER, () -> recorder.recordPoll(consumer), consumer::close);
@@ -239,6 +241,34 @@ public final class Workload {
             context, "keyed", keyedClient, cleanedPartitions, 2 * tenthRate, createRandom()));
   }
 
+  /**
+   * The other writers time out and resend within the limit of a move, which would hide a request
+   * that got no response. This one is not required to make progress between faults.
+   */
+  private void startLongTimeoutWriter(int recordsPerSecond) {
+    String name = "java-long-timeout";
+    var client =
+        new JavaProducer(
+            context.createConfig(
+                name,
+                Map.of(
+                    "retries",
+                    0,
+                    "enable.idempotence",
+                    false,
+                    "request.timeout.ms",
+                    LONG_REQUEST_TIMEOUT_MS)));
+    writers.startActor(
+        name + "-writer",
+        new RecordWriter(
+            context,
+            name,
+            client,
+            context.getPlainPartitions(),
+            recordsPerSecond / 10,
+            createRandom()));
+  }
+
   private void startTransactionWriters() throws InterruptedException {
     List<TopicPartition> partitions = context.getTransactionalPartitions();
     startJavaTransactions("transactions-0", partitions, RecordFormat.PLAIN);
@@ -290,10 +320,10 @@ public final class Workload {
                   partition,
                   Math.max(
                       0,
-                      context.getHighestReceivedOffset(TAIL_READER, partition) - DELETION_MARGIN)));
+                      context.getHighestReceivedOffset(TAIL_READER, partition)
+                          - RETAINED_RECORD_COUNT)));
     }
-    // The records of these topics are not checked. They become dead extents beside the checked
-    // ones.
+    // These unchecked records become dead extents in the objects that hold the checked ones.
     writers.startPeriodicTask(
         "temporary-topics",
         1000,

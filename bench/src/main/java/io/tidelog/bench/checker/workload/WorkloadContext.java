@@ -28,7 +28,7 @@ final class WorkloadContext {
   static final int TRANSACTION_CALL_TIMEOUT_MS = 15_000;
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Something to wait for. */
+  /** A predicate that may block. */
   interface Condition {
     boolean test() throws InterruptedException;
   }
@@ -105,6 +105,22 @@ final class WorkloadContext {
     return config;
   }
 
+  /** As {@link #createConfig}, with librdkafka's timeouts. */
+  Map<String, Object> createLibrdkafkaConfig(String clientId, Map<String, ?> overrides) {
+    var config =
+        createConfig(
+            clientId,
+            Map.of(
+                "socket.timeout.ms",
+                REQUEST_TIMEOUT_MS,
+                "reconnect.backoff.max.ms",
+                1000,
+                "log_level",
+                2));
+    config.putAll(overrides);
+    return config;
+  }
+
   /** Returns a new id. Ids increase, so they also serve as the clock of progress. */
   long allocateValueId() {
     return lastValueId.incrementAndGet();
@@ -153,19 +169,28 @@ final class WorkloadContext {
 
   /** Records a commit that began at {@code startNs} and has just ended. */
   void addOffsetCommit(
-      String group, Map<TopicPartition, Long> offsets, long startNs, Outcome outcome) {
+      String group,
+      Map<TopicPartition, Long> offsets,
+      long transactionId,
+      long startNs,
+      Outcome outcome) {
     long endNs = getTimeNs();
     boolean resent = TimeUnit.NANOSECONDS.toMillis(endNs - startNs) >= REQUEST_TIMEOUT_MS;
     offsets.forEach(
         (partition, offset) ->
             history.addEvent(
-                new OffsetCommit(group, partition, offset, startNs, endNs, outcome, resent)));
+                new OffsetCommit(
+                    group, partition, offset, transactionId, startNs, endNs, outcome, resent)));
   }
 
   /** Throws unless {@code condition} holds within the progress timeout. */
   void waitUntil(String description, Condition condition) throws InterruptedException {
     if (!pollUntil(condition)) {
-      throw new KafkaException("Timed out waiting until " + description);
+      throw new KafkaException(
+          "Timed out after "
+              + Workload.PROGRESS_TIMEOUT.toSeconds()
+              + " s waiting until "
+              + description);
     }
   }
 

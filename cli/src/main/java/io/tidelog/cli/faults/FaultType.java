@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param weight its relative frequency
  */
-record Disruption(String type, int weight, Injector injector) {
+record FaultType(String name, int weight, Injector injector) {
   /** A step that changes the cluster. */
   interface Action {
     void run() throws IOException;

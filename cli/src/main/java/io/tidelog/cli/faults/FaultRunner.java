@@ -8,7 +8,7 @@ import io.tidelog.bench.checker.workload.WorkloadOptions;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.cli.faults.Disruption.ActiveFault;
+import io.tidelog.cli.faults.FaultType.ActiveFault;
 import io.tidelog.cli.local.JavaCommand;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.sandbox.Sandbox;
@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * so that faults occur singly and overlap. Between rounds every node must become ready and every
  * client must make progress, without help.
  */
-final class FaultTest {
+final class FaultRunner {
   private static final Duration FAULT_FREE_DURATION = Duration.ofSeconds(12);
   private static final long ROUND_DURATION_NS = TimeUnit.SECONDS.toNanos(14);
   private static final List<Integer> THREAD_COUNTS = List.of(1, 2, 3, 4, 6, 8, 10);
@@ -58,7 +58,7 @@ final class FaultTest {
   private final PrintWriter faultLog;
   private final AtomicInteger faultCount = new AtomicInteger();
 
-  FaultTest(SandboxCluster cluster, PrintWriter output, PrintWriter faultLog) {
+  FaultRunner(SandboxCluster cluster, PrintWriter output, PrintWriter faultLog) {
     this.cluster = cluster;
     this.output = output;
     this.faultLog = faultLog;
@@ -79,16 +79,16 @@ final class FaultTest {
     var networkFaults = new NetworkFaults(cluster);
     try (var serviceFaults = new ServiceFaults(cluster, networkFaults);
         var monitorThread = Executors.newSingleThreadScheduledExecutor()) {
-      List<Disruption> disruptions =
+      List<FaultType> faultTypes =
           Stream.of(
-                  processFaults.listDisruptions(),
-                  networkFaults.listDisruptions(),
-                  serviceFaults.listDisruptions())
+                  processFaults.listFaultTypes(),
+                  networkFaults.listFaultTypes(),
+                  serviceFaults.listFaultTypes())
               .flatMap(List::stream)
-              .filter(disruption -> typeFilter.test(disruption.type()))
-              .flatMap(disruption -> Collections.nCopies(disruption.weight(), disruption).stream())
+              .filter(faultType -> typeFilter.test(faultType.name()))
+              .flatMap(faultType -> Collections.nCopies(faultType.weight(), faultType).stream())
               .toList();
-      if (disruptions.isEmpty()) {
+      if (faultTypes.isEmpty()) {
         throw new ConfigurationException("--types matches no fault type.");
       }
       cluster.getCluster().start();
@@ -104,7 +104,7 @@ final class FaultTest {
         runFaultFreePeriod();
         while (recovered && unfinished.getAsBoolean()) {
           processFaults.saveControllerDisks();
-          runRound(disruptions, seeds, unfinished);
+          runRound(faultTypes, seeds, unfinished);
           long healTimeNs = history.getTimeNs();
           recovered = waitForRecovery(workload);
           output.printf(
@@ -161,18 +161,17 @@ final class FaultTest {
     history.addEvent(new Event.FaultFreePeriod(startNs, history.getTimeNs()));
   }
 
-  private void runRound(List<Disruption> disruptions, Random seeds, BooleanSupplier unfinished)
+  private void runRound(List<FaultType> faultTypes, Random seeds, BooleanSupplier unfinished)
       throws InterruptedException, ExecutionException {
     long deadlineNs = history.getTimeNs() + ROUND_DURATION_NS;
     var tasks = new ArrayList<Callable<Boolean>>();
-    for (int count = Disruption.chooseElement(seeds, THREAD_COUNTS); count > 0; count--) {
+    for (int count = FaultType.chooseElement(seeds, THREAD_COUNTS); count > 0; count--) {
       var random = new Random(seeds.nextLong());
       tasks.add(
           () -> {
             while (history.getTimeNs() < deadlineNs && unfinished.getAsBoolean()) {
               Thread.sleep(random.nextInt(300));
-              runFault(
-                  Disruption.chooseElement(random, disruptions), new Random(random.nextLong()));
+              runFault(FaultType.chooseElement(random, faultTypes), new Random(random.nextLong()));
             }
             return true;
           });
@@ -184,33 +183,33 @@ final class FaultTest {
     }
   }
 
-  private void runFault(Disruption disruption, Random random)
+  private void runFault(FaultType faultType, Random random)
       throws IOException, InterruptedException {
     long startNs = history.getTimeNs();
-    ActiveFault fault = disruption.injector().injectFault(random);
+    ActiveFault fault = faultType.injector().injectFault(random);
     if (fault == null) {
       return;
     }
     faultCount.incrementAndGet();
-    logFault("inject", disruption, fault);
+    logFault("inject", faultType, fault);
     Thread.sleep(
         random.nextInt(LONG_FAULT_PERIOD) == 0
             ? LONG_FAULT_DURATION_MS
             : random.nextInt(MIN_FAULT_DURATION_MS, MAX_FAULT_DURATION_MS));
     fault.heal().run();
-    logFault("heal", disruption, fault);
+    logFault("heal", faultType, fault);
     history.addEvent(
-        new Event.Fault(disruption.type(), fault.description(), startNs, history.getTimeNs()));
+        new Event.Fault(faultType.name(), fault.description(), startNs, history.getTimeNs()));
   }
 
-  private void logFault(String step, Disruption disruption, ActiveFault fault) {
+  private void logFault(String step, FaultType faultType, ActiveFault fault) {
     faultLog.printf(
         Locale.ROOT,
         "%s %.3f s %s %s: %s%n",
         Instant.now(),
         (double) history.getTimeNs() / 1e9,
         step,
-        disruption.type(),
+        faultType.name(),
         fault.description());
   }
 
