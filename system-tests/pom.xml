@@ -7,41 +7,13 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tidelog-system-tests</artifactId>
-  <description>Multi-process tests, fault tests and the deterministic simulation</description>
+  <description>Tests with real processes and clients</description>
 
   <dependencies>
     <dependency>
       <groupId>io.tidelog</groupId>
       <artifactId>tidelog-cli</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-common</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-cloud</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-metadata</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-storage</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

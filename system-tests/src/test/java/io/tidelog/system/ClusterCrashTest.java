@@ -3,7 +3,6 @@ package io.tidelog.system;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.local.LocalNode;
-import io.tidelog.emulator.object.ObjectServiceAdmin;
 import io.tidelog.metadata.model.ClusterStatus;
 import java.time.Duration;
 import java.util.Map;
@@ -50,7 +49,7 @@ final class ClusterCrashTest {
             "writes resume", () -> topic.getAcknowledgedCount() > countAtCrash + 100);
       }
       topic.verifyRecords();
-      try (var objectAdmin = new ObjectServiceAdmin(cluster.getCluster().getClientSettings())) {
+      try (var objectAdmin = cluster.createObjectServiceAdmin()) {
         long readBytes = objectAdmin.getUsage().readBytes();
         assertTrue(
             readBytes > RECORD_COUNT * 1024L - BROKER_COUNT * WAL_CAPACITY_BYTES,

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.local.LocalNode;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -12,13 +11,7 @@ final class DemoTest {
   @Test
   void killsBrokerVerifiesRecordsAndLeavesNoProcess() {
     try (TestCluster cluster = TestCluster.reserve()) {
-      var arguments =
-          new ArrayList<Object>(
-              List.of("demo", "--dir", cluster.getDirectory(), "--port", cluster.getBasePort()));
-      TestCluster.FAST_SETTINGS.forEach(
-          (key, value) -> arguments.add("--set=" + key + "=" + value));
-
-      String output = CommandRun.runCommand(0, arguments.toArray()).getOutput();
+      String output = CommandRun.runCommand(0, cluster.createArguments("demo")).getOutput();
 
       assertTrue(
           output.matches(

@@ -13,13 +13,17 @@ import java.util.Optional;
 public final class Programs {
   private Programs() {}
 
+  /** Returns the program's path on PATH. */
+  public static Optional<Path> findProgram(String name) {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
+        .map(directory -> Path.of(directory, name))
+        .filter(Files::isExecutable)
+        .findFirst();
+  }
+
   /** Returns the program's path on PATH. See {@link #requirePrecondition} for a missing one. */
   public static Path requireProgram(String name) {
-    Optional<Path> program =
-        Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
-            .map(directory -> Path.of(directory, name))
-            .filter(Files::isExecutable)
-            .findFirst();
+    Optional<Path> program = findProgram(name);
     requirePrecondition(program.isPresent(), name + " is not on PATH; .ci/run installs it");
     return program.orElseThrow();
   }

@@ -10,17 +10,13 @@ import io.tidelog.metadata.model.Wal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
-/** The controller procedures of docs/operations.md, through the command line. */
+/** The controller procedures of docs/controllers.md, through the command line. */
 class QuorumRepairTest {
   @Test
   void replacesAControllerUnderLoadAndOpensTheGateWithoutADeadOne() throws IOException {
@@ -83,7 +79,9 @@ class QuorumRepairTest {
           LongStream.concat(LongStream.range(0, 100), LongStream.range(nextOffset, nextOffset + 10))
               .boxed()
               .toList(),
-          readOffsets(cluster, 110));
+          KafkaClients.readRecords(cluster.getBootstrap(), "events", 110).stream()
+              .map(ConsumerRecord::offset)
+              .toList());
       String report =
           runCommand(0, "history", "verify", "--read-data", "--dir", directory).getOutput();
       assertTrue(report.contains("No problems found."), report);
@@ -107,24 +105,5 @@ class QuorumRepairTest {
 
   private static void killController(TestCluster cluster, int nodeId) {
     getController(cluster, nodeId).kill();
-  }
-
-  private static List<Long> readOffsets(TestCluster cluster, int recordCount) {
-    List<Long> offsets = new ArrayList<>();
-    try (var consumer =
-        new KafkaConsumer<>(
-            Map.<String, Object>of(
-                "bootstrap.servers", cluster.getBootstrap(), "auto.offset.reset", "earliest"),
-            new StringDeserializer(),
-            new StringDeserializer())) {
-      consumer.assign(List.of(new TopicPartition("events", 0)));
-      TestCluster.waitUntil(
-          recordCount + " records are read",
-          () -> {
-            consumer.poll(Duration.ofMillis(200)).forEach(record -> offsets.add(record.offset()));
-            return offsets.size() >= recordCount;
-          });
-    }
-    return offsets;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.system;
 
+import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
@@ -7,6 +8,8 @@ import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.ClusterDirectory;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.common.Address;
+import io.tidelog.emulator.object.ObjectServiceAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -84,8 +87,13 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns the arguments of a {@code tidelog up} that creates the reserved cluster. */
   public Object[] createUpArguments(Object... extraArguments) {
+    return createArguments("up", extraArguments);
+  }
+
+  /** Returns the arguments of another {@code command} that creates the reserved cluster. */
+  public Object[] createArguments(String command, Object... extraArguments) {
     List<Object> arguments =
-        new ArrayList<>(List.of("up", "--dir", directory, "--port", getBasePort()));
+        new ArrayList<>(List.of(command, "--dir", directory, "--port", getBasePort()));
     FAST_SETTINGS.forEach((key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
     arguments.addAll(List.of(extraArguments));
     return arguments.toArray();
@@ -109,6 +117,15 @@ public final class TestCluster implements AutoCloseable {
 
   public LocalNode getBroker(int brokerId) {
     return getCluster().getNode(Role.BROKER, brokerId);
+  }
+
+  public Address getKafkaAddress(int brokerId) {
+    return getBroker(brokerId).getAddress(ListenerSettings.KAFKA_PORT);
+  }
+
+  /** Returns a client of the object service, which the caller closes. */
+  public ObjectServiceAdmin createObjectServiceAdmin() {
+    return new ObjectServiceAdmin(getCluster().getClientSettings());
   }
 
   /** Returns Kafka's Admin client, which the caller closes. */

@@ -16,12 +16,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * A topic that default Java producers write, and whose content is compared with their
@@ -48,12 +45,8 @@ public final class VerifiedTopic {
     this.name = name;
     this.partitionCount = partitionCount;
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
-      admin
-          .createTopics(List.of(new NewTopic(name, partitionCount, (short) 3)))
-          .all()
-          .toCompletionStage()
-          .toCompletableFuture()
-          .join();
+      KafkaClients.getResult(
+          admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 3))).all());
     }
   }
 
@@ -71,7 +64,7 @@ public final class VerifiedTopic {
 
   /** Sends {@code recordCount} records of about 1 KiB, and waits for their results. */
   public void produceRecords(int recordCount) {
-    try (var producer = createProducer()) {
+    try (var producer = KafkaClients.createProducer(bootstrap, Map.of())) {
       for (int index = 0; index < recordCount; index++) {
         sendRecord(producer);
       }
@@ -84,7 +77,7 @@ public final class VerifiedTopic {
     CompletableFuture<Void> sender =
         CompletableFuture.runAsync(
             () -> {
-              try (var producer = createProducer()) {
+              try (var producer = KafkaClients.createProducer(bootstrap, Map.of())) {
                 while (!stopped.get()) {
                   sendRecord(producer);
                   Polling.sleep(interval);
@@ -112,10 +105,7 @@ public final class VerifiedTopic {
             .toList();
     Map<Position, String> unreadValues = new HashMap<>(acknowledgedValues);
     try (var consumer =
-        new KafkaConsumer<>(
-            Map.<String, Object>of("bootstrap.servers", bootstrap, "auto.offset.reset", "none"),
-            new StringDeserializer(),
-            new StringDeserializer())) {
+        KafkaClients.createConsumer(bootstrap, Map.of("auto.offset.reset", "none"))) {
       consumer.assign(partitions);
       partitions.forEach(partition -> consumer.seek(partition, 0));
       TestCluster.waitUntil(
@@ -136,13 +126,6 @@ public final class VerifiedTopic {
           consumer.endOffsets(partitions).values().stream().mapToLong(Long::longValue).sum(),
           "the sum of the end offsets");
     }
-  }
-
-  private KafkaProducer<String, String> createProducer() {
-    return new KafkaProducer<>(
-        Map.<String, Object>of("bootstrap.servers", bootstrap),
-        new StringSerializer(),
-        new StringSerializer());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback records the result.

@@ -4,22 +4,17 @@ import static io.tidelog.system.CommandRun.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import java.util.Map;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 class InspectWalTest {
   @Test
   void listsAcknowledgedRecordsWithoutDisturbingTheWriter() throws Exception {
     try (var cluster = TestCluster.start(1, Map.of("flush.interval.ms", "3600000"));
-        var producer =
-            new KafkaProducer<>(
-                Map.<String, Object>of("bootstrap.servers", cluster.getBootstrap()),
-                new StringSerializer(),
-                new StringSerializer())) {
+        var producer = KafkaClients.createProducer(cluster.getBootstrap(), Map.of())) {
       for (int index = 0; index < 7; index++) {
         producer.send(new ProducerRecord<>("telemetry", "value")).get();
       }

@@ -1,13 +1,16 @@
 package io.tidelog.system.compatibility;
 
+import static io.tidelog.system.KafkaClients.alterConfig;
+import static io.tidelog.system.KafkaClients.deleteRecords;
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.TestCluster.waitUntil;
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.protocol.Batches;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +18,11 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicCollection;
@@ -45,9 +45,6 @@ import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
@@ -153,8 +150,8 @@ class AdminApiTest {
     FIXTURE.createTopic("configured", 1);
     var topic = new ConfigResource(ConfigResource.Type.TOPIC, "configured");
 
-    alterConfig(topic, OpType.APPEND, "cleanup.policy", "compact");
-    alterConfig(topic, OpType.SET, "max.message.bytes", "200");
+    alterConfig(admin, topic, OpType.APPEND, "cleanup.policy", "compact");
+    alterConfig(admin, topic, OpType.SET, "max.message.bytes", "200");
 
     awaitConfig(topic, "cleanup.policy", "delete,compact");
     try (var producer = FIXTURE.createProducer(Map.of())) {
@@ -170,16 +167,16 @@ class AdminApiTest {
             }
           });
     }
-    alterConfig(topic, OpType.SUBTRACT, "cleanup.policy", "delete");
-    alterConfig(topic, OpType.DELETE, "max.message.bytes", null);
+    alterConfig(admin, topic, OpType.SUBTRACT, "cleanup.policy", "delete");
+    alterConfig(admin, topic, OpType.DELETE, "max.message.bytes", null);
     awaitConfig(topic, "cleanup.policy", "compact");
     awaitConfig(topic, "max.message.bytes", "1048588");
     assertThrows(
         InvalidConfigurationException.class,
-        () -> alterConfig(topic, OpType.APPEND, "retention.ms", "1"));
+        () -> alterConfig(admin, topic, OpType.APPEND, "retention.ms", "1"));
     assertThrows(
         InvalidConfigurationException.class,
-        () -> alterConfig(topic, OpType.SET, "remote.log.copy.disable", "true"));
+        () -> alterConfig(admin, topic, OpType.SET, "remote.log.copy.disable", "true"));
   }
 
   @Test
@@ -191,7 +188,7 @@ class AdminApiTest {
     FIXTURE.moveTopics(0, "strict");
     long nowMs = System.currentTimeMillis();
     byte[] key = {1};
-    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+
     var records =
         MemoryRecords.withRecords(
             Compression.NONE,
@@ -199,15 +196,11 @@ class AdminApiTest {
             new SimpleRecord(nowMs, key, key),
             new SimpleRecord(1, key, key),
             new SimpleRecord(nowMs, null, key));
-    request
-        .topicData()
-        .add(
-            new TopicProduceData()
-                .setName("strict")
-                .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+
     try (WireClient client = FIXTURE.connectTo(0)) {
-      ProduceResponseData response = client.call(request, 9);
-      var result = response.responses().iterator().next().partitionResponses().getFirst();
+      ProduceResponseData response =
+          client.call(Batches.createProduceRequest("strict", records), 9);
+      var result = Batches.getOnlyResult(response);
       assertEquals(Errors.INVALID_TIMESTAMP, Errors.forCode(result.errorCode()));
       assertEquals(
           List.of(0, 2, 3),
@@ -246,7 +239,7 @@ class AdminApiTest {
     var group = new ConfigResource(ConfigResource.Type.GROUP, "tuned/group");
     var broker = new ConfigResource(ConfigResource.Type.BROKER, "1");
 
-    alterConfig(group, OpType.SET, "consumer.heartbeat.interval.ms", "1234");
+    alterConfig(admin, group, OpType.SET, "consumer.heartbeat.interval.ms", "1234");
 
     awaitConfig(group, "consumer.heartbeat.interval.ms", "1234");
     var heartbeat =
@@ -268,10 +261,10 @@ class AdminApiTest {
     awaitConfig(broker, "log.cleanup.policy", "delete");
     assertThrows(
         InvalidConfigurationException.class,
-        () -> alterConfig(group, OpType.SET, "share.auto.offset.reset", "earliest"));
+        () -> alterConfig(admin, group, OpType.SET, "share.auto.offset.reset", "earliest"));
     assertThrows(
         InvalidRequestException.class,
-        () -> alterConfig(broker, OpType.SET, "log.retention.ms", "1"));
+        () -> alterConfig(admin, broker, OpType.SET, "log.retention.ms", "1"));
   }
 
   @Test
@@ -280,14 +273,14 @@ class AdminApiTest {
     produceValues("trimmed", 10);
     var partition = new TopicPartition("trimmed", 0);
 
-    assertEquals(7, deleteRecords(partition, 7));
-    assertEquals(7, deleteRecords(partition, 3));
-    assertThrows(OffsetOutOfRangeException.class, () -> deleteRecords(partition, 11));
+    assertEquals(7, deleteRecords(admin, partition, 7));
+    assertEquals(7, deleteRecords(admin, partition, 3));
+    assertThrows(OffsetOutOfRangeException.class, () -> deleteRecords(admin, partition, 11));
 
     FIXTURE.moveTopics(0, "trimmed");
     FIXTURE.moveTopics(1, "trimmed");
     assertEquals(List.of("7", "8", "9"), FIXTURE.readCommittedValues("trimmed"));
-    assertEquals(10, deleteRecords(partition, -1));
+    assertEquals(10, deleteRecords(admin, partition, -1));
   }
 
   @Test
@@ -314,24 +307,6 @@ class AdminApiTest {
         () -> getResult(admin.alterPartitionReassignments(cancellation).all()));
   }
 
-  private long deleteRecords(TopicPartition partition, long offset) {
-    return getResult(
-            admin
-                .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset)))
-                .lowWatermarks()
-                .get(partition))
-        .lowWatermark();
-  }
-
-  private void alterConfig(ConfigResource resource, OpType operation, String key, String value) {
-    getResult(
-        admin
-            .incrementalAlterConfigs(
-                Map.of(
-                    resource, List.of(new AlterConfigOp(new ConfigEntry(key, value), operation))))
-            .all());
-  }
-
   private void awaitConfig(ConfigResource resource, String key, String expected) {
     waitUntil(
         key + " is " + expected,
@@ -348,7 +323,7 @@ class AdminApiTest {
       IntStream.range(0, recordCount)
           .mapToObj(index -> producer.send(new ProducerRecord<>(topicName, String.valueOf(index))))
           .toList()
-          .forEach(KafkaFixture::getResult);
+          .forEach(KafkaClients::getResult);
     }
   }
 }

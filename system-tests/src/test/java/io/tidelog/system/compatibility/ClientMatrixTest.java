@@ -68,8 +68,9 @@ class ClientMatrixTest {
                 Stream.of(Topic.CONSUMER_OFFSETS, Topic.TRANSACTION_STATE))
             .toArray(String[]::new);
     var stopped = new AtomicBoolean();
-    var feeder =
-        CompletableFuture.runAsync(() -> feedProducers(stopped), task -> new Thread(task).start());
+    var inputWriter =
+        CompletableFuture.runAsync(
+            () -> writeProducerInput(stopped), task -> new Thread(task).start());
     try {
       awaitProgress();
       fixture.moveTopics(1, topicNames);
@@ -79,7 +80,7 @@ class ClientMatrixTest {
     } finally {
       stopped.set(true);
     }
-    feeder.join();
+    inputWriter.join();
   }
 
   @AfterAll
@@ -130,7 +131,7 @@ class ClientMatrixTest {
     RUNS.values().forEach(run -> run.waitForValue(value));
   }
 
-  private static void feedProducers(AtomicBoolean stopped) {
+  private static void writeProducerInput(AtomicBoolean stopped) {
     try {
       while (!stopped.get()) {
         String value = formatValue(SENT_VALUES.size());

@@ -1,13 +1,13 @@
 package io.tidelog.system.compatibility;
 
-import io.tidelog.cli.local.JavaCommand;
+import static io.tidelog.system.KafkaClients.buildJavaCommand;
+
 import io.tidelog.system.CommandRun;
+import io.tidelog.system.Programs;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The programs of {@link ClientMatrixTest}. A producer sends each line of its input as a record,
@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * prints "PARTITION OFFSET VALUE" for each record, commits periodically, and runs until it is
  * killed.
  */
-public enum ClientProgram {
+enum ClientProgram {
   JAVA_2_8(true),
   JAVA_CURRENT(true),
   JAVA_CURRENT_KIP_848(true),
@@ -36,19 +36,6 @@ public enum ClientProgram {
     this.idempotent = idempotent;
   }
 
-  /** Returns the command that runs a main class with the test's JDK. */
-  public static List<String> buildJavaCommand(
-      String classPathPrefix, String mainClass, List<String> arguments) {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    return Stream.of(
-            List.of(java),
-            JavaCommand.SHORT_RUN_OPTIONS,
-            List.of("-cp", classPathPrefix + System.getProperty("java.class.path"), mainClass),
-            arguments)
-        .flatMap(List::stream)
-        .toList();
-  }
-
   boolean isIdempotent() {
     return idempotent;
   }
@@ -57,9 +44,7 @@ public enum ClientProgram {
   boolean isInstalled() {
     return switch (this) {
       case JAVA_2_8, JAVA_CURRENT, JAVA_CURRENT_KIP_848 -> true;
-      case KCAT ->
-          Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
-              .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat")));
+      case KCAT -> Programs.findProgram("kcat").isPresent();
       case LIBRDKAFKA, LIBRDKAFKA_KIP_848, KAFKA_PYTHON -> Files.exists(PYTHON);
       case KAFKAJS -> Files.exists(NODE_MODULES.resolve("kafkajs"));
     };
@@ -68,7 +53,9 @@ public enum ClientProgram {
   /** {@code mode} is "produce" or "consume". */
   CommandRun start(String mode, String bootstrap) {
     String protocol = name().endsWith("KIP_848") ? "consumer" : "classic";
-    List<String> javaArguments = List.of(protocol, mode, bootstrap, name());
+    // Without a flush, Java 4.4 can send EndTxn ahead of the records; see docs/compatibility.md.
+    List<String> javaArguments =
+        List.of(protocol, mode, bootstrap, name(), String.valueOf(this != JAVA_2_8));
     var builder =
         new ProcessBuilder(
             switch (this) {

@@ -1,7 +1,7 @@
 package io.tidelog.system.compatibility;
 
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.TestCluster.waitUntil;
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -178,10 +178,10 @@ class ConsumerGroupTest {
   void keepsMembershipOfBothProtocolsWhenTheCoordinatorMoves() {
     FIXTURE.createTopic("stable", 4);
     try (var classic = FIXTURE.createConsumer(Map.of("group.id", "stable-classic"));
-        var modern =
+        var kip848 =
             FIXTURE.createConsumer(
                 Map.of("group.id", "stable-consumer", "group.protocol", "consumer"))) {
-      var consumers = List.of(classic, modern);
+      var consumers = List.of(classic, kip848);
       consumers.forEach(consumer -> consumer.subscribe(List.of("stable")));
       consumers.forEach(consumer -> awaitAssignment(consumer, 4));
       List<ConsumerGroupMetadata> memberships =

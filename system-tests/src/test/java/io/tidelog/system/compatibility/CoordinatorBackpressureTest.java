@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.emulator.object.ObjectFault;
-import io.tidelog.emulator.object.ObjectServiceAdmin;
 import io.tidelog.metadata.model.Topic;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +33,7 @@ class CoordinatorBackpressureTest {
     fixture.createTopic(NAME, PARTITION_COUNT);
     int brokerId = fixture.findCoordinator(CoordinatorType.GROUP, NAME);
     fixture.moveTopics(brokerId, Topic.CONSUMER_OFFSETS);
-    try (var objectService =
-            new ObjectServiceAdmin(fixture.getCluster().getCluster().getClientSettings());
+    try (var objectService = fixture.getCluster().createObjectServiceAdmin();
         WireClient client = fixture.connectTo(brokerId)) {
       objectService.setFaultProbability(ObjectFault.UNAVAILABLE, 1);
       long offset = 0;

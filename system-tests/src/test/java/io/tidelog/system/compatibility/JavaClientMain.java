@@ -18,10 +18,13 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class JavaClientMain {
   private JavaClientMain() {}
 
-  /** The arguments are the group protocol, the mode, the bootstrap address and the topic. */
+  /**
+   * The arguments are the group protocol, the mode, the bootstrap address, the topic, and whether
+   * to flush before a commit.
+   */
   static void main(String[] arguments) throws Exception {
     if (arguments[1].equals("produce")) {
-      produceLines(arguments[2], arguments[3]);
+      produceLines(arguments[2], arguments[3], Boolean.parseBoolean(arguments[4]));
     } else {
       consumeRecords(arguments[0], arguments[2], arguments[3]);
     }
@@ -30,7 +33,7 @@ final class JavaClientMain {
   /**
    * Commits a transaction for every few lines, so that each version's transaction protocol runs.
    */
-  private static void produceLines(String bootstrap, String topic) throws Exception {
+  private static void produceLines(String bootstrap, String topic, boolean flush) throws Exception {
     try (var producer =
             new KafkaProducer<>(
                 Map.<String, Object>of("bootstrap.servers", bootstrap, "transactional.id", topic),
@@ -46,8 +49,9 @@ final class JavaClientMain {
           String next = input.readLine();
           var _ = producer.send(new ProducerRecord<>(topic, next, next));
         }
-        // Java 4.4 can otherwise send EndTxn ahead of the records; see docs/compatibility.md.
-        producer.flush();
+        if (flush) {
+          producer.flush();
+        }
         producer.commitTransaction();
       }
     }

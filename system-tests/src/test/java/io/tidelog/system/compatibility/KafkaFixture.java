@@ -1,9 +1,10 @@
 package io.tidelog.system.compatibility;
 
+import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,10 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -36,8 +33,6 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A three-broker cluster, and the operations that the compatibility tests share. */
 public final class KafkaFixture implements AutoCloseable {
@@ -63,16 +58,6 @@ public final class KafkaFixture implements AutoCloseable {
     cluster = TestCluster.start(BROKER_COUNT, settings);
     bootstrap = cluster.getBootstrap();
     admin = cluster.createKafkaAdmin();
-  }
-
-  public static <T> T getResult(Future<T> future) {
-    try {
-      return future.get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-    } catch (InterruptedException | TimeoutException e) {
-      throw new IllegalStateException(e);
-    }
   }
 
   public TestCluster getCluster() {
@@ -158,7 +143,7 @@ public final class KafkaFixture implements AutoCloseable {
   }
 
   public WireClient connectTo(int brokerId) {
-    return new WireClient(getBroker(brokerId).getAddress(ListenerSettings.KAFKA_PORT));
+    return new WireClient(cluster.getKafkaAddress(brokerId));
   }
 
   int findCoordinator(FindCoordinatorRequest.CoordinatorType type, String key) {
@@ -171,23 +156,23 @@ public final class KafkaFixture implements AutoCloseable {
   }
 
   KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
-    return new KafkaProducer<>(
-        mergeSettings(Map.of(), overrides), new StringSerializer(), new StringSerializer());
+    return KafkaClients.createProducer(bootstrap, overrides);
   }
 
   KafkaConsumer<String, String> createConsumer(Map<String, Object> overrides) {
-    Map<String, Object> defaults =
-        Map.of(
-            "auto.offset.reset",
-            "earliest",
-            "enable.auto.commit",
-            false,
-            "isolation.level",
-            "read_committed",
-            "fetch.max.wait.ms",
-            100);
-    return new KafkaConsumer<>(
-        mergeSettings(defaults, overrides), new StringDeserializer(), new StringDeserializer());
+    var properties =
+        new HashMap<String, Object>(
+            Map.of(
+                "auto.offset.reset",
+                "earliest",
+                "enable.auto.commit",
+                false,
+                "isolation.level",
+                "read_committed",
+                "fetch.max.wait.ms",
+                100));
+    properties.putAll(overrides);
+    return KafkaClients.createConsumer(bootstrap, properties);
   }
 
   /** Waits until the topic has no open transaction, and returns its committed records. */
@@ -225,14 +210,6 @@ public final class KafkaFixture implements AutoCloseable {
   public void close() {
     admin.close(Duration.ZERO);
     cluster.close();
-  }
-
-  private Map<String, Object> mergeSettings(
-      Map<String, Object> defaults, Map<String, Object> overrides) {
-    Map<String, Object> settings = new HashMap<>(defaults);
-    settings.put("bootstrap.servers", bootstrap);
-    settings.putAll(overrides);
-    return settings;
   }
 
   private void awaitPropagation(

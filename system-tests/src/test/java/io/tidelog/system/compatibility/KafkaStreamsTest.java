@@ -1,11 +1,12 @@
 package io.tidelog.system.compatibility;
 
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.TestCluster.waitUntil;
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.system.KafkaClients;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -127,7 +128,7 @@ class KafkaStreamsTest {
                     new ProducerRecord<>("events", "event-" + index, "key-" + index % KEY_COUNT));
               })
           .toList()
-          .forEach(KafkaFixture::getResult);
+          .forEach(KafkaClients::getResult);
     }
   }
 

@@ -6,11 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.system.CommandRun;
+import io.tidelog.system.KafkaClients;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,11 +111,7 @@ class KafkaToolsTest {
   }
 
   private static CommandRun startTool(String className, String arguments) {
-    List<String> words =
-        List.of(("--bootstrap-server " + FIXTURE.getBootstrap() + " " + arguments).split(" ", -1));
-    return CommandRun.start(
-        new ProcessBuilder(
-            ClientProgram.buildJavaCommand("", "org.apache.kafka.tools." + className, words)));
+    return KafkaClients.startTool(FIXTURE.getBootstrap(), className, arguments);
   }
 
   private static void assertContains(String output, String... fragments) {

@@ -1,7 +1,7 @@
 package io.tidelog.system.compatibility;
 
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.TestCluster.waitUntil;
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,8 +10,7 @@ import io.tidelog.cli.admin.Polling;
 import io.tidelog.emulator.object.ObjectFault;
 import io.tidelog.emulator.object.ObjectServiceAdmin;
 import io.tidelog.metadata.history.PartitionIndex;
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.protocol.HistoryQuery;
+import io.tidelog.system.history.PartitionIndexes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,8 +55,7 @@ class StoredTransactionTest {
   @AutoClose private final ClusterAdmin clusterAdmin = fixture.getCluster().createClusterAdmin();
 
   @AutoClose
-  private final ObjectServiceAdmin objectService =
-      new ObjectServiceAdmin(fixture.getCluster().getCluster().getClientSettings());
+  private final ObjectServiceAdmin objectService = fixture.getCluster().createObjectServiceAdmin();
 
   private final NavigableSet<Long> committedOffsets = new TreeSet<>();
 
@@ -65,10 +63,10 @@ class StoredTransactionTest {
   void hidesAbortedAndOpenTransactionsInTailsAndObjects() {
     fixture.createTopic(PARTITION.topic(), 1);
     fixture.moveTopics(0, PARTITION.topic());
-    try (var brief = startProducer("brief");
+    try (var shortLived = startProducer("short-lived");
         var aborted = startProducer("aborted");
         var open = startProducer("open")) {
-      writeTransactions(brief);
+      writeTransactions(shortLived);
       aborted.beginTransaction();
       long abortedOffset = sendRecord(aborted);
       awaitUpload(abortedOffset);
@@ -76,17 +74,17 @@ class StoredTransactionTest {
       // From here the transaction's first record is in an object, and the rest in sealed tails.
       objectService.setFaultProbability(ObjectFault.UNAVAILABLE, 1);
       long firstTailOffset = sendRecord(aborted);
-      writeTransactions(brief);
+      writeTransactions(shortLived);
       fixture.moveTopics(1, PARTITION.topic());
       var _ = sendRecord(aborted);
-      writeTransactions(brief);
+      writeTransactions(shortLived);
       fixture.killAndReplaceBroker(1, PARTITION.topic());
       assertReads(firstTailOffset, abortedOffset);
       aborted.abortTransaction();
-      writeTransactions(brief);
+      writeTransactions(shortLived);
       open.beginTransaction();
       long openOffset = sendRecord(open);
-      writeTransactions(brief);
+      writeTransactions(shortLived);
       fixture.moveTopics(2, PARTITION.topic());
       assertReads(firstTailOffset, openOffset);
       assertTrue(describeIndex().getUploadedOffset() <= firstTailOffset);
@@ -98,7 +96,7 @@ class StoredTransactionTest {
           () -> {
             // Only new extents start a fold.
             Polling.sleep(Duration.ofMillis(300));
-            writeTransactions(brief);
+            writeTransactions(shortLived);
             return describeIndex().history().decodeRecentExtents().stream()
                 .allMatch(extent -> extent.startOffset() > openOffset);
           });
@@ -162,11 +160,7 @@ class StoredTransactionTest {
   }
 
   private PartitionIndex describeIndex() {
-    int topicNumber = clusterAdmin.fetchView().topicsByName().get(PARTITION.topic()).topicNumber();
-    return clusterAdmin
-        .query(new HistoryQuery.DescribeIndexes(List.of(PartitionIds.of(topicNumber, 0))))
-        .indexes()
-        .getFirst();
+    return PartitionIndexes.describeIndex(clusterAdmin, PARTITION);
   }
 
   private KafkaProducer<String, String> startProducer(String transactionalId) {

@@ -1,11 +1,13 @@
 package io.tidelog.system.compatibility;
 
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.TestCluster.waitUntil;
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.system.KafkaClients;
+import io.tidelog.system.protocol.Batches;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,9 +37,6 @@ import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -238,26 +237,9 @@ class TransactionTest {
             new SimpleRecord(
                 System.currentTimeMillis(),
                 String.valueOf(sequence).getBytes(StandardCharsets.UTF_8)));
-    var request =
-        new ProduceRequestData()
-            .setTransactionalId("legacy")
-            .setAcks((short) -1)
-            .setTimeoutMs(30_000);
-    request
-        .topicData()
-        .add(
-            new TopicProduceData()
-                .setName("legacy")
-                .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+    var request = Batches.createProduceRequest("legacy", records).setTransactionalId("legacy");
     return Errors.forCode(
-        leader
-            .<ProduceResponseData>call(request, 7)
-            .responses()
-            .iterator()
-            .next()
-            .partitionResponses()
-            .getFirst()
-            .errorCode());
+        Batches.getOnlyResult(leader.<ProduceResponseData>call(request, 7)).errorCode());
   }
 
   private static TransactionDescription describeTransaction(String transactionalId) {
@@ -294,7 +276,7 @@ class TransactionTest {
     IntStream.range(0, 3)
         .mapToObj(partition -> producer.send(new ProducerRecord<>(name, partition, null, value)))
         .toList()
-        .forEach(KafkaFixture::getResult);
+        .forEach(KafkaClients::getResult);
     producer.sendOffsetsToTransaction(
         Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(offset)),
         new ConsumerGroupMetadata(name));

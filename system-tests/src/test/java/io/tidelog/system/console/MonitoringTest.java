@@ -9,6 +9,7 @@ import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.system.CommandRun;
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
@@ -26,10 +27,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -158,11 +157,7 @@ class MonitoringTest {
 
   private static void sendOversizedRecord() {
     try (var producer =
-        new KafkaProducer<>(
-            Map.<String, Object>of(
-                "bootstrap.servers", cluster.getBootstrap(), "max.request.size", 4 << 20),
-            new StringSerializer(),
-            new StringSerializer())) {
+        KafkaClients.createProducer(cluster.getBootstrap(), Map.of("max.request.size", 4 << 20))) {
       assertThrows(
           ExecutionException.class,
           producer.send(new ProducerRecord<>("telemetry", "x".repeat(2 << 20)))::get);

@@ -1,22 +1,16 @@
 package io.tidelog.system.failover;
 
-import static io.tidelog.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.system.CommandRun;
-import java.time.Duration;
+import io.tidelog.system.KafkaClients;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 /** The operator's command for a broker and a volume that are both gone. */
@@ -66,36 +60,14 @@ class AbandonWalTest {
 
   private static void sendRecord(FailoverFixture fixture, String value)
       throws ExecutionException, InterruptedException {
-    try (var producer =
-        new KafkaProducer<>(
-            Map.<String, Object>of("bootstrap.servers", fixture.cluster.getBootstrap()),
-            new StringSerializer(),
-            new StringSerializer())) {
+    try (var producer = KafkaClients.createProducer(fixture.cluster.getBootstrap(), Map.of())) {
       producer.send(new ProducerRecord<>(TOPIC, value)).get();
     }
   }
 
   private static List<String> readRecords(FailoverFixture fixture, int recordCount) {
-    List<String> records = new ArrayList<>();
-    try (var consumer =
-        new KafkaConsumer<>(
-            Map.<String, Object>of(
-                "bootstrap.servers",
-                fixture.cluster.getBootstrap(),
-                "auto.offset.reset",
-                "earliest"),
-            new StringDeserializer(),
-            new StringDeserializer())) {
-      consumer.assign(List.of(new TopicPartition(TOPIC, 0)));
-      waitUntil(
-          recordCount + " records are read",
-          () -> {
-            consumer
-                .poll(Duration.ofMillis(100))
-                .forEach(record -> records.add(record.offset() + "=" + record.value()));
-            return records.size() >= recordCount;
-          });
-    }
-    return records;
+    return KafkaClients.readRecords(fixture.cluster.getBootstrap(), TOPIC, recordCount).stream()
+        .map(record -> record.offset() + "=" + record.value())
+        .toList();
   }
 }

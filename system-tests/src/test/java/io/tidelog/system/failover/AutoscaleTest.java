@@ -8,8 +8,6 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The local cluster as the autoscaler's provisioner. */
@@ -17,26 +15,14 @@ class AutoscaleTest {
   @Test
   void growsUnderLoadAndShrinksAfterIt() {
     try (var cluster = TestCluster.reserve()) {
-      List<Object> command =
-          new ArrayList<>(
-              List.of(
-                  "up",
-                  "--detach",
-                  "--dir",
-                  cluster.getDirectory(),
-                  "--port",
-                  cluster.getBasePort(),
-                  "--controllers",
-                  1,
-                  "--autoscale",
-                  "1:3",
-                  "--set",
-                  "autoscale.broker.bytes.in.per.second=20000",
-                  "--set",
-                  "autoscale.down.delay.ms=1000"));
-      TestCluster.FAST_SETTINGS.forEach(
-          (key, value) -> command.addAll(List.of("--set", key + "=" + value)));
-      CommandRun.runCommand(0, command.toArray());
+      CommandRun.runCommand(
+          0,
+          cluster.createUpArguments(
+              "--detach",
+              "--controllers=1",
+              "--autoscale=1:3",
+              "--set=autoscale.broker.bytes.in.per.second=20000",
+              "--set=autoscale.down.delay.ms=1000"));
       var topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 12);
       try (var admin = cluster.createClusterAdmin()) {
         try (var _ = topic.startLoad(SEND_INTERVAL)) {

@@ -12,7 +12,6 @@ import io.tidelog.emulator.volume.VolumeServiceAdmin;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
-import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.system.TestCluster;
@@ -24,9 +23,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** A cluster whose partitions move only when a test or a failure moves them. */
-public final class FailoverFixture implements AutoCloseable {
+/**
+ * A cluster whose partitions move only when a test or a failure moves them. As a JUnit extension,
+ * it is restored before each test and closed after the last.
+ */
+public final class FailoverFixture implements AutoCloseable, BeforeEachCallback, AfterAllCallback {
   static final Duration SEND_INTERVAL = Duration.ofMillis(2);
 
   /** On a busy machine, these timeouts would fence brokers and retire WALs at random. */
@@ -40,7 +45,7 @@ public final class FailoverFixture implements AutoCloseable {
   public final TestCluster cluster;
   public final ClusterAdmin admin;
   final VolumeServiceAdmin volumes;
-  final ObjectServiceAdmin objects;
+  private final ObjectServiceAdmin objects;
 
   public FailoverFixture(int brokerCount, Map<String, String> overrides) {
     var settings = new HashMap<>(SETTINGS);
@@ -48,13 +53,12 @@ public final class FailoverFixture implements AutoCloseable {
     cluster = TestCluster.start(brokerCount, settings);
     admin = cluster.createClusterAdmin();
     volumes = new VolumeServiceAdmin(cluster.getCluster().getClientSettings());
-    objects = new ObjectServiceAdmin(cluster.getCluster().getClientSettings());
+    objects = cluster.createObjectServiceAdmin();
   }
 
   /** Waits until 50 more records are acknowledged. */
   static void waitForProgress(VerifiedTopic topic) {
-    int expectedCount = topic.getAcknowledgedCount() + 50;
-    waitUntil("more records are acknowledged", () -> topic.getAcknowledgedCount() >= expectedCount);
+    topic.waitForAcknowledgements(50);
   }
 
   /** Restarts the stopped brokers, and waits until each has an OPEN WAL with its standbys. */
@@ -93,16 +97,12 @@ public final class FailoverFixture implements AutoCloseable {
     return view.topicsByNumber().get(view.topicsByName().get(name).topicNumber()).partitions();
   }
 
-  long getPartitionId(String name, int index) {
-    return PartitionIds.of(admin.fetchView().topicsByName().get(name).topicNumber(), index);
-  }
-
   List<Integer> getLeaderIds(String name) {
     List<Partition> partitions = getPartitions(name);
     return partitions.stream().map(admin.fetchView()::getLeaderId).toList();
   }
 
-  List<WalStatus> listWals() {
+  private List<WalStatus> listWals() {
     return admin.describeCluster().wals();
   }
 
@@ -160,6 +160,17 @@ public final class FailoverFixture implements AutoCloseable {
 
   public LocalNode getBroker(int brokerId) {
     return cluster.getBroker(brokerId);
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) {
+    setObjectStoreAvailable(true);
+    restoreBrokers();
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) {
+    close();
   }
 
   @Override

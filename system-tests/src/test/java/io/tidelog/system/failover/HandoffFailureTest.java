@@ -14,9 +14,7 @@ import io.tidelog.system.VerifiedTopic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,23 +31,8 @@ class HandoffFailureTest {
   private static final int SOURCE_ID = 1;
   private static final int TARGET_ID = 2;
 
-  private static FailoverFixture fixture;
-
-  @BeforeAll
-  static void startCluster() {
-    fixture = new FailoverFixture(3, Map.of());
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    fixture.close();
-  }
-
-  @BeforeEach
-  void restoreCluster() {
-    fixture.setObjectStoreAvailable(true);
-    fixture.restoreBrokers();
-  }
+  @RegisterExtension
+  private static final FailoverFixture FIXTURE = new FailoverFixture(3, Map.of());
 
   @ParameterizedTest
   @CsvSource({
@@ -58,63 +41,63 @@ class HandoffFailureTest {
   })
   void losesNoRecord(Step step, int victimId) {
     String name = step + "-" + victimId;
-    VerifiedTopic topic = fixture.createTopic(name, 1, SOURCE_ID);
-    Wal victimWal = fixture.getWal(victimId).wal();
-    Wal targetWal = fixture.getWal(TARGET_ID).wal();
-    fixture.setObjectStoreAvailable(false);
+    VerifiedTopic topic = FIXTURE.createTopic(name, 1, SOURCE_ID);
+    Wal victimWal = FIXTURE.getWal(victimId).wal();
+    Wal targetWal = FIXTURE.getWal(TARGET_ID).wal();
+    FIXTURE.setObjectStoreAvailable(false);
     try (var _ = topic.startLoad(SEND_INTERVAL)) {
       waitForProgress(topic);
       switch (step) {
         case ATTEMPT_BEGUN -> {
-          fixture.getBroker(SOURCE_ID).pause();
+          FIXTURE.getBroker(SOURCE_ID).pause();
           beginAttempt(name, targetWal);
         }
         case STATE_SENT -> sendState(name, targetWal);
         case COMMIT_SUBMITTED ->
             waitUntil("the commit is submitted", () -> trySubmitCommit(name, targetWal));
-        case COMMIT_APPLIED -> fixture.moveTopic(name, TARGET_ID);
+        case COMMIT_APPLIED -> FIXTURE.moveTopic(name, TARGET_ID);
       }
-      fixture.getBroker(victimId).kill();
-      fixture.getBroker(SOURCE_ID).resume();
+      FIXTURE.getBroker(victimId).kill();
+      FIXTURE.getBroker(SOURCE_ID).resume();
       getController().resume();
-      fixture.setVolumeStalled(targetWal, false);
-      fixture.waitUntilEvacuated(victimWal);
-      fixture.getBroker(victimId).start();
+      FIXTURE.setVolumeStalled(targetWal, false);
+      FIXTURE.waitUntilEvacuated(victimWal);
+      FIXTURE.getBroker(victimId).start();
       waitForProgress(topic);
     }
     topic.verifyRecords();
   }
 
   private static void beginAttempt(String name, Wal targetWal) {
-    Partition partition = fixture.getPartitions(name).getFirst();
+    Partition partition = FIXTURE.getPartitions(name).getFirst();
     var command =
         new SupervisorCommand.BeginHandoffs(
             List.of(
                 new SupervisorCommand.Move(
                     partition.partitionId(), partition.walEpoch(), targetWal.walEpoch())));
-    waitUntil("the attempt begins", () -> fixture.admin.submit(command).value() == 1);
+    waitUntil("the attempt begins", () -> FIXTURE.admin.submit(command).value() == 1);
   }
 
   /** The target receives the state, and cannot store it. */
   private static void sendState(String name, Wal targetWal) {
-    double receivedCount = fixture.getEventCount(TARGET_ID, "handoff_received");
-    fixture.setVolumeStalled(targetWal, true);
+    double receivedCount = FIXTURE.getEventCount(TARGET_ID, "handoff_received");
+    FIXTURE.setVolumeStalled(targetWal, true);
     beginAttempt(name, targetWal);
     waitUntil(
         "the target receives the state",
-        () -> fixture.getEventCount(TARGET_ID, "handoff_received") > receivedCount);
+        () -> FIXTURE.getEventCount(TARGET_ID, "handoff_received") > receivedCount);
   }
 
   /** Leaves the controller paused, unless the source timed out and abandoned the attempt. */
   private static boolean trySubmitCommit(String name, Wal targetWal) {
-    double submittedCount = fixture.getEventCount(SOURCE_ID, "handoff_submitted");
+    double submittedCount = FIXTURE.getEventCount(SOURCE_ID, "handoff_submitted");
     sendState(name, targetWal);
     getController().pause();
-    fixture.setVolumeStalled(targetWal, false);
+    FIXTURE.setVolumeStalled(targetWal, false);
     boolean submitted =
         Polling.pollUntil(
             Duration.ofSeconds(2),
-            () -> fixture.getEventCount(SOURCE_ID, "handoff_submitted") > submittedCount);
+            () -> FIXTURE.getEventCount(SOURCE_ID, "handoff_submitted") > submittedCount);
     if (!submitted) {
       getController().resume();
     }
@@ -122,6 +105,6 @@ class HandoffFailureTest {
   }
 
   private static LocalNode getController() {
-    return fixture.cluster.getCluster().getNode(Role.CONTROLLER, 0);
+    return FIXTURE.cluster.getCluster().getNode(Role.CONTROLLER, 0);
   }
 }

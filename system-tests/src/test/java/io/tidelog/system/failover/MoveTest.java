@@ -17,37 +17,21 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Planned moves and drains under load. */
 class MoveTest {
-  private static FailoverFixture fixture;
 
-  @BeforeAll
-  static void startCluster() {
-    fixture = new FailoverFixture(3, Map.of());
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    fixture.close();
-  }
-
-  @BeforeEach
-  void restoreCluster() {
-    fixture.setObjectStoreAvailable(true);
-    fixture.restoreBrokers();
-  }
+  @RegisterExtension
+  private static final FailoverFixture FIXTURE = new FailoverFixture(3, Map.of());
 
   @Test
   void movesPartitionAwayAndBackWhileObjectStoreIsDown() throws Exception {
-    VerifiedTopic topic = fixture.createTopic("away-and-back", 1, 0);
-    fixture.setObjectStoreAvailable(false);
+    VerifiedTopic topic = FIXTURE.createTopic("away-and-back", 1, 0);
+    FIXTURE.setObjectStoreAvailable(false);
     try (var _ = topic.startLoad(SEND_INTERVAL);
-        Admin admin = fixture.cluster.createKafkaAdmin()) {
+        Admin admin = FIXTURE.cluster.createKafkaAdmin()) {
       for (int brokerId : List.of(1, 0, 2, 1, 0)) {
         waitForProgress(topic);
         admin
@@ -59,7 +43,7 @@ class MoveTest {
             .get();
         waitUntil(
             "the move completes",
-            () -> fixture.getLeaderIds("away-and-back").equals(List.of(brokerId)));
+            () -> FIXTURE.getLeaderIds("away-and-back").equals(List.of(brokerId)));
       }
       waitForProgress(topic);
     }
@@ -68,14 +52,14 @@ class MoveTest {
 
   @Test
   void keepsFirstBatchesOfProducersThatStartWhileEveryPartitionMoves() {
-    VerifiedTopic topic = fixture.createTopic("moving", 24, 0);
+    VerifiedTopic topic = FIXTURE.createTopic("moving", 24, 0);
     var producers =
         CompletableFuture.runAsync(
             () -> IntStream.range(0, 15).forEach(_ -> topic.produceRecords(300)),
             Thread::startVirtualThread);
     int moveCount = 0;
     while (!producers.isDone() || moveCount < 3) {
-      fixture.moveTopic("moving", ++moveCount % 3);
+      FIXTURE.moveTopic("moving", ++moveCount % 3);
     }
     producers.join();
     topic.verifyRecords();
@@ -83,14 +67,14 @@ class MoveTest {
 
   @Test
   void drainsOnSigtermWithoutTakeover() {
-    VerifiedTopic topic = fixture.createTopic("terminated", 8, 2);
+    VerifiedTopic topic = FIXTURE.createTopic("terminated", 8, 2);
     try (var _ = topic.startLoad(SEND_INTERVAL)) {
       waitForProgress(topic);
-      fixture.getBroker(2).terminate();
+      FIXTURE.getBroker(2).terminate();
       waitForProgress(topic);
     }
     topic.verifyRecords();
-    ClusterStatus status = fixture.admin.describeCluster();
+    ClusterStatus status = FIXTURE.admin.describeCluster();
     assertEquals(Broker.Phase.DRAINED, status.brokers().get(2).broker().phase());
     assertTrue(
         status.events().stream()

@@ -10,73 +10,56 @@ import io.tidelog.system.VerifiedTopic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Brokers that die together, under load and without the object store. */
 class TakeoverTest {
   private static final int VICTIM_ID = 4;
 
-  private static FailoverFixture fixture;
-
-  @BeforeAll
-  static void startCluster() {
-    fixture = new FailoverFixture(5, Map.of());
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    fixture.close();
-  }
-
-  @BeforeEach
-  void restoreCluster() {
-    fixture.setObjectStoreAvailable(true);
-    fixture.restoreBrokers();
-  }
+  @RegisterExtension
+  private static final FailoverFixture FIXTURE = new FailoverFixture(5, Map.of());
 
   @Test
   void recoversAfterStandbysDieBeforeAndAfterCommittingTheEnd() {
-    VerifiedTopic topic = fixture.createTopic("standby-dies", 8, VICTIM_ID);
-    Wal wal = fixture.getWal(VICTIM_ID).wal();
-    fixture.setObjectStoreAvailable(false);
+    VerifiedTopic topic = FIXTURE.createTopic("standby-dies", 8, VICTIM_ID);
+    Wal wal = FIXTURE.getWal(VICTIM_ID).wal();
+    FIXTURE.setObjectStoreAvailable(false);
     try (var _ = topic.startLoad(SEND_INTERVAL)) {
       waitForProgress(topic);
-      fixture.setVolumeStalled(wal, true);
-      fixture.getBroker(VICTIM_ID).kill();
-      int firstId = fixture.waitForRecoverer(wal, VICTIM_ID);
-      fixture.getBroker(firstId).kill();
-      fixture.setVolumeStalled(wal, false);
-      fixture.waitUntilEvacuated(wal);
+      FIXTURE.setVolumeStalled(wal, true);
+      FIXTURE.getBroker(VICTIM_ID).kill();
+      int firstId = FIXTURE.waitForRecoverer(wal, VICTIM_ID);
+      FIXTURE.getBroker(firstId).kill();
+      FIXTURE.setVolumeStalled(wal, false);
+      FIXTURE.waitUntilEvacuated(wal);
       waitForProgress(topic);
-      int secondId = fixture.waitForRecoverer(wal, firstId);
-      fixture.getBroker(secondId).kill();
-      int thirdId = fixture.waitForRecoverer(wal, secondId);
+      int secondId = FIXTURE.waitForRecoverer(wal, firstId);
+      FIXTURE.getBroker(secondId).kill();
+      int thirdId = FIXTURE.waitForRecoverer(wal, secondId);
       waitUntil(
           "the third recoverer uses the committed end",
-          () -> fixture.getEventCount(thirdId, "wal_recovered_at_committed_end") > 0);
+          () -> FIXTURE.getEventCount(thirdId, "wal_recovered_at_committed_end") > 0);
       waitForProgress(topic);
     }
     topic.verifyRecords();
-    fixture.setObjectStoreAvailable(true);
-    fixture.waitUntilRemoved(wal);
+    FIXTURE.setObjectStoreAvailable(true);
+    FIXTURE.waitUntilRemoved(wal);
     topic.verifyRecords();
   }
 
   @Test
   void recoversAfterOwnerAndBothStandbysDieTogether() {
-    var topic = new VerifiedTopic(fixture.cluster.getBootstrap(), "three-die", 20);
-    ClusterStatus.WalStatus status = fixture.getWal(VICTIM_ID);
+    var topic = new VerifiedTopic(FIXTURE.cluster.getBootstrap(), "three-die", 20);
+    ClusterStatus.WalStatus status = FIXTURE.getWal(VICTIM_ID);
     List<Integer> victimIds = new ArrayList<>(status.standbyBrokerIds());
     victimIds.add(VICTIM_ID);
-    fixture.setObjectStoreAvailable(false);
+    FIXTURE.setObjectStoreAvailable(false);
     try (var _ = topic.startLoad(SEND_INTERVAL)) {
       waitForProgress(topic);
-      victimIds.forEach(id -> fixture.getBroker(id).pause());
-      victimIds.forEach(id -> fixture.getBroker(id).kill());
-      fixture.waitUntilEvacuated(status.wal());
+      victimIds.forEach(id -> FIXTURE.getBroker(id).pause());
+      victimIds.forEach(id -> FIXTURE.getBroker(id).kill());
+      FIXTURE.waitUntilEvacuated(status.wal());
       waitForProgress(topic);
     }
     topic.verifyRecords();

@@ -1,12 +1,13 @@
 package io.tidelog.system.faults;
 
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
+import io.tidelog.system.protocol.Batches;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,7 +21,6 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -43,10 +43,8 @@ class CompactedAbortMarkerTest {
         Admin admin = cluster.createKafkaAdmin();
         ClusterAdmin clusterAdmin = cluster.createClusterAdmin();
         var producer =
-            new KafkaProducer<>(
-                Map.of("bootstrap.servers", cluster.getBootstrap(), "transactional.id", "writer"),
-                new StringSerializer(),
-                new StringSerializer())) {
+            KafkaClients.createProducer(
+                cluster.getBootstrap(), Map.of("transactional.id", "writer"))) {
       Map<String, String> configs =
           Map.of(
               "cleanup.policy", "compact",
@@ -64,8 +62,7 @@ class CompactedAbortMarkerTest {
 
       // Offset 0 is not in the new owner's hot cache, so the response comes from objects.
       var response = new AtomicReference<FetchResponseData.PartitionData>();
-      try (var client =
-          new WireClient(cluster.getBroker(1).getAddress(ListenerSettings.KAFKA_PORT))) {
+      try (var client = new WireClient(cluster.getKafkaAddress(1))) {
         TestCluster.waitUntil(
             "only the committed records and their markers remain",
             () -> {
@@ -89,20 +86,12 @@ class CompactedAbortMarkerTest {
   }
 
   private static FetchResponseData.PartitionData fetchFromStart(WireClient client) {
-    var partition = new FetchRequestData.FetchPartition().setPartitionMaxBytes(1 << 20);
-    FetchResponseData response =
-        client.call(
-            new FetchRequestData()
-                .setMaxWaitMs(500)
-                .setMinBytes(1)
-                .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
-                .setTopics(
-                    List.of(
-                        new FetchRequestData.FetchTopic()
-                            .setTopic(TOPIC)
-                            .setPartitions(List.of(partition)))),
-            12);
-    return response.responses().getFirst().partitions().getFirst();
+    FetchRequestData request =
+        Batches.createFetchRequest(TOPIC, 0, 1)
+            .setMaxWaitMs(500)
+            .setMinBytes(1)
+            .setIsolationLevel(IsolationLevel.READ_COMMITTED.id());
+    return Batches.getOnlyResult(client.<FetchResponseData>call(request, 12));
   }
 
   private static List<Long> listBatchOffsets(FetchResponseData.PartitionData partition) {

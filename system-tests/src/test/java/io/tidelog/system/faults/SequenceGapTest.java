@@ -4,12 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.system.compatibility.KafkaFixture;
 import io.tidelog.system.compatibility.WireClient;
-import java.util.List;
+import io.tidelog.system.protocol.Batches;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceDataCollection;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -42,18 +38,7 @@ class SequenceGapTest {
     var records =
         MemoryRecords.withIdempotentRecords(
             Compression.NONE, 7L, (short) 0, sequence, new SimpleRecord(new byte[1]));
-    var topic =
-        new TopicProduceData()
-            .setName(TOPIC)
-            .setPartitionData(List.of(new PartitionProduceData().setRecords(records)));
-    ProduceResponseData response =
-        client.call(
-            new ProduceRequestData()
-                .setAcks((short) -1)
-                .setTimeoutMs(30_000)
-                .setTopicData(new TopicProduceDataCollection(List.of(topic).iterator())),
-            9);
-    return Errors.forCode(
-        response.responses().iterator().next().partitionResponses().getFirst().errorCode());
+    ProduceResponseData response = client.call(Batches.createProduceRequest(TOPIC, records), 9);
+    return Errors.forCode(Batches.getOnlyResult(response).errorCode());
   }
 }

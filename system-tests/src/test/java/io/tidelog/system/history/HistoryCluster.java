@@ -1,5 +1,6 @@
 package io.tidelog.system.history;
 
+import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,14 +15,13 @@ import io.tidelog.cloud.object.S3ObjectStore;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.storage.history.format.ObjectFooter;
 import io.tidelog.storage.history.format.ObjectKeys;
 import io.tidelog.storage.history.inspect.BucketListing;
 import io.tidelog.storage.history.inspect.ObjectInspection;
 import io.tidelog.storage.history.io.BlockReader;
 import io.tidelog.system.CommandRun;
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,13 +42,15 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Two brokers that upload and maintain objects within fractions of a second, and their clients. */
-final class HistoryCluster implements AutoCloseable {
+/**
+ * Two brokers that upload and maintain objects within fractions of a second, and their clients.
+ * After the last test it verifies the bucket and stops.
+ */
+final class HistoryCluster implements AfterAllCallback {
   private static final int BROKER_COUNT = 2;
   private static final Map<String, String> SETTINGS =
       Map.ofEntries(
@@ -81,10 +83,6 @@ final class HistoryCluster implements AutoCloseable {
     producer = createProducer(Map.of());
   }
 
-  static <T> T awaitResult(KafkaFuture<T> future) {
-    return future.toCompletionStage().toCompletableFuture().join();
-  }
-
   /** Returns the value of about 1 KiB that {@link #produceRecords} writes at {@code offset}. */
   static String formatValue(long offset) {
     return "%08d".formatted(offset).repeat(128);
@@ -103,32 +101,28 @@ final class HistoryCluster implements AutoCloseable {
 
   /** Creates a topic with one partition. */
   TopicPartition createTopic(String name, Map<String, String> configs) {
-    awaitResult(
+    getResult(
         kafkaAdmin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(configs))).all());
     return new TopicPartition(name, 0);
   }
 
   KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
-    Map<String, Object> configs =
-        new HashMap<>(Map.of("bootstrap.servers", cluster.getBootstrap(), "batch.size", 4096));
-    configs.putAll(overrides);
-    return new KafkaProducer<>(configs, new StringSerializer(), new StringSerializer());
+    var properties = new HashMap<String, Object>(Map.of("batch.size", 4096));
+    properties.putAll(overrides);
+    return KafkaClients.createProducer(cluster.getBootstrap(), properties);
   }
 
   KafkaConsumer<String, String> createConsumer(TopicPartition partition, long offset) {
     var consumer =
-        new KafkaConsumer<>(
-            Map.<String, Object>of(
-                "bootstrap.servers",
-                cluster.getBootstrap(),
+        KafkaClients.createConsumer(
+            cluster.getBootstrap(),
+            Map.of(
                 "auto.offset.reset",
                 "none",
                 "isolation.level",
                 "read_committed",
                 "fetch.max.wait.ms",
-                50),
-            new StringDeserializer(),
-            new StringDeserializer());
+                50));
     consumer.assign(List.of(partition));
     consumer.seek(partition, offset);
     return consumer;
@@ -152,7 +146,7 @@ final class HistoryCluster implements AutoCloseable {
   void sendRecords(List<ProducerRecord<String, String>> records) {
     List<Future<RecordMetadata>> results = records.stream().map(producer::send).toList();
     producer.flush();
-    results.forEach(result -> assertDoesNotThrow(() -> result.get()));
+    results.forEach(KafkaClients::getResult);
   }
 
   /** Reads the committed records from {@code offset} to the end. */
@@ -177,22 +171,17 @@ final class HistoryCluster implements AutoCloseable {
   }
 
   long findOffset(TopicPartition partition, OffsetSpec specification) {
-    return awaitResult(
+    return getResult(
             kafkaAdmin.listOffsets(Map.of(partition, specification)).partitionResult(partition))
         .offset();
   }
 
   long getPartitionId(TopicPartition partition) {
-    return PartitionIds.of(
-        clusterAdmin.fetchView().topicsByName().get(partition.topic()).topicNumber(),
-        partition.partition());
+    return PartitionIndexes.getPartitionId(clusterAdmin, partition);
   }
 
   PartitionIndex describeIndex(TopicPartition partition) {
-    return clusterAdmin
-        .query(new HistoryQuery.DescribeIndexes(List.of(getPartitionId(partition))))
-        .indexes()
-        .getFirst();
+    return PartitionIndexes.describeIndex(clusterAdmin, partition);
   }
 
   int getOwnerId(TopicPartition partition) {
@@ -279,12 +268,13 @@ final class HistoryCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void afterAll(ExtensionContext context) {
     try (cluster;
         store;
         clusterAdmin;
         kafkaAdmin) {
       producer.close(Duration.ZERO);
+      runHistoryCommand(0, "verify", "--read-data");
     }
   }
 }

@@ -14,7 +14,6 @@ import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.common.Address;
 import io.tidelog.system.TestCluster;
@@ -33,7 +32,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,7 +57,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Malformed, truncated and oversized requests cost only their own connection. */
+/** Malformed, truncated and oversized requests affect only their own connection. */
 class BadInputTest {
   private static final long SEED = Long.getLong("fuzz.seed", 1);
   private static final int MUTATION_COUNT = Integer.getInteger("fuzz.count", 1500);
@@ -88,14 +86,14 @@ class BadInputTest {
               "group.initial.rebalance.delay.ms",
               "0"));
 
-  /** A well-behaved client whose connection stays open through every test. */
-  @AutoClose private static final WireClient BYSTANDER = FIXTURE.createTopic("bystander", 1);
+  /** A client with only valid requests, whose connection stays open through every test. */
+  @AutoClose private static final WireClient VALID_CLIENT = FIXTURE.createTopic("valid", 1);
 
-  private static long bystanderOffset;
+  private static long validOffset;
 
   @AfterEach
-  void verifyBrokerIsUnharmed() throws IOException {
-    assertBystanderIsServed();
+  void verifyBrokerServesAndReleasesBuffers() throws IOException {
+    assertValidClientIsServed();
     TestCluster.waitUntil(
         "all buffers are released",
         () -> FIXTURE.getMetric(0, "tidelog_kafka_buffered_bytes") == 0);
@@ -152,13 +150,14 @@ class BadInputTest {
         ByteBuffer.allocate(6 << 20).putInt(MAX_REQUEST_BYTES).putShort(ApiKeys.PRODUCE.id).array();
     List<WireClient> clients = Stream.generate(() -> FIXTURE.connectTo(0)).limit(30).toList();
     try (var senders = Executors.newVirtualThreadPerTaskExecutor()) {
-      clients.forEach(
-          client -> CompletableFuture.runAsync(() -> client.sendBytes(start), senders).isDone());
+      for (WireClient client : clients) {
+        var _ = senders.submit(() -> client.sendBytes(start));
+      }
       TestCluster.waitUntil(
           "the budget is used",
           () -> FIXTURE.getMetric(0, "tidelog_kafka_buffered_bytes") > REQUEST_MEMORY_BYTES);
       for (int sample = 0; sample < 10; sample++) {
-        assertBystanderIsServed();
+        assertValidClientIsServed();
         // One request at a time may exceed the budget, and each connection may hold one read.
         double usedBytes = FIXTURE.getMetric(0, "tidelog_kafka_buffered_bytes");
         assertTrue(
@@ -182,7 +181,7 @@ class BadInputTest {
     List<WireClient> clients = Stream.generate(() -> FIXTURE.connectTo(0)).limit(30).toList();
     for (int round = 0; round < 10; round++) {
       clients.forEach(client -> client.sendRequest(request, ProtocolFixture.FETCH_VERSION));
-      assertBystanderIsServed();
+      assertValidClientIsServed();
       // The last large response may exceed the budget, and later ones have one batch.
       double usedBytes = FIXTURE.getMetric(0, "tidelog_kafka_buffered_bytes");
       assertTrue(
@@ -197,7 +196,7 @@ class BadInputTest {
     List<WireClient> clients =
         Stream.generate(() -> FIXTURE.connectTo(0)).limit(MAX_CONNECTION_COUNT + 10).toList();
     assertTrue(clients.getLast().isClosedByServer());
-    assertBystanderIsServed();
+    assertValidClientIsServed();
     clients.forEach(WireClient::close);
     TestCluster.waitUntil(
         "the connections are closed", () -> FIXTURE.getMetric(0, "tidelog_kafka_connections") < 10);
@@ -265,7 +264,7 @@ class BadInputTest {
           WireClient.encodeRequest(new RequestHeader(apiKey, api.maxVersion(), "", 0), request);
 
       sendOnNewConnection(frame, Duration.ofSeconds(1));
-      Assertions.assertDoesNotThrow(BadInputTest::assertBystanderIsServed, apiKey::name);
+      Assertions.assertDoesNotThrow(BadInputTest::assertValidClientIsServed, apiKey::name);
     }
   }
 
@@ -324,7 +323,7 @@ class BadInputTest {
 
   /** Returns after a response, a disconnect or {@code timeout}, since a valid request may wait. */
   private static void sendOnNewConnection(byte[] frame, Duration timeout) {
-    Address address = FIXTURE.failover.getBroker(0).getAddress(ListenerSettings.KAFKA_PORT);
+    Address address = FIXTURE.failover.cluster.getKafkaAddress(0);
     Socket socket =
         Assertions.assertDoesNotThrow(
             () -> new Socket(address.host(), address.port()), "the broker accepts connections");
@@ -347,13 +346,13 @@ class BadInputTest {
   /** The first two are Produce and Fetch. */
   private static List<ApiVersionsResponseData.ApiVersion> listApis() {
     return List.copyOf(
-        BYSTANDER.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).apiKeys());
+        VALID_CLIENT.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).apiKeys());
   }
 
-  private static void assertBystanderIsServed() {
-    assertAppended(bystanderOffset, produceBatch(BYSTANDER, "bystander", createBatch("value")));
+  private static void assertValidClientIsServed() {
+    assertAppended(validOffset, produceBatch(VALID_CLIENT, "valid", createBatch("value")));
     assertEquals(
-        List.of("value"), readValues(fetchPartition(BYSTANDER, "bystander", bystanderOffset++)));
-    assertEquals(0, describePartition(BYSTANDER, "bystander").leaderId());
+        List.of("value"), readValues(fetchPartition(VALID_CLIENT, "valid", validOffset++)));
+    assertEquals(0, describePartition(VALID_CLIENT, "valid").leaderId());
   }
 }

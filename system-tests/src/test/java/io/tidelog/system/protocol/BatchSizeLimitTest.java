@@ -1,6 +1,6 @@
 package io.tidelog.system.protocol;
 
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;

@@ -1,6 +1,6 @@
 package io.tidelog.system.protocol;
 
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.protocol.Batches.createBatch;
 import static io.tidelog.system.protocol.Batches.createFetchRequest;
 import static io.tidelog.system.protocol.Batches.createProduceRequest;
@@ -23,6 +23,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.time.Duration;
@@ -30,11 +31,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -58,7 +58,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +95,29 @@ class FetchProtocolTest {
   }
 
   @Test
+  void returnsTheSameBytesFromObjectsToFetchesThatDoNotWait() {
+    FetchResponseData.PartitionData hot;
+    try (WireClient client = FIXTURE.createTopic("unwaited", 1)) {
+      assertAppended(0, produceBatch(client, "unwaited", createBatch("a", "b")));
+      hot = fetchPartition(client, "unwaited", 1);
+    }
+    awaitUploads();
+    try (WireClient client = FIXTURE.moveTopic("unwaited", 1)) {
+      TestCluster.waitUntil(
+          "a fetch returns the uploaded batch",
+          () -> {
+            var cold = fetchPartition(client, "unwaited", 1);
+            assertError(Errors.NONE, cold.errorCode());
+            if (FetchResponse.recordsSize(cold) == 0) {
+              return false;
+            }
+            assertEquals(hot, cold);
+            return true;
+          });
+    }
+  }
+
+  @Test
   void showsNoOffsetThatIsNotDurable() throws Exception {
     try (WireClient producer = FIXTURE.createTopic("pending", 1);
         WireClient consumer = FIXTURE.connectTo(0)) {
@@ -117,9 +139,7 @@ class FetchProtocolTest {
         lookup =
             CompletableFuture.supplyAsync(
                 () -> listOffset(consumer, "pending", ListOffsetsRequest.LATEST_TIMESTAMP));
-        assertThrows(
-            java.util.concurrent.TimeoutException.class,
-            () -> lookup.get(300, TimeUnit.MILLISECONDS));
+        assertThrows(TimeoutException.class, () -> lookup.get(300, TimeUnit.MILLISECONDS));
       } finally {
         FIXTURE.failover.setVolumeStalled(wal, false);
       }
@@ -246,12 +266,7 @@ class FetchProtocolTest {
     try (WireClient client = FIXTURE.moveTopic("trimmed", 1)) {
       assertEquals(2, findEpochEnd(client, "trimmed", -1, firstEpoch).endOffset());
       assertAppended(2, produceBatch(client, "trimmed", createBatch("c")));
-      getResult(
-          FIXTURE
-              .admin
-              .deleteRecords(
-                  Map.of(new TopicPartition("trimmed", 0), RecordsToDelete.beforeOffset(2)))
-              .all());
+      KafkaClients.deleteRecords(FIXTURE.admin, new TopicPartition("trimmed", 0), 2);
 
       assertEquals(
           2, listOffset(client, "trimmed", ListOffsetsRequest.EARLIEST_TIMESTAMP).offset());
@@ -292,14 +307,8 @@ class FetchProtocolTest {
   void listsAbortedTransactionsWithRecordsFromObjects() {
     FIXTURE.createTopic("aborted", 1).close();
     try (var producer =
-        new KafkaProducer<>(
-            Map.<String, Object>of(
-                "bootstrap.servers",
-                FIXTURE.failover.cluster.getBootstrap(),
-                "transactional.id",
-                "aborter"),
-            new StringSerializer(),
-            new StringSerializer())) {
+        KafkaClients.createProducer(
+            FIXTURE.failover.cluster.getBootstrap(), Map.of("transactional.id", "aborter"))) {
       producer.initTransactions();
       producer.beginTransaction();
       getResult(producer.send(new ProducerRecord<>("aborted", "value")));

@@ -22,8 +22,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.storage.api.RecordBatches;
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
-import io.tidelog.system.compatibility.KafkaFixture;
 import io.tidelog.system.compatibility.WireClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +51,8 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Produce in the situations in which other Kafka-protocol servers have failed their clients. */
 class ProduceProtocolTest {
@@ -193,7 +195,7 @@ class ProduceProtocolTest {
       assertAppended(0, produceBatch(client, "untimed", batch));
       var partition = new TopicPartition("untimed", 0);
       var producer =
-          KafkaFixture.getResult(
+          KafkaClients.getResult(
                   FIXTURE.admin.describeProducers(List.of(partition)).partitionResult(partition))
               .activeProducers()
               .getFirst();
@@ -212,7 +214,7 @@ class ProduceProtocolTest {
       TestCluster.waitUntil(
           "the producer expires",
           () ->
-              KafkaFixture.getResult(
+              KafkaClients.getResult(
                       fixture
                           .admin
                           .describeProducers(List.of(partition))
@@ -229,14 +231,16 @@ class ProduceProtocolTest {
     }
   }
 
-  @Test
-  void reportsUnknownOutcomeOfFailedWalAsRetriableAndStoresTheRetryOnce() {
+  @ParameterizedTest
+  @ValueSource(shorts = {-1, 1})
+  void reportsUnknownOutcomeOfFailedWalAsRetriableAndStoresTheRetryOnce(short acks) {
     try (var fixture = new ProtocolFixture(2, Map.of("wal.stall.timeout.ms", "2000"));
         WireClient client = fixture.createTopic("stalled", 1)) {
       MemoryRecords batch = createIdempotentBatch(1, 0, 0, "value");
       Wal wal = fixture.failover.getWal(0).wal();
       fixture.failover.setVolumeStalled(wal, true);
-      var result = produceBatch(client, "stalled", batch);
+      client.sendRequest(createProduceRequest("stalled", batch).setAcks(acks), PRODUCE_VERSION);
+      var result = receiveResult(client);
       assertError(Errors.REQUEST_TIMED_OUT, result.errorCode());
       assertEquals(-1, result.baseOffset());
       fixture.failover.setVolumeStalled(wal, false);
@@ -255,7 +259,7 @@ class ProduceProtocolTest {
       var partition = new TopicPartition("stalled", 0);
       assertEquals(
           1,
-          KafkaFixture.getResult(
+          KafkaClients.getResult(
                   fixture
                       .admin
                       .listOffsets(Map.of(partition, OffsetSpec.latest()))

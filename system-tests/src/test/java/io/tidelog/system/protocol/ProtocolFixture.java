@@ -1,9 +1,8 @@
 package io.tidelog.system.protocol;
 
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.failover.FailoverFixture;
@@ -45,7 +44,7 @@ final class ProtocolFixture implements AutoCloseable {
   }
 
   WireClient connectTo(int brokerId) {
-    return new WireClient(failover.getBroker(brokerId).getAddress(ListenerSettings.KAFKA_PORT));
+    return new WireClient(failover.cluster.getKafkaAddress(brokerId));
   }
 
   /** Returns a connection to the owner of the new topic. */

@@ -1,6 +1,6 @@
 package io.tidelog.system.security;
 
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.security.SecureCluster.ADMIN_PASSWORD;
 import static io.tidelog.system.security.SecureCluster.assertRoundTrip;
 import static io.tidelog.system.security.SecureCluster.createAuthority;
@@ -295,7 +295,7 @@ class AuthenticationTest {
 
   @Test
   void closesPlaintextAndOversizedConnections() {
-    try (var client = new WireClient(SECURE.getAddress(0))) {
+    try (var client = new WireClient(SECURE.cluster.getKafkaAddress(0))) {
       assertThrows(
           RuntimeException.class,
           () -> client.call(createPlainRequest("alice", getPassword("alice")), 2));

@@ -1,6 +1,6 @@
 package io.tidelog.system.security;
 
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.security.SecureCluster.createConsumer;
 import static io.tidelog.system.security.SecureCluster.createProducer;
 import static io.tidelog.system.security.SecureCluster.pollValues;
@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cli.config.Role;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.protocol.Batches;
@@ -76,12 +77,12 @@ class AuthorizationTest {
 
   @Test
   void refusesEveryVersionOfEveryApiToUserWithoutAcls() {
-    SECURE.createUser(ADMIN, "stranger");
+    SECURE.createUser(ADMIN, "unauthorized");
     var names = new Namespace("private-", System.currentTimeMillis());
     createTopics(IntStream.range(0, 6).mapToObj(names::getTopic).toArray(String[]::new));
     var state = new ServerState();
     try (WireClient admin = SECURE.connectAs(0, "admin");
-        WireClient client = SECURE.connectAs(0, "stranger")) {
+        WireClient client = SECURE.connectAs(0, "unauthorized")) {
       var allTopics = new MetadataRequestData().setTopics(null);
       state.recordResponse(allTopics, admin.call(allTopics, 12));
       List<String> failures = new ArrayList<>();
@@ -222,6 +223,27 @@ class AuthorizationTest {
   }
 
   @Test
+  void enforcesTheLastAclsWithoutAController() {
+    try (var secure = startWithSasl(1, false);
+        Admin admin = Admin.create(secure.getProperties("admin"))) {
+      secure.createUser(admin, "writer");
+      getResult(
+          admin
+              .createTopics(
+                  Stream.of("allowed", "denied")
+                      .map(name -> new NewTopic(name, 1, (short) 1))
+                      .toList())
+              .all());
+      secure.allowOperations(admin, "writer", ResourceType.TOPIC, "allowed", AclOperation.WRITE);
+      secure.cluster.getCluster().getNode(Role.CONTROLLER, 0).kill();
+      try (WireClient client = secure.connectAs(0, "writer")) {
+        assertEquals(Errors.NONE, produceValue(client, "allowed"));
+        assertEquals(Errors.TOPIC_AUTHORIZATION_FAILED, produceValue(client, "denied"));
+      }
+    }
+  }
+
+  @Test
   void limitsPatternSubscriptionToVisibleTopics() {
     SECURE.createUser(ADMIN, "subscriber");
     SECURE.allowOperations(ADMIN, "subscriber", ResourceType.TOPIC, "feed-open", AclOperation.READ);
@@ -292,6 +314,12 @@ class AuthorizationTest {
             .toList();
     return !innermost.isEmpty()
         && innermost.stream().allMatch(path -> fields.get(path).endsWith("AUTHORIZATION_FAILED"));
+  }
+
+  private static Errors produceValue(WireClient client, String topic) {
+    ProduceResponseData response =
+        client.call(Batches.createProduceRequest(topic, Batches.createBatch("value")), 9);
+    return Errors.forCode(Batches.getOnlyResult(response).errorCode());
   }
 
   private static void createTopics(String... names) {

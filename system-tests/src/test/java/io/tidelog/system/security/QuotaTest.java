@@ -1,6 +1,6 @@
 package io.tidelog.system.security;
 
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.security.SecureCluster.ADMIN_PASSWORD;
 import static io.tidelog.system.security.SecureCluster.assertRoundTrip;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -54,23 +54,23 @@ class QuotaTest {
 
   @Test
   void pausesConnectionThatIgnoresItsThrottleTimeUntilTheQuotaIsRemoved() {
-    SECURE.createUser(ADMIN, "greedy");
-    getResult(ADMIN.createTopics(List.of(new NewTopic("greedy", 1, (short) 1))).all());
+    SECURE.createUser(ADMIN, "throttled");
+    getResult(ADMIN.createTopics(List.of(new NewTopic("throttled", 1, (short) 1))).all());
     assertTrue(
         SECURE
             .runTool(
                 "ConfigCommand",
-                "--alter --user greedy --add-config producer_byte_rate=" + BYTES_PER_SECOND)
+                "--alter --user throttled --add-config producer_byte_rate=" + BYTES_PER_SECOND)
             .contains("Completed"));
-    var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "greedy"));
+    var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "throttled"));
     assertEquals(
         Map.of("producer_byte_rate", (double) BYTES_PER_SECOND),
         getResult(ADMIN.describeClientQuotas(ClientQuotaFilter.all()).entities()).get(entity));
 
     ProduceRequestData request =
         Batches.createProduceRequest(
-            "greedy", Batches.createBatch("x".repeat(BURST_BYTES + 2 * BYTES_PER_SECOND)));
-    try (WireClient client = SECURE.connectAs(0, "greedy");
+            "throttled", Batches.createBatch("x".repeat(BURST_BYTES + 2 * BYTES_PER_SECOND)));
+    try (WireClient client = SECURE.connectAs(0, "throttled");
         WireClient other = SECURE.connectAs(0, "admin")) {
       long startNs = System.nanoTime();
       int throttleMs = client.<ProduceResponseData>call(request, 9).throttleTimeMs();

@@ -1,25 +1,20 @@
 package io.tidelog.system.security;
 
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static io.tidelog.system.KafkaClients.getResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
-import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.common.Address;
-import io.tidelog.system.CommandRun;
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
-import io.tidelog.system.compatibility.ClientProgram;
-import io.tidelog.system.compatibility.KafkaFixture;
 import io.tidelog.system.compatibility.WireClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +30,7 @@ import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialAlteration;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -209,13 +205,9 @@ final class SecureCluster implements AutoCloseable {
     }
   }
 
-  Address getAddress(int brokerId) {
-    return cluster.getBroker(brokerId).getAddress(ListenerSettings.KAFKA_PORT);
-  }
-
   /** Returns a connection that has not begun SASL. */
   WireClient connectTo(int brokerId) {
-    Address address = getAddress(brokerId);
+    Address address = cluster.getKafkaAddress(brokerId);
     return !tls
         ? new WireClient(address)
         : new WireClient(
@@ -268,15 +260,10 @@ final class SecureCluster implements AutoCloseable {
     return new KafkaConsumer<>(merged, new StringDeserializer(), new StringDeserializer());
   }
 
-  static List<String> pollValues(KafkaConsumer<String, String> consumer, int count) {
-    List<String> values = new ArrayList<>();
-    TestCluster.waitUntil(
-        count + " records are read",
-        () -> {
-          consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
-          return values.size() >= count;
-        });
-    return values;
+  static List<String> pollValues(KafkaConsumer<String, String> consumer, int recordCount) {
+    return KafkaClients.pollRecords(consumer, recordCount).stream()
+        .map(ConsumerRecord::value)
+        .toList();
   }
 
   /**
@@ -289,7 +276,7 @@ final class SecureCluster implements AutoCloseable {
       values.stream()
           .map(value -> producer.send(new ProducerRecord<>(topic, value)))
           .toList()
-          .forEach(KafkaFixture::getResult);
+          .forEach(KafkaClients::getResult);
       consumer.subscribe(List.of(topic));
       assertEquals(values, pollValues(consumer, values.size()));
       consumer.commitSync();
@@ -303,14 +290,8 @@ final class SecureCluster implements AutoCloseable {
             getProperties("admin").entrySet().stream()
                 .map(Object::toString)
                 .collect(Collectors.joining("\n")));
-    List<String> words =
-        List.of(
-            "--bootstrap-server %s --command-config %s %s"
-                .formatted(cluster.getBootstrap(), configFile, arguments)
-                .split(" ", -1));
-    return CommandRun.start(
-            new ProcessBuilder(
-                ClientProgram.buildJavaCommand("", "org.apache.kafka.tools." + className, words)))
+    return KafkaClients.startTool(
+            cluster.getBootstrap(), className, "--command-config " + configFile + " " + arguments)
         .assertExitCode(0)
         .getOutput();
   }

@@ -8,17 +8,17 @@ record Choices(SplittableRandom random, int invalidPercent) {
     return random.nextInt(100) < invalidPercent;
   }
 
-  int pickIndex(int count) {
+  int chooseIndex(int count) {
     return random.nextInt(count);
   }
 
   @SafeVarargs
-  final <T> T pickOne(T... options) {
-    return options[pickIndex(options.length)];
+  final <T> T chooseOne(T... options) {
+    return options[chooseIndex(options.length)];
   }
 
   /** Returns {@code valid}, or with the probability {@code invalidPercent} another option. */
-  Object pickValid(Object valid, Object... others) {
-    return isInvalid() ? pickOne(others) : valid;
+  Object chooseValid(Object valid, Object... others) {
+    return isInvalid() ? chooseOne(others) : valid;
   }
 }

@@ -156,7 +156,9 @@ class DifferentialTest {
             .toList();
     List<ApiMessage> responses =
         IntStream.range(0, 2)
-            .mapToObj(side -> servers.get(side).sendRequest(requests.get(side), version))
+            .mapToObj(
+                serverIndex ->
+                    servers.get(serverIndex).sendRequest(requests.get(serverIndex), version))
             .toList();
     if (ASYNCHRONOUS_API.matcher(apiKey.name()).matches()) {
       awaitPropagation(servers);

@@ -40,7 +40,7 @@ final class FieldValues {
     this.names = names;
     this.server = server;
     // Group 0 uses the classic protocol, and group 1 the consumer or the streams protocol.
-    int groupIndex = choices.pickIndex(Namespace.NAME_COUNT);
+    int groupIndex = choices.chooseIndex(Namespace.NAME_COUNT);
     groupId =
         names.getGroup(
             switch (apiKey) {
@@ -50,9 +50,9 @@ final class FieldValues {
             });
     boolean mayBeIdempotent = apiKey == ApiKeys.PRODUCE || apiKey == ApiKeys.INIT_PRODUCER_ID;
     transactionalId =
-        mayBeIdempotent && choices.pickIndex(3) > 0
+        mayBeIdempotent && choices.chooseIndex(3) > 0
             ? null
-            : names.getTransactionalId(choices.pickOne(0, 0, 0, 1));
+            : names.getTransactionalId(choices.chooseOne(0, 0, 0, 1));
     ServerState.Producer known = server.getProducer(transactionalId);
     // Kafka aborts the transaction on InitProducerId with any epoch, so a retry would match the
     // next one.
@@ -61,14 +61,14 @@ final class FieldValues {
             known.id(),
             (short)
                 (int)
-                    choices.pickValid(
+                    choices.chooseValid(
                         (int) known.epoch(),
                         apiKey == ApiKeys.INIT_PRODUCER_ID
                             ? known.epoch() + 100
                             : known.epoch() + 1,
                         Math.max(0, known.epoch() - 1)));
-    findsTransaction = choices.pickOne(true, false);
-    resumesProducer = choices.pickOne(true, false, false);
+    findsTransaction = choices.chooseOne(true, false);
+    resumesProducer = choices.chooseOne(true, false, false);
   }
 
   boolean isJoining() {
@@ -86,7 +86,7 @@ final class FieldValues {
     return switch (field.getName()) {
       case "name" ->
           owner.endsWith("Config")
-              ? choices.pickValid(
+              ? choices.chooseValid(
                   CONFIG_NAMES.get(ordinal % CONFIG_NAMES.size()), "unknown.key" + ordinal)
               : owner.endsWith("Protocol") ? "range" : chooseTopic(ordinal);
       case "topic",
@@ -105,33 +105,33 @@ final class FieldValues {
           choosePartition(ordinal);
       case "records" -> chooseBatch();
       case "acks" ->
-          transactionalId != null ? -1 : choices.pickValid(choices.pickOne(-1, 1), 2, -2);
+          transactionalId != null ? -1 : choices.chooseValid(choices.chooseOne(-1, 1), 2, -2);
       case "timeoutMs", "rebalanceTimeoutMs" -> TIMEOUT_MS;
       case "sessionTimeoutMs", "transactionTimeoutMs" ->
-          choices.pickValid(TIMEOUT_MS, 0, Integer.MAX_VALUE);
+          choices.chooseValid(TIMEOUT_MS, 0, Integer.MAX_VALUE);
       case "replicaId" -> -1;
-      case "maxBytes", "partitionMaxBytes" -> choices.pickValid(1 << 20, 1, 0);
-      case "isolationLevel", "configOperation", "electionType" -> choices.pickOne(0, 0, 1);
-      case "sessionEpoch" -> choices.pickValid(choices.pickOne(-1, 0), 5);
+      case "maxBytes", "partitionMaxBytes" -> choices.chooseValid(1 << 20, 1, 0);
+      case "isolationLevel", "configOperation", "electionType" -> choices.chooseOne(0, 0, 1);
+      case "sessionEpoch" -> choices.chooseValid(choices.chooseOne(-1, 0), 5);
       case "currentLeaderEpoch", "leaderEpoch", "committedLeaderEpoch" ->
-          choices.pickValid(choices.pickOne(-1, 0), 1000);
+          choices.chooseValid(choices.chooseOne(-1, 0), 1000);
       case "fetchOffset", "offset", "committedOffset" ->
-          choices.pickValid(choices.pickOne(0, 0, 1, 3), -1, -5, 1_000_000);
+          choices.chooseValid(choices.chooseOne(0, 0, 1, 3), -1, -5, 1_000_000);
       // For the highest timestamp, Kafka also considers records below the log start offset.
       case "timestamp" ->
-          choices.pickValid(
-              choices.pickOne(
+          choices.chooseValid(
+              choices.chooseOne(
                   -1L,
                   -2L,
                   server.isTrimmed(topic) ? -1L : -3L,
                   0L,
-                  names.baseTimestampMs() + choices.pickIndex(100)),
+                  names.baseTimestampMs() + choices.chooseIndex(100)),
               -4L,
               -5L,
               -6L,
               -100L);
       case "clientSoftwareName", "clientSoftwareVersion" ->
-          choices.pickValid("differential", "", "a b");
+          choices.chooseValid("differential", "", "a b");
       case "validateOnly",
           "includeClusterAuthorizedOperations",
           "includeTopicAuthorizedOperations",
@@ -139,16 +139,16 @@ final class FieldValues {
           "includeFencedBrokers",
           "requireStable",
           "committed" ->
-          choices.pickOne(true, false);
-      case "numPartitions", "count" -> choices.pickValid(choices.pickOne(2, 3), 0, -1, -2);
-      case "replicationFactor" -> choices.pickValid(choices.pickOne(1, -1), 0, -2);
-      case "brokerIds", "replicas" -> choices.pickValid(server.getBrokerId(), 999);
-      case "responsePartitionLimit" -> choices.pickOne(1, 3, 2000);
+          choices.chooseOne(true, false);
+      case "numPartitions", "count" -> choices.chooseValid(choices.chooseOne(2, 3), 0, -1, -2);
+      case "replicationFactor" -> choices.chooseValid(choices.chooseOne(1, -1), 0, -2);
+      case "brokerIds", "replicas" -> choices.chooseValid(server.getBrokerId(), 999);
+      case "responsePartitionLimit" -> choices.chooseOne(1, 3, 2000);
       case "resourceType", "resourceTypes" -> ConfigResource.Type.TOPIC.id();
       case "configurationKeys" -> CONFIG_NAMES.get(ordinal % CONFIG_NAMES.size());
       case "value" ->
-          choices.pickValid(choices.pickOne("1000000000", "2000000000"), "text", "-7", null);
-      case "endpointType" -> choices.pickValid(1, 0, 2);
+          choices.chooseValid(choices.chooseOne("1000000000", "2000000000"), "text", "-7", null);
+      case "endpointType" -> choices.chooseValid(1, 0, 2);
       case "mechanism" -> "PLAIN";
       default -> chooseCoordinatorValue(field.getName().replace("v3AndBelow", ""), owner, ordinal);
     };
@@ -173,7 +173,7 @@ final class FieldValues {
       case "producerId", "producerIdFilters" ->
           apiKey == ApiKeys.INIT_PRODUCER_ID && !resumesProducer
               ? -1
-              : choices.pickValid(producer.id(), 1L << 51);
+              : choices.chooseValid(producer.id(), 1L << 51);
       case "producerEpoch" ->
           apiKey == ApiKeys.INIT_PRODUCER_ID && !resumesProducer ? -1 : producer.epoch();
       // A group never gets a second member, whose arrival would make the results depend on timing.
@@ -182,19 +182,19 @@ final class FieldValues {
               ? "member"
               : apiKey == ApiKeys.OFFSET_FETCH
                   ? DEFAULT
-                  : choices.pickValid(member.id(), "unknown-member");
+                  : choices.chooseValid(member.id(), "unknown-member");
       case "generationId", "generationIdOrMemberEpoch" ->
-          choices.pickValid(anonymous ? -1 : member.epoch(), 1000);
+          choices.chooseValid(anonymous ? -1 : member.epoch(), 1000);
       case "memberEpoch" ->
-          apiKey == ApiKeys.OFFSET_FETCH ? DEFAULT : choices.pickValid(member.epoch(), -1, 1000);
+          apiKey == ApiKeys.OFFSET_FETCH ? DEFAULT : choices.chooseValid(member.epoch(), -1, 1000);
       case "processId", "subtopologyId" -> "0";
-      case "protocolType" -> choices.pickValid("connect", "", "other");
-      case "protocolName" -> choices.pickValid("range", "other", null);
-      case "metadata", "assignment" -> new byte[] {(byte) choices.pickIndex(2)};
-      case "committedMetadata" -> choices.pickValid("metadata", null, "x".repeat(5000));
+      case "protocolType" -> choices.chooseValid("connect", "", "other");
+      case "protocolName" -> choices.chooseValid("range", "other", null);
+      case "metadata", "assignment" -> new byte[] {(byte) choices.chooseIndex(2)};
+      case "committedMetadata" -> choices.chooseValid("metadata", null, "x".repeat(5000));
       case "statesFilter", "stateFilters" ->
-          choices.pickOne("Stable", "Empty", "Ongoing", "Invalid");
-      case "typesFilter" -> choices.pickOne("classic", "consumer", "invalid");
+          choices.chooseOne("Stable", "Empty", "Ongoing", "Invalid");
+      case "typesFilter" -> choices.chooseOne("classic", "consumer", "invalid");
       default -> DEFAULT;
     };
   }
@@ -205,16 +205,16 @@ final class FieldValues {
   private Object chooseAclValue(String name, int ordinal) {
     return switch (name) {
       case "resourceType" -> {
-        aclResourceType = (int) choices.pickValid(choices.pickOne(2, 2, 3), 0, 1, 4);
+        aclResourceType = (int) choices.chooseValid(choices.chooseOne(2, 2, 3), 0, 1, 4);
         yield aclResourceType;
       }
-      case "resourceName" -> choices.pickValid(names.getTopic(ordinal % 2), "", null);
+      case "resourceName" -> choices.chooseValid(names.getTopic(ordinal % 2), "", null);
       case "resourcePatternType", "patternType" ->
-          choices.pickValid(choices.pickOne(3, 3, 4), 0, 1, 2);
-      case "principal" -> choices.pickValid("User:" + names.getUser(0), names.getUser(0));
-      case "host" -> choices.pickValid("*", "10.0.0.0/8", "10.0.0.0/99", null);
-      case "operation" -> choices.pickValid(choices.pickOne(3, 3, 4), 0, 1);
-      case "permissionType" -> choices.pickValid(3, 0, 1, 2);
+          choices.chooseValid(choices.chooseOne(3, 3, 4), 0, 1, 2);
+      case "principal" -> choices.chooseValid("User:" + names.getUser(0), names.getUser(0));
+      case "host" -> choices.chooseValid("*", "10.0.0.0/8", "10.0.0.0/99", null);
+      case "operation" -> choices.chooseValid(choices.chooseOne(3, 3, 4), 0, 1);
+      case "permissionType" -> choices.chooseValid(3, 0, 1, 2);
       default -> DEFAULT;
     };
   }
@@ -222,18 +222,18 @@ final class FieldValues {
   private Object chooseUserValue(String name, int ordinal) {
     return switch (name) {
       case "name", "entityName", "match" ->
-          choices.pickValid(names.getUser(ordinal % Namespace.NAME_COUNT), "");
-      case "mechanism" -> choices.pickValid(choices.pickOne(1, 2), 0, 9);
-      case "iterations" -> choices.pickValid(4096, 1, 1_000_000);
+          choices.chooseValid(names.getUser(ordinal % Namespace.NAME_COUNT), "");
+      case "mechanism" -> choices.chooseValid(choices.chooseOne(1, 2), 0, 9);
+      case "iterations" -> choices.chooseValid(4096, 1, 1_000_000);
       case "salt", "saltedPassword" -> new byte[32];
       case "entityType" ->
-          choices.pickValid(choices.pickOne("user", "user", "client-id"), "invalid");
-      case "matchType" -> choices.pickValid(0, 1, 2, 9);
+          choices.chooseValid(choices.chooseOne("user", "user", "client-id"), "invalid");
+      case "matchType" -> choices.chooseValid(0, 1, 2, 9);
       case "key" ->
-          choices.pickValid(
+          choices.chooseValid(
               ordinal % 2 == 0 ? "producer_byte_rate" : "consumer_byte_rate", "invalid_rate");
-      case "value" -> choices.pickValid(1_000_000, 0, -1, 1.5);
-      case "remove", "strict", "validateOnly" -> choices.pickOne(true, false, false);
+      case "value" -> choices.chooseValid(1_000_000, 0, -1, 1.5);
+      case "remove", "strict", "validateOnly" -> choices.chooseOne(true, false, false);
       default -> DEFAULT;
     };
   }
@@ -246,37 +246,37 @@ final class FieldValues {
             changesExistence != choices.isInvalid()
                 ? initialCount + ordinal % 2
                 : ordinal % initialCount);
-    if (choices.isInvalid() && choices.pickIndex(3) == 0) {
+    if (choices.isInvalid() && choices.chooseIndex(3) == 0) {
       topic = names.prefix() + "invalid name " + ordinal;
     }
     return topic;
   }
 
   private int choosePartition(int ordinal) {
-    partition = (int) choices.pickValid(ordinal % Namespace.PARTITION_COUNT, 100 + ordinal);
+    partition = (int) choices.chooseValid(ordinal % Namespace.PARTITION_COUNT, 100 + ordinal);
     return partition;
   }
 
   private MemoryRecords chooseBatch() {
     // Kafka adds the partition to the transaction even if it then refuses the batch as invalid.
     Choices content = transactionalId == null ? choices : new Choices(choices.random(), 0);
-    var records = new SimpleRecord[choices.pickOne(1, 1, 3)];
+    var records = new SimpleRecord[choices.chooseOne(1, 1, 3)];
     for (int index = 0; index < records.length; index++) {
-      byte[] value = new byte[(int) content.pickValid(20, 0, 3000)];
+      byte[] value = new byte[(int) content.chooseValid(20, 0, 3000)];
       choices.random().nextBytes(value);
       records[index] =
           new SimpleRecord(
               (long)
-                  content.pickValid(
-                      names.baseTimestampMs() + choices.pickIndex(100), Long.MAX_VALUE / 2),
-              (byte[]) content.pickValid(new byte[] {1}, (Object) null),
+                  content.chooseValid(
+                      names.baseTimestampMs() + choices.chooseIndex(100), Long.MAX_VALUE / 2),
+              (byte[]) content.chooseValid(new byte[] {1}, (Object) null),
               value);
     }
-    Compression compression = Compression.of(choices.pickOne(CompressionType.values())).build();
+    Compression compression = Compression.of(choices.chooseOne(CompressionType.values())).build();
     int nextSequence = server.getNextSequence(producer, topic, partition);
     int sequence =
         (int)
-            choices.pickValid(
+            choices.chooseValid(
                 nextSequence, nextSequence + 5, Math.max(0, nextSequence - records.length));
     MemoryRecords batch =
         transactionalId != null
@@ -286,7 +286,7 @@ final class FieldValues {
                 ? MemoryRecords.withIdempotentRecords(
                     compression, producer.id(), producer.epoch(), sequence, records)
                 : MemoryRecords.withRecords(compression, records);
-    BatchDefect defect = choices.pickOne(BatchDefect.values());
+    BatchDefect defect = choices.chooseOne(BatchDefect.values());
     // For this flag Kafka lists every record, which would look like a record that Tidelog
     // overlooked.
     boolean comparable = defect != BatchDefect.LOG_APPEND_TIME_FLAG || records.length == 1;

@@ -1,7 +1,10 @@
 package io.tidelog.system.protocol.differential;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.protocol.Message;
@@ -25,17 +28,14 @@ final class MessageFields {
 
   /** Returns the wire type of a field, or null if {@code version} lacks it or it is tagged. */
   static Type findWireType(Field field, short version) {
-    try {
-      Schema schema = ((Schema[]) field.getDeclaringClass().getField("SCHEMAS").get(null))[version];
-      return Arrays.stream(schema.fields())
-          .filter(
-              candidate -> candidate.def.name.replace("_", "").equalsIgnoreCase(field.getName()))
-          .map(candidate -> candidate.def.type)
-          .findAny()
-          .orElse(null);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(field.toString(), e);
-    }
+    Schema schema =
+        assertDoesNotThrow(
+            () -> (Schema[]) field.getDeclaringClass().getField("SCHEMAS").get(null))[version];
+    return Arrays.stream(schema.fields())
+        .filter(candidate -> candidate.def.name.replace("_", "").equalsIgnoreCase(field.getName()))
+        .map(candidate -> candidate.def.type)
+        .findAny()
+        .orElse(null);
   }
 
   /** Returns the element class of a list or of a generated collection. */
@@ -44,38 +44,22 @@ final class MessageFields {
         field.getType() == List.class
             ? field.getGenericType()
             : field.getType().getGenericSuperclass();
-    return (Class<?>) ((java.lang.reflect.ParameterizedType) generic).getActualTypeArguments()[0];
+    return (Class<?>) ((ParameterizedType) generic).getActualTypeArguments()[0];
   }
 
   static Object getValue(Message message, Field field) {
-    try {
-      return field.get(message);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError(field.toString(), e);
-    }
+    return assertDoesNotThrow(() -> field.get(message));
   }
 
   static void setValue(Message message, Field field, Object value) {
-    try {
-      field.set(message, value);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError(field.toString(), e);
-    }
+    assertDoesNotThrow(() -> field.set(message, value));
   }
 
   static Object createCollection(Class<?> type, int capacity) {
-    try {
-      return type.getConstructor(int.class).newInstance(capacity);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(type.toString(), e);
-    }
+    return assertDoesNotThrow(() -> type.getConstructor(int.class).newInstance(capacity));
   }
 
   static <T> T createInstance(Class<T> type) {
-    try {
-      return type.getConstructor().newInstance();
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(type.toString(), e);
-    }
+    return assertDoesNotThrow(() -> type.getConstructor().newInstance());
   }
 }

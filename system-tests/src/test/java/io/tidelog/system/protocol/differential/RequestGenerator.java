@@ -150,8 +150,8 @@ public final class RequestGenerator {
             // Kafka begins a transaction even if no partition is added to it.
             && !field.getDeclaringClass().getName().contains("AddPartitionsToTxn");
     int count =
-        empty ? 0 : SINGLETON_LISTS.contains(field.getName()) ? 1 : choices.pickOne(1, 1, 2);
-    int firstOrdinal = choices.pickIndex(60);
+        empty ? 0 : SINGLETON_LISTS.contains(field.getName()) ? 1 : choices.chooseOne(1, 1, 2);
+    int firstOrdinal = choices.chooseIndex(60);
     for (int index = 0; index < count; index++) {
       elements.add(createElement(field, MessageFields.getElementType(field), firstOrdinal + index));
     }

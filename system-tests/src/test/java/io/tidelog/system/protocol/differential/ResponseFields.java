@@ -90,7 +90,7 @@ public final class ResponseFields {
     var unkeyedCount = new AtomicInteger();
     elements.stream()
         .map(Message.class::cast)
-        .filter(element -> !isForeign(element) && !isEmpty(element))
+        .filter(element -> !isOutsideNamespace(element) && !isEmpty(element))
         .sorted(
             Comparator.comparing(
                 element ->
@@ -132,12 +132,12 @@ public final class ResponseFields {
    * Listings also show other namespaces and internal topics, and CreateTopics shows every default
    * config.
    */
-  private boolean isForeign(Message element) {
+  private boolean isOutsideNamespace(Message element) {
     if (element instanceof CreateTopicsResponseData.CreatableTopicConfigs config) {
       return config.configSource() != DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id();
     }
     if (element instanceof DescribeClientQuotasResponseData.EntryData entry) {
-      return entry.entity().stream().anyMatch(this::isForeign);
+      return entry.entity().stream().anyMatch(this::isOutsideNamespace);
     }
     boolean namedResource = element.getClass().getSimpleName().endsWith("Topic");
     return MessageFields.listFields(element).stream()

@@ -27,7 +27,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
-/** The identifiers that one server has assigned, which later requests to it must quote. */
+/** The identifiers that one server has assigned, which later requests to it must repeat. */
 public final class ServerState {
   record Producer(long id, short epoch) {}
 
@@ -58,7 +58,7 @@ public final class ServerState {
         .orElse("");
   }
 
-  /** A null {@code transactionalId} stands for the idempotent producer. */
+  /** A null {@code transactionalId} denotes the idempotent producer. */
   Producer getProducer(String transactionalId) {
     return producersByTransactionalId.getOrDefault(
         transactionalId, new Producer((1L << 50) + Objects.hashCode(transactionalId), (short) 0));
@@ -97,16 +97,16 @@ public final class ServerState {
           membersByGroup.put(
               ((JoinGroupRequestData) request).groupId(),
               new Member(join.memberId(), join.generationId()));
-      case ConsumerGroupHeartbeatResponseData beat when beat.errorCode() == 0 ->
+      case ConsumerGroupHeartbeatResponseData heartbeat when heartbeat.errorCode() == 0 ->
           recordHeartbeat(
               ((ConsumerGroupHeartbeatRequestData) request).groupId(),
-              beat.memberId(),
-              beat.memberEpoch());
-      case StreamsGroupHeartbeatResponseData beat when beat.errorCode() == 0 ->
+              heartbeat.memberId(),
+              heartbeat.memberEpoch());
+      case StreamsGroupHeartbeatResponseData heartbeat when heartbeat.errorCode() == 0 ->
           recordHeartbeat(
               ((StreamsGroupHeartbeatRequestData) request).groupId(),
-              beat.memberId(),
-              beat.memberEpoch());
+              heartbeat.memberId(),
+              heartbeat.memberEpoch());
       case LeaveGroupResponseData leave when hasLeft(leave, (LeaveGroupRequestData) request) ->
           membersByGroup.remove(((LeaveGroupRequestData) request).groupId());
       case DeleteRecordsResponseData deletion ->

@@ -1,6 +1,6 @@
 package io.tidelog.system.protocol.differential;
 
-import static io.tidelog.system.compatibility.KafkaFixture.getResult;
+import static io.tidelog.system.KafkaClients.getResult;
 
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.common.Address;
