@@ -11,9 +11,11 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -166,23 +168,33 @@ public final class FakeObjectStore implements ObjectStore {
     return submitRequest(
         () -> {
           listCount++;
-          var remaining =
-              continuationToken == null
-                  ? contentByKey.tailMap(prefix, true)
-                  : contentByKey.tailMap(continuationToken, false);
-          List<ObjectSummary> objects =
-              remaining.entrySet().stream()
-                  .takeWhile(entry -> entry.getKey().startsWith(prefix))
-                  .limit(PAGE_SIZE)
-                  .map(entry -> new ObjectSummary(entry.getKey(), entry.getValue().length))
-                  .toList();
-          return new ObjectPage(
-              objects, objects.size() == PAGE_SIZE ? objects.getLast().key() : null);
+          return createPage(contentByKey, content -> content.length, prefix, continuationToken);
         });
   }
 
   @Override
   public void close() {}
+
+  /** Returns one page of a listing of {@code objectsByKey}. */
+  public static <T> ObjectPage createPage(
+      NavigableMap<String, T> objectsByKey,
+      ToLongFunction<T> getSizeBytes,
+      String prefix,
+      String continuationToken) {
+    var remaining =
+        continuationToken == null
+            ? objectsByKey.tailMap(prefix, true)
+            : objectsByKey.tailMap(continuationToken, false);
+    List<ObjectSummary> objects =
+        remaining.entrySet().stream()
+            .takeWhile(entry -> entry.getKey().startsWith(prefix))
+            .limit(PAGE_SIZE)
+            .map(
+                entry ->
+                    new ObjectSummary(entry.getKey(), getSizeBytes.applyAsLong(entry.getValue())))
+            .toList();
+    return new ObjectPage(objects, objects.size() == PAGE_SIZE ? objects.getLast().key() : null);
+  }
 
   private synchronized void storeObject(String key, byte[] content) {
     putCount++;
@@ -190,7 +202,7 @@ public final class FakeObjectStore implements ObjectStore {
     contentByKey.put(key, content);
   }
 
-  private static byte[] readBody(ObjectBody body) {
+  public static byte[] readBody(ObjectBody body) {
     try (InputStream input = body.openStream()) {
       byte[] content = input.readAllBytes();
       checkState(

@@ -55,9 +55,10 @@ final class HistoryCommandValidator {
   private static void validateSequence(List<ObjectId> objectIds, long writerEpoch) {
     long previousSequence = -1;
     for (ObjectId objectId : objectIds) {
-      checkCondition(
-          objectId.writerEpoch() == writerEpoch && objectId.sequence() > previousSequence,
-          objectId + " is out of order or not of writerEpoch=" + writerEpoch);
+      if (objectId.writerEpoch() != writerEpoch || objectId.sequence() <= previousSequence) {
+        throw new CorruptDataException(
+            objectId + " is out of order or not of writerEpoch=" + writerEpoch);
+      }
       previousSequence = objectId.sequence();
     }
   }

@@ -5,6 +5,8 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The rest of the controller's state, as {@link HistoryState} uses it. */
@@ -26,4 +28,23 @@ public interface HistoryHost {
 
   /** Raises a partition's logStartOffset, unless it is already as high. */
   void advanceLogStartOffset(long partitionId, long logStartOffset);
+
+  /** Returns the registration with {@code brokerEpoch}, unless it is fenced. */
+  default @Nullable Broker findRegistration(long brokerEpoch) {
+    return getBrokers().stream()
+        .filter(
+            broker -> broker.brokerEpoch() == brokerEpoch && broker.phase() != Broker.Phase.FENCED)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the epochs under which objects can still be committed. */
+  default Set<Long> getWriterEpochs() {
+    Set<Long> epochs = new TreeSet<>();
+    getWals().forEach(wal -> epochs.add(wal.holderEpoch()));
+    getBrokers().stream()
+        .filter(broker -> broker.phase() != Broker.Phase.FENCED)
+        .forEach(broker -> epochs.add(broker.brokerEpoch()));
+    return epochs;
+  }
 }

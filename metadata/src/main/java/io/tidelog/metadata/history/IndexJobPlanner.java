@@ -40,10 +40,7 @@ final class IndexJobPlanner {
             || changes.size() >= MAX_PENDING_OBJECT_COUNT;
     boolean mayFold =
         full || JobPlanner.hasElapsed(policy.indexIntervalMs(), header.foldTimeMs(), timeMs);
-    // Cleaning alternates with folding, so that neither starves the other.
-    boolean mayClean =
-        JobPlanner.hasElapsed(policy.indexIntervalMs(), header.cleanTimeMs(), timeMs)
-            && (!mayFold || header.cleanTimeMs() < header.foldTimeMs());
+
     Map<Integer, RetentionPolicy> policies = new HashMap<>();
     Function<PartitionHistory, RetentionPolicy> getPolicy =
         history ->
@@ -59,9 +56,9 @@ final class IndexJobPlanner {
                         .anyMatch(
                             history -> needsFold(history, getPolicy.apply(history), timeMs))));
     List<Long> cleanedIds = List.of();
-    if (mayClean
-        || (!foldDue
-            && JobPlanner.hasElapsed(policy.indexIntervalMs(), header.cleanTimeMs(), timeMs))) {
+    // Cleaning alternates with folding, so that neither starves the other.
+    if (JobPlanner.hasElapsed(policy.indexIntervalMs(), header.cleanTimeMs(), timeMs)
+        && (!foldDue || header.cleanTimeMs() < header.foldTimeMs())) {
       cleanedIds =
           histories.stream()
               .filter(history -> needsCleaning(history, getPolicy.apply(history), timeMs))

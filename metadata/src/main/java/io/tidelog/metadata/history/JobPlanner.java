@@ -44,24 +44,6 @@ final class JobPlanner {
     return Math.abs(timeMs - startTimeMs) >= intervalMs;
   }
 
-  @Nullable Broker findRegistration(long brokerEpoch) {
-    return host.getBrokers().stream()
-        .filter(
-            broker -> broker.brokerEpoch() == brokerEpoch && broker.phase() != Broker.Phase.FENCED)
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** Returns the epochs under which objects can still be committed. */
-  Set<Long> getWriterEpochs() {
-    Set<Long> epochs = new TreeSet<>();
-    host.getWals().forEach(wal -> epochs.add(wal.holderEpoch()));
-    host.getBrokers().stream()
-        .filter(broker -> broker.phase() != Broker.Phase.FENCED)
-        .forEach(broker -> epochs.add(broker.brokerEpoch()));
-    return epochs;
-  }
-
   /** Returns the first job that is due, or null. */
   @Nullable MaintenanceJob findJob(FindJob request) {
     List<Integer> brokerIds =
@@ -70,7 +52,7 @@ final class JobPlanner {
             .map(Broker::brokerId)
             .sorted()
             .toList();
-    Broker broker = findRegistration(request.brokerEpoch());
+    Broker broker = host.findRegistration(request.brokerEpoch());
     int brokerIndex = broker == null ? -1 : brokerIds.indexOf(broker.brokerId());
     if (brokerIndex < 0) {
       return null;
@@ -221,7 +203,8 @@ final class JobPlanner {
     }
     knownIds.removeIf(objectId -> objectId.getShard() != shard);
     Map<Long, Long> boundaries = new TreeMap<>();
-    getWriterEpochs().forEach(epoch -> boundaries.put(epoch, objects.getCommitBoundary(epoch)));
+    host.getWriterEpochs()
+        .forEach(epoch -> boundaries.put(epoch, objects.getCommitBoundary(epoch)));
     return new OrphanScan(
         shard, indexes.getHeader(shard).ledger(), knownIds, boundaries, host.getLastEpoch());
   }

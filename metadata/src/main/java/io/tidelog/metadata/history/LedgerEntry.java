@@ -5,7 +5,7 @@ package io.tidelog.metadata.history;
  * object is dead once its {@code liveBytes} sum to 0.
  */
 public record LedgerEntry(ObjectId objectId, long sizeBytes, long liveBytes) {
-  public LedgerEntry add(LedgerEntry other) {
+  public LedgerEntry addChange(LedgerEntry other) {
     return new LedgerEntry(objectId, sizeBytes + other.sizeBytes, liveBytes + other.liveBytes);
   }
 

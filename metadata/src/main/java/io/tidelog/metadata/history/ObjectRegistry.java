@@ -79,7 +79,7 @@ final class ObjectRegistry {
       addLedgerChange(change);
       return;
     }
-    LedgerEntry usage = staged.usage().add(change);
+    LedgerEntry usage = staged.usage().addChange(change);
     if (usage.liveBytes() == 0) {
       stagedObjects.remove(change.objectId());
       unlinkObject(change.objectId(), timeMs);
@@ -117,7 +117,7 @@ final class ObjectRegistry {
             change.objectId(),
             change,
             (pending, added) -> {
-              LedgerEntry sum = pending.add(added);
+              LedgerEntry sum = pending.addChange(added);
               return sum.sizeBytes() == 0 && sum.liveBytes() == 0 ? null : sum;
             });
   }

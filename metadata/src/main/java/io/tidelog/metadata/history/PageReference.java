@@ -12,20 +12,20 @@ public record PageReference(
     long abortedStartOffset)
     implements IndexEntry {
 
-  public static PageReference summarize(
+  public static PageReference summarizeEntries(
       BlockLocation location, List<? extends IndexEntry> entries) {
     return new PageReference(
         location,
         entries.getFirst().startOffset(),
         entries.getLast().endOffset(),
         entries.stream().mapToLong(IndexEntry::maxTimestamp).max().orElseThrow(),
-        entries.stream().mapToLong(IndexEntry::dataSizeBytes).sum(),
+        IndexEntries.sumDataSizeBytes(entries),
         entries.stream().mapToLong(IndexEntry::abortedStartOffset).min().orElseThrow());
   }
 
   /** Throws {@link CorruptDataException} unless this is the summary of {@code entries}. */
   public void validateEntries(List<? extends IndexEntry> entries) {
-    if (entries.isEmpty() || !equals(summarize(location, entries))) {
+    if (entries.isEmpty() || !equals(summarizeEntries(location, entries))) {
       throw new CorruptDataException("The entries of the page do not match " + this);
     }
   }

@@ -16,7 +16,7 @@ public record PartitionHistory(long partitionId, @Nullable IndexRoot root, byte[
 
   public long computeDataSizeBytes() {
     return (root == null ? 0 : root.dataSizeBytes())
-        + decodeRecentExtents().stream().mapToLong(Extent::dataSizeBytes).sum();
+        + IndexEntries.sumDataSizeBytes(decodeRecentExtents());
   }
 
   PartitionHistory withRecentExtents(List<Extent> extents) {

@@ -31,4 +31,15 @@ public record ShardHeader(
   ShardHeader withOrphanScanTime(long timeMs) {
     return new ShardHeader(generation, ledger, addedExtentCount, foldTimeMs, cleanTimeMs, timeMs);
   }
+
+  /** Returns the next generation, after a job that folded the recent extents. */
+  ShardHeader withFold(BlockLocation newLedger, long timeMs) {
+    return new ShardHeader(generation + 1, newLedger, 0, timeMs, cleanTimeMs, orphanScanTimeMs);
+  }
+
+  /** Returns the next generation, after a job that compacted partitions by key. */
+  ShardHeader withCleaning(BlockLocation newLedger, long timeMs) {
+    return new ShardHeader(
+        generation + 1, newLedger, addedExtentCount, foldTimeMs, timeMs, orphanScanTimeMs);
+  }
 }

@@ -4,8 +4,7 @@ package io.tidelog.metadata.model;
 public final class PartitionIds {
   private static final int INDEX_BIT_COUNT = 20;
 
-  /** The most partitions that one topic can have. */
-  public static final int MAX_PARTITION_COUNT = 1 << INDEX_BIT_COUNT;
+  private static final int INDEX_MASK = (1 << INDEX_BIT_COUNT) - 1;
 
   private PartitionIds() {}
 
@@ -18,6 +17,6 @@ public final class PartitionIds {
   }
 
   public static int getPartitionIndex(long partitionId) {
-    return (int) (partitionId & (MAX_PARTITION_COUNT - 1));
+    return (int) (partitionId & INDEX_MASK);
   }
 }

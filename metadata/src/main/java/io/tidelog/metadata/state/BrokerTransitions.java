@@ -1,6 +1,6 @@
 package io.tidelog.metadata.state;
 
-import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import static java.util.Objects.requireNonNull;
 
@@ -32,19 +32,20 @@ final class BrokerTransitions {
 
   long registerBroker(RegisterBroker command) {
     int brokerId = command.brokerId();
-    require(brokerId >= 0, Status.INVALID, "brokerId=%d is negative", brokerId);
+    requireCondition(brokerId >= 0, Status.INVALID, "brokerId=%d is negative", brokerId);
     for (String host :
         List.of(command.hostId(), command.kafkaAddress().host(), command.rpcAddress().host())) {
-      require(
+      requireCondition(
           !host.isEmpty() && host.length() <= MAX_HOST_LENGTH,
           Status.INVALID,
-          "hostId and host names must have 1 to %d characters",
+          "A hostId or host name has length=%d; expected 1 to %d",
+          host.length(),
           MAX_HOST_LENGTH);
     }
     Broker previous = fleet.findBroker(brokerId);
     List<UUID> registrationIds = fleet.getRegistrationIds(brokerId);
     if (registrationIds.contains(command.registrationId())) {
-      require(
+      requireCondition(
           registrationIds.getLast().equals(command.registrationId()),
           Status.STALE_EPOCH,
           "brokerId=%d has a newer registration than registrationId=%s",
@@ -52,7 +53,7 @@ final class BrokerTransitions {
           command.registrationId());
       return requireNonNull(previous).brokerEpoch();
     }
-    require(
+    requireCondition(
         previous != null || fleet.getBrokers().size() < MAX_BROKER_COUNT,
         Status.UNAVAILABLE,
         "The cluster has the maximum of %d brokers",
@@ -88,7 +89,7 @@ final class BrokerTransitions {
     List<Broker> activeBrokers = fleet.getActiveBrokers();
     List<Broker> drainedBrokers =
         activeBrokers.stream().filter(broker -> drainedIds.contains(broker.brokerId())).toList();
-    require(
+    requireCondition(
         drainedBrokers.isEmpty() || drainedBrokers.size() < activeBrokers.size(),
         Status.UNAVAILABLE,
         "Draining brokerIds=%s would leave no ACTIVE broker",
@@ -101,7 +102,7 @@ final class BrokerTransitions {
 
   void completeDrain(int brokerId, long brokerEpoch) {
     Broker broker = fleet.requireBroker(brokerId, brokerEpoch);
-    require(
+    requireCondition(
         broker.phase() == Broker.Phase.DRAINING && fleet.getHeldWals(brokerId).isEmpty(),
         Status.INVALID,
         "brokerId=%d is not DRAINING or holds a WAL",
@@ -111,13 +112,14 @@ final class BrokerTransitions {
 
   void removeBroker(int brokerId, long brokerEpoch) {
     Broker broker = fleet.requireBroker(brokerId, brokerEpoch);
-    require(!broker.isRunning(), Status.INVALID, "brokerId=%d is %s", brokerId, broker.phase());
+    requireCondition(
+        !broker.isRunning(), Status.INVALID, "brokerId=%d is %s", brokerId, broker.phase());
     partitions.unpinBroker(brokerId);
     fleet.removeBroker(brokerId);
   }
 
   long allocateProducerIds(int count) {
-    require(
+    requireCondition(
         count > 0 && count <= MAX_PRODUCER_ID_BLOCK_SIZE,
         Status.INVALID,
         "count=%d is not from 1 to %d",

@@ -4,14 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
-import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
 
 /** Answers {@link ClusterQuery}s. */
 final class ClusterQueries {
@@ -21,7 +19,7 @@ final class ClusterQueries {
     this.tables = tables;
   }
 
-  Object answerQuery(ClusterQuery<?> query, LongFunction<ClusterUpdate> getUpdate) {
+  Object answerQuery(ClusterQuery<?> query) {
     return switch (query) {
       case ClusterQuery.ListReassignments _ -> listReassignments();
       case ClusterQuery.DescribeCluster _ -> describeCluster();
@@ -30,7 +28,8 @@ final class ClusterQueries {
               tables.partitions.getTailIds(walEpoch).stream()
                   .map(tables.partitions::getPartition)
                   .toList());
-      case ClusterQuery.GetUpdate(long knownVersion) -> getUpdate.apply(knownVersion);
+      case ClusterQuery.GetUpdate(long knownVersion) ->
+          new UpdateBuilder(tables, Broker.NO_BROKER, knownVersion).buildUpdate();
     };
   }
 

@@ -3,11 +3,8 @@ package io.tidelog.metadata.state;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.metadata.history.ObjectId;
-import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
-import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
@@ -18,16 +15,11 @@ import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
-import io.tidelog.metadata.state.ChangeTracker.Section;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * The controller's replicated state machine. Deterministic, without I/O or a clock, and not
@@ -82,13 +74,8 @@ public final class ClusterState {
   public <R> R query(Query<R> query) {
     return switch (query) {
       case ClusterQuery<R> clusterQuery ->
-          query
-              .getResultType()
-              .cast(
-                  new ClusterQueries(tables)
-                      .answerQuery(
-                          clusterQuery, knownVersion -> getUpdate(Broker.NO_BROKER, knownVersion)));
-      case HistoryQuery<R> historyQuery -> tables.history.query(historyQuery);
+          query.getResultType().cast(new ClusterQueries(tables).answerQuery(clusterQuery));
+      case HistoryQuery<R> historyQuery -> tables.history.answerQuery(historyQuery);
     };
   }
 
@@ -108,50 +95,7 @@ public final class ClusterState {
    * update is full if {@code knownVersion} is 0 or too old, and may be empty.
    */
   public ClusterUpdate getUpdate(int brokerId, long knownVersion) {
-    ChangeTracker changes = tables.changes;
-    boolean full = !changes.isCompleteAfter(brokerId, knownVersion);
-    List<Topic> topics = new ArrayList<>();
-    List<Integer> deletedTopicNumbers = new ArrayList<>();
-    List<Partition> partitions = new ArrayList<>();
-    if (full) {
-      topics.addAll(tables.topics.getTopics());
-      topics.forEach(
-          topic -> tables.getRows(topic).forEach(row -> partitions.add(row.partition())));
-    } else {
-      for (int topicNumber : changes.getTopicNumbersAfter(knownVersion)) {
-        Topic topic = tables.findTopic(topicNumber);
-        if (topic == null) {
-          deletedTopicNumbers.add(topicNumber);
-        } else {
-          topics.add(topic);
-        }
-      }
-      changes.getPartitionIdsAfter(brokerId, knownVersion).stream()
-          .map(tables::findPartition)
-          .filter(Objects::nonNull)
-          .forEach(partitions::add);
-    }
-    Set<Long> heldWalEpochs =
-        brokerId == Broker.NO_BROKER
-            ? Set.of()
-            : tables.fleet.getHeldWals(brokerId).stream()
-                .map(Wal::walEpoch)
-                .collect(Collectors.toSet());
-    // Tails that are not kept current would mislead a broker that later recovers their WAL.
-    partitions.replaceAll(
-        partition -> partition.involvesAny(heldWalEpochs) ? partition : partition.toRoute());
-    Predicate<Section> isIncluded =
-        section -> full || changes.hasSectionChangeAfter(section, knownVersion);
-    return new ClusterUpdate(
-        getVersion(),
-        full,
-        tables.fleet.getClusterId(),
-        isIncluded.test(Section.BROKERS) ? List.copyOf(tables.fleet.getBrokers()) : null,
-        isIncluded.test(Section.WALS) ? List.copyOf(tables.getWals()) : null,
-        topics,
-        deletedTopicNumbers,
-        partitions,
-        isIncluded.test(Section.ENTRIES) ? tables.topics.getEntries() : null);
+    return new UpdateBuilder(tables, brokerId, knownVersion).buildUpdate();
   }
 
   /** Writes all state. The stream should be buffered, and stays open. */
@@ -237,6 +181,6 @@ public final class ClusterState {
     if (command instanceof HistoryCommand.CommitFlush flush) {
       tables.fleet.requireHeldWal(flush.walEpoch(), flush.holderEpoch());
     }
-    return tables.history.apply(command, getVersion());
+    return tables.history.applyCommand(command, getVersion());
   }
 }

@@ -22,7 +22,7 @@ final class CommandRefusedException extends RuntimeException {
    * Refuses the command with {@code status} and the formatted message unless the condition holds.
    */
   @FormatMethod
-  static void require(
+  static void requireCondition(
       boolean condition, Status status, String format, @Nullable Object... arguments) {
     if (!condition) {
       throw new CommandRefusedException(status, String.format(Locale.ROOT, format, arguments));

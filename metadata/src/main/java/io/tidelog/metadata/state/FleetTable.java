@@ -1,6 +1,6 @@
 package io.tidelog.metadata.state;
 
-import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
@@ -150,7 +150,7 @@ public final class FleetTable {
   /** Returns the registration with {@code brokerEpoch}, or refuses the command. */
   Broker requireBroker(int brokerId, long brokerEpoch) {
     Broker broker = brokers.get(brokerId);
-    require(
+    requireCondition(
         broker != null && broker.brokerEpoch() == brokerEpoch,
         Status.STALE_EPOCH,
         "brokerId=%d is not registered with brokerEpoch=%d",
@@ -165,7 +165,7 @@ public final class FleetTable {
    */
   Wal requireHeldWal(long walEpoch, long holderEpoch) {
     Wal wal = wals.get(walEpoch);
-    require(
+    requireCondition(
         wal != null && wal.holderEpoch() == holderEpoch && wal.holderBrokerId() != Broker.NO_BROKER,
         Status.STALE_EPOCH,
         "walEpoch=%d is not held by holderEpoch=%d",

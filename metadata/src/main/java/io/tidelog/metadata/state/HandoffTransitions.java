@@ -1,6 +1,6 @@
 package io.tidelog.metadata.state;
 
-import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Attempt;
@@ -56,7 +56,7 @@ final class HandoffTransitions {
   /** Returns the number of attempts committed. */
   int commitHandoffs(CommitHandoffs command) {
     Wal source = fleet.requireHeldWal(command.sourceWalEpoch(), command.holderEpoch());
-    require(
+    requireCondition(
         !source.awaitsRecovery(),
         Status.INVALID,
         "walEpoch=%d is revoked and has no committed end",
@@ -65,7 +65,7 @@ final class HandoffTransitions {
       Partition partition = findAttemptedPartition(handoff);
       if (partition != null) {
         long startOffset = partition.tails().getLast().startOffset();
-        require(
+        requireCondition(
             partition.walEpoch() == source.walEpoch()
                 && handoff.endOffset() >= startOffset
                 && handoff.endOffset() < Tail.OPEN_END,

@@ -1,6 +1,6 @@
 package io.tidelog.metadata.state;
 
-import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 
 import io.tidelog.metadata.model.Broker;
@@ -84,13 +84,15 @@ final class TopicTransitions {
 
   private void createTopic(NewTopic newTopic) {
     String name = newTopic.name();
-    require(
+    requireCondition(
         !name.isEmpty() && name.length() <= MAX_NAME_LENGTH,
         Status.INVALID,
-        "A topic name must have 1 to %d characters",
+        "A topic name has length=%d; expected 1 to %d",
+        name.length(),
         MAX_NAME_LENGTH);
-    require(!topics.hasName(name), Status.ALREADY_EXISTS, "Topic '%s' already exists.", name);
-    require(
+    requireCondition(
+        !topics.hasName(name), Status.ALREADY_EXISTS, "Topic '%s' already exists.", name);
+    requireCondition(
         topics.getTopics().size() < MAX_TOPIC_COUNT,
         Status.INVALID,
         "The cluster has the maximum of %d topics",
@@ -125,19 +127,19 @@ final class TopicTransitions {
 
   /** Returns a walEpoch per new partition: round robin, from the WAL with the fewest partitions. */
   private List<Long> chooseOwners(int count, List<Integer> preferredBrokerIds) {
-    require(
+    requireCondition(
         count > 0 && count <= MAX_CREATED_PARTITION_COUNT - createdPartitionCount,
         Status.INVALID,
         "partitionCount=%d is invalid: one request creates 1 to %d partitions",
         count,
         MAX_CREATED_PARTITION_COUNT);
-    require(
+    requireCondition(
         partitions.getPartitionCount() + count <= MAX_CLUSTER_PARTITION_COUNT,
         Status.INVALID,
         "partitionCount=%d exceeds the cluster's maximum of %d partitions",
         count,
         MAX_CLUSTER_PARTITION_COUNT);
-    require(
+    requireCondition(
         preferredBrokerIds.isEmpty() || preferredBrokerIds.size() == count,
         Status.INVALID,
         "%d brokerIds were given for %d new partitions",
@@ -147,7 +149,7 @@ final class TopicTransitions {
         tables.fleet.getTargetWals().stream()
             .sorted(Comparator.comparingInt(wal -> partitions.getOwnedIds(wal.walEpoch()).size()))
             .toList();
-    require(!targets.isEmpty(), Status.UNAVAILABLE, "No ACTIVE broker has an OPEN WAL");
+    requireCondition(!targets.isEmpty(), Status.UNAVAILABLE, "No ACTIVE broker has an OPEN WAL");
     Map<Integer, Wal> targetsByBrokerId =
         targets.stream().collect(Collectors.toMap(Wal::holderBrokerId, wal -> wal));
     List<Long> owners = new ArrayList<>(count);
@@ -203,7 +205,7 @@ final class TopicTransitions {
         (partitionId, brokerId) -> {
           requireFound(partitions.findPartition(partitionId), "partitionId", partitionId);
           Broker broker = tables.fleet.findBroker(brokerId);
-          require(
+          requireCondition(
               brokerId == Broker.NO_BROKER
                   || (broker != null && broker.phase() == Broker.Phase.ACTIVE),
               Status.INVALID,
@@ -220,7 +222,7 @@ final class TopicTransitions {
         entries.entrySet().stream()
             .mapToLong(entry -> entry.getKey().length() + entry.getValue().length)
             .sum();
-    require(
+    requireCondition(
         sizeBytes <= MAX_ENTRIES_SIZE_BYTES,
         Status.INVALID,
         "ACLs, credentials, quotas and configs would take %d bytes; the maximum is %d",
@@ -240,7 +242,7 @@ final class TopicTransitions {
         merged.entrySet().stream()
             .mapToLong(entry -> entry.getKey().length() + entry.getValue().length())
             .sum();
-    require(
+    requireCondition(
         length <= MAX_CONFIG_LENGTH,
         Status.INVALID,
         "The topic's configs have %d characters; the maximum is %d",

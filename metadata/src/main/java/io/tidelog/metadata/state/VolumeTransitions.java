@@ -1,6 +1,6 @@
 package io.tidelog.metadata.state;
 
-import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 
 import io.tidelog.metadata.model.Volume;
@@ -44,7 +44,7 @@ final class VolumeTransitions {
   }
 
   private Volume requestVolume(RequestVolume command) {
-    require(
+    requireCondition(
         command.capacityBytes() > 0,
         Status.INVALID,
         "capacityBytes=%d is not positive",
@@ -62,7 +62,7 @@ final class VolumeTransitions {
   }
 
   private Volume recordVolumeId(Volume volume, String volumeId) {
-    require(
+    requireCondition(
         volumeId.equals(volume.volumeId())
             || (volume.volumeId() == null && !fleet.hasVolumeId(volumeId)),
         Status.ALREADY_EXISTS,
@@ -81,7 +81,7 @@ final class VolumeTransitions {
   private Volume updateAttachment(Volume volume, UpdateAttachment command) {
     String hostId = command.hostId();
     Map<String, Volume.Attachment> attachments = new TreeMap<>(volume.attachments());
-    require(
+    requireCondition(
         attachments.get(hostId) == command.expected(),
         Status.STALE_EPOCH,
         "The attachment of volumeNumber=%d to hostId=%s is %s, not %s",
@@ -89,12 +89,12 @@ final class VolumeTransitions {
         hostId,
         attachments.get(hostId),
         command.expected());
-    require(
+    requireCondition(
         command.updated() != Volume.Attachment.ATTACHED || volume.volumeId() != null,
         Status.INVALID,
         "volumeNumber=%d has not been created",
         volume.volumeNumber());
-    require(
+    requireCondition(
         command.expected() != Volume.Attachment.ATTACHED
             || command.updated() == Volume.Attachment.ATTACHING
             || !isHolderHost(volume, hostId),
@@ -121,7 +121,7 @@ final class VolumeTransitions {
 
   private Volume requirePhase(long volumeNumber, Volume.Phase phase) {
     Volume volume = requireVolume(volumeNumber);
-    require(
+    requireCondition(
         volume.phase() == phase,
         Status.INVALID,
         "volumeNumber=%d is %s, not %s",

@@ -1,6 +1,6 @@
 package io.tidelog.metadata.state;
 
-import static io.tidelog.metadata.state.CommandRefusedException.require;
+import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import static java.util.Objects.requireNonNull;
 
@@ -26,7 +26,7 @@ final class WalTransitions {
 
   long assignWal(AssignWal command) {
     Broker broker = fleet.requireBroker(command.brokerId(), command.brokerEpoch());
-    require(
+    requireCondition(
         broker.phase() == Broker.Phase.ACTIVE && !fleet.hasWritableWal(broker.brokerId()),
         Status.INVALID,
         "brokerId=%d is not ACTIVE or already has a WAL",
@@ -34,7 +34,7 @@ final class WalTransitions {
     Volume volume =
         requireFound(
             fleet.findVolume(command.volumeNumber()), "volumeNumber", command.volumeNumber());
-    require(
+    requireCondition(
         volume.phase() == Volume.Phase.SPARE && volume.isAttached(broker.hostId()),
         Status.INVALID,
         "volumeNumber=%d is not SPARE or not attached to hostId=%s",
@@ -56,7 +56,8 @@ final class WalTransitions {
 
   void openWal(long walEpoch) {
     Wal wal = fleet.requireHeldWal(walEpoch, walEpoch);
-    require(wal.isWritable(), Status.STALE_EPOCH, "walEpoch=%d is %s", walEpoch, wal.phase());
+    requireCondition(
+        wal.isWritable(), Status.STALE_EPOCH, "walEpoch=%d is %s", walEpoch, wal.phase());
     if (wal.phase() == Wal.Phase.ASSIGNED) {
       setPhase(wal, Wal.Phase.OPEN);
     }
@@ -65,7 +66,7 @@ final class WalTransitions {
   void retireWal(long walEpoch, boolean failed) {
     Wal wal = fleet.requireHeldWal(walEpoch, walEpoch);
     if (wal.isWritable()) {
-      require(
+      requireCondition(
           failed || fleet.getTargetWals().stream().anyMatch(other -> other.walEpoch() != walEpoch),
           Status.UNAVAILABLE,
           "No WAL other than walEpoch=%d can take partitions",
@@ -84,14 +85,14 @@ final class WalTransitions {
   void assignRecoverer(AssignRecoverer command) {
     Broker broker = fleet.requireBroker(command.brokerId(), command.brokerEpoch());
     Wal wal = requireRevokedWal(command.walEpoch());
-    require(
+    requireCondition(
         wal.holderEpoch() == command.holderEpoch(),
         Status.STALE_EPOCH,
         "walEpoch=%d has holderEpoch=%d, not %d",
         wal.walEpoch(),
         wal.holderEpoch(),
         command.holderEpoch());
-    require(
+    requireCondition(
         broker.isRunning() && (wal.isLost() || fleet.getVolume(wal).isAttached(broker.hostId())),
         Status.INVALID,
         "brokerId=%d is not running or not attached to volumeId=%s",
@@ -104,7 +105,7 @@ final class WalTransitions {
   long commitWalEnd(CommitWalEnd command) {
     fleet.requireHeldWal(command.walEpoch(), command.holderEpoch());
     Wal wal = requireRevokedWal(command.walEpoch());
-    require(
+    requireCondition(
         command.endPosition() >= 0,
         Status.INVALID,
         "endPosition=%d is negative",
@@ -126,7 +127,7 @@ final class WalTransitions {
 
   void abandonWal(long walEpoch) {
     Wal wal = requireFound(fleet.findWal(walEpoch), "walEpoch", walEpoch);
-    require(
+    requireCondition(
         !wal.isWritable(),
         Status.INVALID,
         "walEpoch=%d is %s, and brokerId=%d still writes it",
@@ -140,7 +141,7 @@ final class WalTransitions {
 
   void removeWal(long walEpoch) {
     Wal wal = requireFound(fleet.findWal(walEpoch), "walEpoch", walEpoch);
-    require(
+    requireCondition(
         wal.phase() != Wal.Phase.OPEN && partitions.getTailIds(walEpoch).isEmpty(),
         Status.INVALID,
         "walEpoch=%d is OPEN or has tails",
@@ -151,7 +152,7 @@ final class WalTransitions {
 
   private Wal requireRevokedWal(long walEpoch) {
     Wal wal = requireFound(fleet.findWal(walEpoch), "walEpoch", walEpoch);
-    require(
+    requireCondition(
         wal.phase() == Wal.Phase.REVOKED,
         Status.INVALID,
         "walEpoch=%d is %s, not REVOKED",

@@ -33,7 +33,7 @@ final class CommandGenerator {
 
   Command generateCommand() {
     if (!earlierCommands.isEmpty() && random.nextInt(8) == 0) {
-      return choose(earlierCommands);
+      return chooseElement(earlierCommands);
     }
     ClusterUpdate state = fixture.state.getUpdate(0, 0);
     Collection<Volume> volumes = fixture.state.getFleet().getVolumes();
@@ -42,15 +42,17 @@ final class CommandGenerator {
     if (category < 2 || state.brokers().isEmpty()) {
       command = StateFixture.createRegistration(random.nextInt(BROKER_COUNT), random.nextLong());
     } else if (category < 10 || volumes.isEmpty()) {
-      command = generateBrokerCommand(choose(state.brokers()));
+      command = generateBrokerCommand(chooseElement(state.brokers()));
     } else if (category < 40 || state.wals().isEmpty()) {
-      command = generateVolumeCommand(choose(volumes), choose(state.brokers()));
+      command = generateVolumeCommand(chooseElement(volumes), chooseElement(state.brokers()));
     } else if (category < 60) {
-      command = generateWalCommand(choose(state.wals()), choose(state.brokers()));
+      command = generateWalCommand(chooseElement(state.wals()), chooseElement(state.brokers()));
     } else if (category < 63 || state.topics().isEmpty()) {
       command = generateTopicCommand(state.topics());
     } else {
-      command = generatePartitionCommand(choose(fixture.listPartitions()), choose(state.wals()));
+      command =
+          generatePartitionCommand(
+              chooseElement(fixture.listPartitions()), chooseElement(state.wals()));
     }
     earlierCommands.add(command);
     return command;
@@ -103,7 +105,7 @@ final class CommandGenerator {
       return new TopicCommand.CreateTopics(
           List.of(StateFixture.createNewTopic("topic-" + random.nextInt(6), random.nextInt(4))));
     }
-    Topic topic = choose(topics);
+    Topic topic = chooseElement(topics);
     return random.nextBoolean()
         ? new TopicCommand.DeleteTopics(List.of(topic.topicId()))
         : new TopicCommand.CreatePartitions(topic.topicId(), random.nextInt(6), List.of());
@@ -129,7 +131,7 @@ final class CommandGenerator {
     return fixture.createCommit(partitionId, startOffset + random.nextInt(-1, 6));
   }
 
-  private <T> T choose(Collection<T> values) {
+  private <T> T chooseElement(Collection<T> values) {
     return values.stream().skip(random.nextInt(values.size())).findFirst().orElseThrow();
   }
 }

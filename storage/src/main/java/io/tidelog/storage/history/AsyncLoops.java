@@ -22,7 +22,7 @@ public final class AsyncLoops {
   }
 
   /** Runs {@code step} on {@code executor} for one item after another. */
-  public static <T> CompletableFuture<Void> forEach(
+  public static <T> CompletableFuture<Void> runForEach(
       Executor executor, Iterable<T> items, Function<T, CompletableFuture<?>> step) {
     Iterator<T> iterator = items.iterator();
     return repeatWhile(
@@ -34,18 +34,13 @@ public final class AsyncLoops {
   }
 
   /** Starts {@code operation} on {@code executor}. An exception that it throws fails the future. */
-  public static <T> CompletableFuture<T> startOn(
+  public static <T> CompletableFuture<T> startOnExecutor(
       Executor executor, Supplier<CompletableFuture<T>> operation) {
     return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, executor);
   }
 
   public static <T> List<List<T>> splitIntoBatches(List<T> items, int batchSize) {
     return items.stream().gather(Gatherers.windowFixed(batchSize)).toList();
-  }
-
-  /** Completes once every future has, and then fails if one did. */
-  public static CompletableFuture<Void> awaitAll(List<? extends CompletableFuture<?>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 
   /** Returns the failure that a dependent stage wraps. */
@@ -60,7 +55,7 @@ public final class AsyncLoops {
       Executor executor,
       Supplier<CompletableFuture<Boolean>> step,
       CompletableFuture<Void> finished) {
-    startOn(executor, step)
+    startOnExecutor(executor, step)
         .whenComplete(
             (repeats, failure) -> {
               if (failure != null) {

@@ -40,7 +40,7 @@ public record HistoryContext(
   }
 
   /** Returns a future that completes in a task of the scheduler. Callable from any thread. */
-  public CompletableFuture<Void> delayMs(long delayMs) {
+  public CompletableFuture<Void> awaitDelay(long delayMs) {
     var elapsed = new CompletableFuture<Void>();
     scheduler.execute(() -> scheduler.scheduleMs(delayMs, () -> elapsed.complete(null)));
     return elapsed;

@@ -12,7 +12,7 @@ public record HistoryMetrics(
     Counter transferredBytes,
     Counter hedgedReads,
     Counter corruptBlocks,
-    Counter coldReads,
+    Counter cacheLookups,
     Counter deliveredBytes,
     Gauge cachedBytes,
     Gauge readRateLimit,

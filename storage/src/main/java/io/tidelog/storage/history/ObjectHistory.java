@@ -79,7 +79,8 @@ public final class ObjectHistory implements History, AutoCloseable {
   @Override
   public CompletableFuture<ReadResult> read(
       long partitionId, long offset, long endOffset, int maxBytes, long uploadedOffset) {
-    return reader.read(new OffsetRange(partitionId, offset, endOffset), maxBytes, uploadedOffset);
+    return reader.readBatches(
+        new OffsetRange(partitionId, offset, endOffset), maxBytes, uploadedOffset);
   }
 
   @Override

@@ -20,7 +20,7 @@ class BucketVerifierTest {
   void reportsNoProblemForObjectsThatExpireDuringTheVerification() {
     PartitionModel model = fixture.createPartition(Map.of("retention.ms", "20000"));
     fixture.appendBatches(model, 20_000, 1000);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(5000);
     var context =
         new HistoryContext(
@@ -43,7 +43,7 @@ class BucketVerifierTest {
   @EnumSource(names = {"DATA", "LEAF_PAGES", "ROOT_PAGES"})
   void namesOnlyTheDamagedObject(ObjectFooter.Kind kind) {
     fixture.appendBatches(fixture.createPartition(Map.of()), 300, 200);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(30_000);
     String key =
         fixture.store.getKeys().stream()

@@ -38,7 +38,7 @@ class ColdReadTest {
   void seeksWithTwoIndexReadsAndOneDataRead() {
     for (int round = 0; round < 20; round++) {
       fixture.appendBatches(model, 100, 200);
-      fixture.flush();
+      fixture.uploadFlush();
       fixture.scheduler.runFor(10_000);
     }
     HistoryFixture.verifyRead(
@@ -61,7 +61,7 @@ class ColdReadTest {
   @ValueSource(ints = {7, 11, 15, 100})
   void reportsACorruptBatchAndNeitherServesNorSkipsIt(int position) {
     fixture.appendBatches(model, 5, 100);
-    fixture.flush();
+    fixture.uploadFlush();
     String key = fixture.store.getKeys().getFirst();
     fixture.store.corruptObject(key, position);
     assertInstanceOf(
@@ -82,7 +82,7 @@ class ColdReadTest {
   @Test
   void reportsAMissingObject() {
     fixture.appendBatches(model, 5, 100);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.await(fixture.store.deleteObjects(fixture.store.getKeys()));
     assertThrows(
         CompletionException.class,
@@ -98,7 +98,7 @@ class ColdReadTest {
     fixture.appendBatches(model, 500, 200);
     model.appendMarker(9, false, fixture.scheduler.getWallTimeMs());
     fixture.appendBatches(model, 500, 200);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(30_000);
     assertEquals(
         List.of(new AbortedTransaction(9, 0, 501)),
@@ -111,7 +111,7 @@ class ColdReadTest {
       model.endOffset += round == 0 ? 0 : 3L << 32;
       fixture.appendBatches(model, 10, 200);
     }
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(30_000);
     fixture.verifyPartition(model);
   }
@@ -119,7 +119,7 @@ class ColdReadTest {
   @Test
   void findsNoTimestampInRecordsThatHaveNoneAndDoesNotExpireThem() {
     model.appendRecords(Compression.NONE, new SimpleRecord(-1, new byte[10]));
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(30_000);
     assertEquals(
         Optional.empty(),
@@ -130,7 +130,7 @@ class ColdReadTest {
   @Test
   void readsAheadWithinTheBandwidthShareAndReadsEachByteOnce() {
     fixture.appendBatches(model, 12_000, 950);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(30_000);
     fixture.store.setLatencyMs(5, 20);
     long startTimeNs = fixture.scheduler.getTimeNs();
@@ -153,7 +153,7 @@ class ColdReadTest {
   @Test
   void hedgesAReadThatGetsNoResponse() {
     fixture.appendBatches(model, 5, 100);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.store.setFaultProbability(FakeObjectStore.Fault.TIMEOUT, 1);
     CompletableFuture<ReadResult> read = fixture.startRead(reader, model, 0, 1000);
     fixture.scheduler.runFor(100);
@@ -170,7 +170,7 @@ class ColdReadTest {
             1, 1, Map.of("history.extent.bytes", "256", "history.index.page.extent.count", "256"));
     PartitionModel model = tiny.createPartition(Map.of());
     tiny.appendBatches(model, 3000, 100);
-    tiny.flush();
+    tiny.uploadFlush();
     tiny.verifyPartition(model);
     long readCount = HistoryFixture.getCounter(tiny.members.getFirst(), "object_requests", "read");
 
@@ -185,20 +185,20 @@ class ColdReadTest {
   @Test
   void servesABatchThatExceedsTheCache() {
     fixture.appendBatches(model, 3, 2 << 20);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.verifyPartition(model);
   }
 
   @Test
   void servesARecreatedTopicNothingOfItsPredecessor() {
     fixture.appendBatches(model, 5, 100);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.verifyPartition(model);
     fixture.controller.deleteTopic(1);
     PartitionModel recreated = fixture.createPartition(Map.of());
     fixture.controller.putTopic(2, "topic-1", Map.of());
     fixture.appendBatches(recreated, 5, 100);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.verifyPartition(recreated);
   }
 }

@@ -152,13 +152,13 @@ final class FakeController implements ControllerClient, HistoryHost {
     if (drawFault()) {
       scheduler.scheduleMs(5000 + random.nextInt(20_000), () -> applyCommand(encoded));
     }
-    return respond(() -> applyCommand(encoded));
+    return scheduleResponse(() -> applyCommand(encoded));
   }
 
   @Override
   public <R> CompletableFuture<R> query(Query<R> query) {
     queryCount++;
-    return respond(() -> state.query((HistoryQuery<R>) query));
+    return scheduleResponse(() -> state.answerQuery((HistoryQuery<R>) query));
   }
 
   @Override
@@ -227,7 +227,7 @@ final class FakeController implements ControllerClient, HistoryHost {
   }
 
   private CommandResult applyCommand(byte[] encoded) {
-    CommandResult result = state.apply((HistoryCommand) COMMANDS.decode(encoded), ++version);
+    CommandResult result = state.applyCommand((HistoryCommand) COMMANDS.decode(encoded), ++version);
     assertNotEquals(CommandResult.Status.INVALID, result.status(), result.message());
     if (drawFault()) {
       state = new HistoryState(this, SNAPSHOTS.decode(encodeSnapshot()));
@@ -235,7 +235,7 @@ final class FakeController implements ControllerClient, HistoryHost {
     return result;
   }
 
-  private <T> CompletableFuture<T> respond(Supplier<T> operation) {
+  private <T> CompletableFuture<T> scheduleResponse(Supplier<T> operation) {
     var response = new CompletableFuture<T>();
     scheduler.scheduleMs(
         drawDelayMs(),

@@ -74,7 +74,7 @@ class FlushUploadTest {
     Member successor = fixture.members.getLast();
     fixture.appendBatches(model, 20, 100);
     fixture.controller.movePartition(model.partitionId, successor.walEpoch(), 10);
-    fixture.flush(successor);
+    fixture.uploadFlush(successor);
     assertEquals(
         20,
         HistoryFixture.verifyRead(
@@ -89,7 +89,7 @@ class FlushUploadTest {
             fixture.scheduler.await(
                 successor.history().read(model.partitionId, 0, 20, 1 << 20, 0)));
 
-    fixture.flush(writer);
+    fixture.uploadFlush(writer);
     fixture.verifyPartition(model);
   }
 
@@ -99,7 +99,7 @@ class FlushUploadTest {
       model.appendTransactional(index, fixture.createRecord(1));
       model.appendMarker(index, false, 0);
     }
-    fixture.flush();
+    fixture.uploadFlush();
     assertEquals(model.endOffset, fixture.getUploadedOffset(model));
     assertTrue(
         fixture.controller.getMaxCommandSizeBytes() < 150_000,

@@ -216,11 +216,11 @@ class FormatFuzzTest {
         fixture.appendBatches(model, 30, 200);
         model.appendMarker(round, false, fixture.scheduler.getWallTimeMs());
       }
-      fixture.flush();
+      fixture.uploadFlush();
       fixture.scheduler.runFor(30_000);
     }
     models.forEach(model -> fixture.appendBatches(model, 1, 10));
-    fixture.flush();
+    fixture.uploadFlush();
     return fixture;
   }
 }

@@ -26,7 +26,7 @@ class HistoryCommitTest {
     PartitionModel model = fixture.createPartition(Map.of("retention.bytes", "20000"));
     for (int round = 0; round < 12; round++) {
       fixture.appendBatches(model, round % 6 == 0 ? 100 : 1, 200);
-      fixture.flush();
+      fixture.uploadFlush();
     }
     fixture.scheduler.runFor(60_000);
     fixture.members.getFirst().history().close();
@@ -55,14 +55,14 @@ class HistoryCommitTest {
     fixture.store.setLatencyMs(5000, 5000);
     for (int round = 0; round < 4; round++) {
       fixture.appendBatches(model, 1, 100);
-      fixture.flush();
+      fixture.uploadFlush();
     }
     fixture.scheduler.runUntil(() -> fixture.store.getCounters().getCount() > 0, 60_000);
     fixture.controller.setCommandListener(commands::add);
     fixture.store.setLatencyMs(1, 1);
 
     fixture.appendBatches(model, 50, 200);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(30_000);
 
     assertEquals(
@@ -93,7 +93,7 @@ class HistoryCommitTest {
     PartitionModel model = large.createPartition(Map.of());
     for (int round = 0; round < 24; round++) {
       large.appendBatches(model, 2500, 4000);
-      large.flush();
+      large.uploadFlush();
       model.batches.clear();
     }
     large.scheduler.runFor(60_000);

@@ -147,15 +147,15 @@ final class HistoryFixture {
         .toList();
   }
 
-  void flush(Member member) {
+  void uploadFlush(Member member) {
     scheduler.await(
         member
             .history()
             .uploadFlush(member.walEpoch(), member.walEpoch(), createSlices(member.walEpoch())));
   }
 
-  void flush() {
-    flush(members.getFirst());
+  void uploadFlush() {
+    uploadFlush(members.getFirst());
   }
 
   CompletableFuture<ReadResult> startRead(

@@ -117,10 +117,11 @@ public final class HistorySizing {
         Arrays.stream(arguments)
             .map(argument -> argument.split("=", 2))
             .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
-    System.out.println(String.join(" ", arguments) + "\n  " + new HistorySizing(values).run());
+    System.out.println(
+        String.join(" ", arguments) + "\n  " + new HistorySizing(values).runSimulation());
   }
 
-  Figures run() {
+  Figures runSimulation() {
     List<List<SimulatedPartition>> fleet = assignPartitions();
     int brokerCount = settings.get(BROKER_COUNT);
     IntStream.range(0, brokerCount)
@@ -212,7 +213,7 @@ public final class HistorySizing {
             - random.nextLong(Math.min(durationMs, partition.retentionMs));
     CompletableFuture<?> seek =
         byOffset
-            ? reader.read(
+            ? reader.readBatches(
                 new OffsetRange(
                     partition.partitionId,
                     random.nextLong(startOffset, partition.endOffset),
@@ -301,10 +302,10 @@ public final class HistorySizing {
     long startTimeMs = scheduler.getWallTimeMs();
     scheduler.scheduleMs(
         random.nextLong(intervalMs),
-        () -> flush(uploader, walEpoch, owned, startTimeMs, intervalMs));
+        () -> uploadFlush(uploader, walEpoch, owned, startTimeMs, intervalMs));
   }
 
-  private void flush(
+  private void uploadFlush(
       FlushUploader uploader,
       long walEpoch,
       List<SimulatedPartition> owned,
@@ -338,7 +339,7 @@ public final class HistorySizing {
         _ ->
             scheduler.scheduleMs(
                 timeMs + intervalMs - scheduler.getWallTimeMs(),
-                () -> flush(uploader, walEpoch, owned, timeMs, intervalMs)),
+                () -> uploadFlush(uploader, walEpoch, owned, timeMs, intervalMs)),
         failure -> {
           throw new AssertionError(failure);
         });

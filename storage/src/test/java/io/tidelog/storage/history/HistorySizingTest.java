@@ -29,7 +29,7 @@ class HistorySizingTest {
                     "800",
                     "history.index.page.extent.count",
                     "32"))
-            .run();
+            .runSimulation();
     assertTrue(figures.writesPerGb() <= 13.5, figures.toString());
     assertTrue(figures.writtenPerIngestedByte() <= 1.25, figures.toString());
     assertTrue(figures.storedPerLiveByte() <= 1.1, figures.toString());

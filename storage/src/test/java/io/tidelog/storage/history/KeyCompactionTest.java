@@ -192,7 +192,7 @@ class KeyCompactionTest {
   }
 
   private void flushAndRun(long durationMs) {
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(durationMs);
   }
 

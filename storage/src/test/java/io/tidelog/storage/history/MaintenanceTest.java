@@ -24,7 +24,7 @@ class MaintenanceTest {
     List<PartitionModel> models = fixture.createTopic(10, Map.of());
     for (int round = 0; round < 4; round++) {
       models.forEach(model -> fixture.appendBatches(model, 1, 100));
-      fixture.flush();
+      fixture.uploadFlush();
     }
     fixture.scheduler.runFor(10_000);
     assertEquals(10, fixture.verifyBucket().extentCount());
@@ -39,7 +39,7 @@ class MaintenanceTest {
     PartitionModel model = fixture.createPartition(Map.of());
     for (int round = 0; round < 200; round++) {
       fixture.appendBatches(model, 1, valueSizeBytes);
-      fixture.flush();
+      fixture.uploadFlush();
       fixture.scheduler.runFor(3000);
     }
     fixture.scheduler.runFor(30_000);
@@ -58,10 +58,10 @@ class MaintenanceTest {
   void expiresByTimeAndDeletesTheObjects() {
     PartitionModel model = fixture.createPartition(Map.of("retention.ms", "60000"));
     fixture.appendBatches(model, 300, 200);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(50_000);
     fixture.appendBatches(model, 100, 200);
-    fixture.flush();
+    fixture.uploadFlush();
     assertEquals(0, fixture.getPartition(model).logStartOffset());
 
     fixture.scheduler.runFor(35_000);
@@ -75,7 +75,7 @@ class MaintenanceTest {
   void keepsAtLeastRetentionBytes() {
     PartitionModel model = fixture.createPartition(Map.of("retention.bytes", "20000"));
     fixture.appendBatches(model, 500, 200);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(30_000);
     long dataBytes = fixture.verifyBucket().dataBytes();
     assertTrue(dataBytes >= 20_000 && dataBytes < 22_048, "dataBytes=" + dataBytes);
@@ -87,10 +87,10 @@ class MaintenanceTest {
     PartitionModel model = fixture.createPartition(Map.of("retention.ms", "1000"));
     fixture.appendBatches(model, 200, 200);
     fixture.controller.movePartition(model.partitionId, fixture.members.getLast().walEpoch(), 100);
-    fixture.flush(fixture.members.getLast());
+    fixture.uploadFlush(fixture.members.getLast());
     fixture.scheduler.runFor(60_000);
     assertEquals(0, fixture.getPartition(model).logStartOffset());
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(60_000);
     assertEquals(200, fixture.getPartition(model).logStartOffset());
   }
@@ -101,7 +101,7 @@ class MaintenanceTest {
     PartitionModel kept = fixture.createPartition(Map.of());
     fixture.appendBatches(deleted, 20, 200);
     fixture.appendBatches(kept, 100, 200);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.controller.deleteTopic(PartitionIds.getTopicNumber(deleted.partitionId));
     fixture.scheduler.runFor(300_000);
     assertEquals(1, fixture.verifyBucket().partitionCount());
@@ -128,7 +128,7 @@ class MaintenanceTest {
     for (PartitionModel model : fixture.createTopic(200, Map.of())) {
       fixture.appendBatches(model, 80, 200);
     }
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(60_000);
     fixture
         .controller
@@ -150,11 +150,11 @@ class MaintenanceTest {
   void continuesToCompactAfterACorruptStagedObject() {
     PartitionModel model = fixture.createPartition(Map.of());
     fixture.appendBatches(model, 1, 100);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.store.corruptObject(fixture.store.getKeys().getFirst(), 0);
     for (int round = 0; round < 11; round++) {
       fixture.appendBatches(model, 1, 100);
-      fixture.flush();
+      fixture.uploadFlush();
       fixture.scheduler.runFor(2000);
     }
     fixture.scheduler.runFor(30_000);
@@ -167,7 +167,7 @@ class MaintenanceTest {
   void makesOneQueryPerPollAndNoWriteWhenIdle() {
     PartitionModel model = fixture.createPartition(Map.of());
     fixture.appendBatches(model, 300, 200);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.scheduler.runFor(60_000);
     FakeObjectStore.Counters counters = fixture.store.getCounters();
     long queryCount = fixture.controller.getQueryCount();

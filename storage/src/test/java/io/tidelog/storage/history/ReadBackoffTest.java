@@ -29,7 +29,7 @@ class ReadBackoffTest {
   @Test
   void slowsDownWhileProducersAreDelayedAndRecovers() {
     fixture.appendBatches(model, 4000, 4000);
-    fixture.flush();
+    fixture.uploadFlush();
     fixture.store.setLatencyMs(5, 20);
     replayFor(1);
     assertEquals(4, replayFor(2), 0.4, "without producers");

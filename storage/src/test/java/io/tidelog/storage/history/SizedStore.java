@@ -1,18 +1,13 @@
 package io.tidelog.storage.history;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.Scheduler;
 import io.tidelog.storage.history.format.ObjectContent;
 import io.tidelog.storage.history.format.ObjectFooter;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +16,6 @@ import java.util.function.Supplier;
 /** A bucket that keeps the content of index objects, and only the size of data objects. */
 final class SizedStore implements ObjectStore {
   private record StoredObject(ObjectFooter.Kind kind, long sizeBytes, byte[] content) {}
-
-  private static final int PAGE_SIZE = 1000;
 
   final long[] putCountByKind = new long[ObjectFooter.Kind.values().length];
   final long[] writtenBytesByKind = new long[ObjectFooter.Kind.values().length];
@@ -46,13 +39,15 @@ final class SizedStore implements ObjectStore {
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
     ObjectFooter.Kind kind = ((ObjectContent.Body) body).getKind();
     boolean index = kind == ObjectFooter.Kind.LEAF_PAGES || kind == ObjectFooter.Kind.ROOT_PAGES;
-    return respond(
+    return scheduleResponse(
         body.getSizeBytes(),
         () -> {
           putCountByKind[kind.ordinal()]++;
           writtenBytesByKind[kind.ordinal()] += body.getSizeBytes();
           objects.put(
-              key, new StoredObject(kind, body.getSizeBytes(), index ? readBody(body) : null));
+              key,
+              new StoredObject(
+                  kind, body.getSizeBytes(), index ? FakeObjectStore.readBody(body) : null));
           return null;
         });
   }
@@ -66,12 +61,13 @@ final class SizedStore implements ObjectStore {
       return new CompletableFuture<>();
     }
     indexReadCount++;
-    return respond(sizeBytes, () -> Unpooled.wrappedBuffer(content, (int) position, sizeBytes));
+    return scheduleResponse(
+        sizeBytes, () -> Unpooled.wrappedBuffer(content, (int) position, sizeBytes));
   }
 
   @Override
   public CompletableFuture<Void> deleteObjects(List<String> keys) {
-    return respond(
+    return scheduleResponse(
         0,
         () -> {
           otherWriteCount++;
@@ -82,38 +78,20 @@ final class SizedStore implements ObjectStore {
 
   @Override
   public CompletableFuture<ObjectPage> listObjects(String prefix, String continuationToken) {
-    return respond(
+    return scheduleResponse(
         0,
         () -> {
           otherWriteCount++;
-          List<ObjectSummary> page =
-              objects
-                  .tailMap(Objects.requireNonNullElse(continuationToken, prefix), false)
-                  .entrySet()
-                  .stream()
-                  .takeWhile(entry -> entry.getKey().startsWith(prefix))
-                  .limit(PAGE_SIZE)
-                  .map(entry -> new ObjectSummary(entry.getKey(), entry.getValue().sizeBytes()))
-                  .toList();
-          return new ObjectPage(page, page.size() == PAGE_SIZE ? page.getLast().key() : null);
+          return FakeObjectStore.createPage(
+              objects, StoredObject::sizeBytes, prefix, continuationToken);
         });
   }
 
   @Override
   public void close() {}
 
-  private static byte[] readBody(ObjectBody body) {
-    try (InputStream input = body.openStream()) {
-      byte[] content = new byte[(int) body.getSizeBytes()];
-      assertEquals(content.length, input.readNBytes(content, 0, content.length));
-      return content;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   /** Takes 50 to 200 ms, and a transfer at 55 MB/s. */
-  private <T> CompletableFuture<T> respond(long sizeBytes, Supplier<T> operation) {
+  private <T> CompletableFuture<T> scheduleResponse(long sizeBytes, Supplier<T> operation) {
     var response = new CompletableFuture<T>();
     scheduler.scheduleMs(
         random.nextInt(50, 200) + sizeBytes / 55_000, () -> response.complete(operation.get()));

@@ -33,7 +33,7 @@ public final class CleanedOutput {
   }
 
   /** Writes the extents that have not been written yet. */
-  public CompletableFuture<Void> flush() {
+  public CompletableFuture<Void> writePendingObject() {
     if (builder == null) {
       return CompletableFuture.completedFuture(null);
     }
@@ -42,9 +42,9 @@ public final class CleanedOutput {
     return writer.apply(content);
   }
 
-  CompletableFuture<Void> flushIfFull() {
+  CompletableFuture<Void> writeObjectIfFull() {
     return builder != null && builder.getSizeBytes() >= objectBytes
-        ? flush()
+        ? writePendingObject()
         : CompletableFuture.completedFuture(null);
   }
 

@@ -59,7 +59,7 @@ final class OffsetMap {
     return slots[findSlot(hashKey(key)) + 2] + ABSENT;
   }
 
-  void clear() {
+  void clearKeys() {
     Arrays.fill(slots, 0);
     keyCount = 0;
   }

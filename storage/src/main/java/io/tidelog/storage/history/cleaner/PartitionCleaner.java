@@ -3,6 +3,7 @@ package io.tidelog.storage.history.cleaner;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidelog.common.Completions;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexEntries;
 import io.tidelog.metadata.history.IndexRoot.CleanerState;
@@ -74,7 +75,8 @@ public final class PartitionCleaner {
   }
 
   /** Runs both passes. An unreadable extent leaves the partition as it is. */
-  public CompletableFuture<Result> clean(RetentionPolicy policy, CleanerState state, long timeMs) {
+  public CompletableFuture<Result> cleanPartition(
+      RetentionPolicy policy, CleanerState state, long timeMs) {
     long cleanOffset = Math.max(state.cleanOffset(), extents.getFirst().startOffset());
     long limitOffset = cleanOffset;
     for (Extent extent : IndexEntries.listEndingAfter(extents, cleanOffset)) {
@@ -89,44 +91,11 @@ public final class PartitionCleaner {
             limitOffset - cleanOffset, context.settings().get(HistorySettings.CLEANER_MAP_BYTES));
     return mapKeys(offsets, cleanOffset, limitOffset)
         .thenCompose(
-            mappedOffset -> {
-              int rewrittenCount =
-                  Math.min(
-                      extents.size(),
-                      IndexEntries.findFirstEndingAfter(extents, mappedOffset - 1) + 1);
-              if (mappedOffset == cleanOffset && timeMs < state.deleteHorizonMs()) {
-                return CompletableFuture.completedFuture(
-                    createResult(extents, List.of(), cleanOffset, state.deleteHorizonMs()));
-              }
-              var filter =
-                  new KeyFilter(
-                      offsets,
-                      aborted,
-                      mappedOffset,
-                      extents.get(rewrittenCount - 1).endOffset(),
-                      timeMs,
-                      policy.deleteRetentionMs());
-              return visitBatches(
-                      extents.subList(0, rewrittenCount),
-                      () -> true,
-                      (batches, index) ->
-                          addBatch(
-                              filter.filterBatch(
-                                  batches.nioBuffer(
-                                      index, RecordBatches.getSizeBytes(batches, index))),
-                              timeMs))
-                  .thenApply(
-                      _ -> {
-                        finishExtent(timeMs);
-                        return createResult(
-                            Stream.concat(
-                                    cleanedExtents.stream(), extents.stream().skip(rewrittenCount))
-                                .toList(),
-                            extents.subList(0, rewrittenCount),
-                            mappedOffset,
-                            filter.getDeleteHorizonMs());
-                      });
-            })
+            mappedOffset ->
+                mappedOffset == cleanOffset && timeMs < state.deleteHorizonMs()
+                    ? CompletableFuture.completedFuture(
+                        createResult(extents, List.of(), cleanOffset, state.deleteHorizonMs()))
+                    : rewriteExtents(offsets, mappedOffset, policy, timeMs))
         .exceptionallyCompose(
             failure -> {
               if (!BlockReader.isMissingOrCorrupt(failure)) {
@@ -135,7 +104,7 @@ public final class PartitionCleaner {
               LOG.error(
                   "Key compaction skips partitionId={}: {}",
                   partitionId,
-                  AsyncLoops.unwrapFailure(failure).getMessage());
+                  Completions.unwrapFailure(failure).getMessage());
               return CompletableFuture.completedFuture(new Result(extents, cleanedExtents, state));
             });
   }
@@ -153,8 +122,41 @@ public final class PartitionCleaner {
                 return CompletableFuture.completedFuture(scanner.getLimitOffset());
               }
               // A record of an open transaction must not supersede any other.
-              offsets.clear();
+              offsets.clearKeys();
               return mapKeys(offsets, startOffset, scanner.getDecidedOffset());
+            });
+  }
+
+  /** The second pass, over the extents that have an offset below {@code mappedOffset}. */
+  private CompletableFuture<Result> rewriteExtents(
+      OffsetMap offsets, long mappedOffset, RetentionPolicy policy, long timeMs) {
+    int rewrittenCount =
+        Math.min(extents.size(), IndexEntries.findFirstEndingAfter(extents, mappedOffset - 1) + 1);
+    List<Extent> rewritten = extents.subList(0, rewrittenCount);
+    var filter =
+        new KeyFilter(
+            offsets,
+            aborted,
+            mappedOffset,
+            rewritten.getLast().endOffset(),
+            timeMs,
+            policy.deleteRetentionMs());
+    ObjIntConsumer<ByteBuf> visitor =
+        (batches, index) ->
+            addBatch(
+                filter.filterBatch(
+                    batches.nioBuffer(index, RecordBatches.getSizeBytes(batches, index))),
+                timeMs);
+    return visitBatches(rewritten, () -> true, visitor)
+        .thenApply(
+            _ -> {
+              finishExtent(timeMs);
+              return createResult(
+                  Stream.concat(cleanedExtents.stream(), extents.stream().skip(rewrittenCount))
+                      .toList(),
+                  rewritten,
+                  mappedOffset,
+                  filter.getDeleteHorizonMs());
             });
   }
 
@@ -178,24 +180,24 @@ public final class PartitionCleaner {
           }
           return reader
               .readExtents(group)
-              .thenAcceptAsync(
-                  payloads -> {
-                    try {
-                      for (ByteBuf batches : payloads) {
-                        for (int index = 0;
-                            index < batches.readableBytes();
-                            index += RecordBatches.getSizeBytes(batches, index)) {
-                          visitor.accept(batches, index);
-                        }
-                      }
-                    } finally {
-                      payloads.forEach(ByteBuf::release);
-                    }
-                  },
-                  context.executor())
-              .thenCompose(_ -> output.flushIfFull())
+              .thenAcceptAsync(payloads -> consumeBatches(payloads, visitor), context.executor())
+              .thenCompose(_ -> output.writeObjectIfFull())
               .thenApply(_ -> true);
         });
+  }
+
+  private static void consumeBatches(List<ByteBuf> payloads, ObjIntConsumer<ByteBuf> visitor) {
+    try {
+      for (ByteBuf batches : payloads) {
+        for (int index = 0;
+            index < batches.readableBytes();
+            index += RecordBatches.getSizeBytes(batches, index)) {
+          visitor.accept(batches, index);
+        }
+      }
+    } finally {
+      payloads.forEach(ByteBuf::release);
+    }
   }
 
   private void addBatch(ByteBuffer batch, long timeMs) {

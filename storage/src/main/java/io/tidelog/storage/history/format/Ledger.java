@@ -34,17 +34,16 @@ public record Ledger(byte[] payload) implements Iterable<LedgerEntry> {
     LedgerEntry entry = entries.hasNext() ? entries.next() : null;
     ObjectId previousId = ORIGIN;
     while (entry != null || !remainingChanges.isEmpty()) {
+      LedgerEntry change = remainingChanges.peekFirst();
       LedgerEntry merged;
-      if (entry != null
-          && (remainingChanges.isEmpty()
-              || entry.objectId().compareTo(remainingChanges.getFirst().objectId()) <= 0)) {
-        boolean changed =
-            !remainingChanges.isEmpty()
-                && entry.objectId().equals(remainingChanges.getFirst().objectId());
-        merged = changed ? entry.add(remainingChanges.removeFirst()) : entry;
-        entry = entries.hasNext() ? entries.next() : null;
-      } else {
+      if (entry == null || (change != null && change.objectId().compareTo(entry.objectId()) < 0)) {
         merged = remainingChanges.removeFirst();
+      } else {
+        merged =
+            change != null && change.objectId().equals(entry.objectId())
+                ? entry.addChange(remainingChanges.removeFirst())
+                : entry;
+        entry = entries.hasNext() ? entries.next() : null;
       }
       if (merged.liveBytes() < 0 || merged.liveBytes() >= merged.sizeBytes()) {
         throw new CorruptDataException("Inconsistent reference count: " + merged);

@@ -48,7 +48,7 @@ public final class ObjectBuilder {
   /** Appends an index page, which must follow the partition's earlier ones in this object. */
   public PageReference addPage(long partitionId, List<? extends IndexEntry> entries) {
     var page =
-        PageReference.summarize(
+        PageReference.summarizeEntries(
             addBlock(BlockPayload.wrapBytes(IndexCodec.encode(entries))), entries);
     listEntry(partitionId, page);
     return page;

@@ -1,6 +1,7 @@
 package io.tidelog.storage.history.inspect;
 
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.common.Completions;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.Shards;
 import io.tidelog.storage.history.AsyncLoops;
@@ -21,7 +22,7 @@ public final class BucketListing {
   public static CompletableFuture<Map<ObjectId, Long>> listObjectSizes(
       ObjectStore store, String clusterId, Executor executor) {
     Map<ObjectId, Long> sizes = new ConcurrentSkipListMap<>();
-    return AsyncLoops.awaitAll(
+    return Completions.awaitAll(
             IntStream.range(0, Shards.COUNT)
                 .mapToObj(
                     shard ->

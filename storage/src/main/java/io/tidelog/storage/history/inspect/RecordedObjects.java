@@ -1,5 +1,6 @@
 package io.tidelog.storage.history.inspect;
 
+import io.tidelog.common.Completions;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.LedgerEntry;
@@ -7,7 +8,6 @@ import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.ShardHeader;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.HistoryQuery;
-import io.tidelog.storage.history.AsyncLoops;
 import io.tidelog.storage.history.io.BlockReader;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +62,7 @@ record RecordedObjects(
             new ConcurrentHashMap<>());
     snapshot.objects().ledgerChanges().forEach(objects::addUsage);
     snapshot.objects().stagedObjects().forEach(staged -> objects.addUsage(staged.usage()));
-    return AsyncLoops.awaitAll(
+    return Completions.awaitAll(
             ledgers.stream()
                 .map(
                     location ->
@@ -76,6 +76,6 @@ record RecordedObjects(
   }
 
   private void addUsage(LedgerEntry entry) {
-    usageById.merge(entry.objectId(), entry, LedgerEntry::add);
+    usageById.merge(entry.objectId(), entry, LedgerEntry::addChange);
   }
 }

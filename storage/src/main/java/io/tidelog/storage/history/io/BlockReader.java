@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreException;
+import io.tidelog.common.Completions;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.history.Extent;
@@ -51,14 +52,14 @@ public final class BlockReader {
 
   /** Returns whether a failure means that the object does not exist, or is too short. */
   public static boolean isMissing(Throwable failure) {
-    return AsyncLoops.unwrapFailure(failure) instanceof ObjectStoreException refusal
+    return Completions.unwrapFailure(failure) instanceof ObjectStoreException refusal
         && (refusal.getKind() == ObjectStoreException.Kind.NOT_FOUND
             || refusal.getKind() == ObjectStoreException.Kind.INVALID_RANGE);
   }
 
   /** Returns whether a failure is caused by the object, rather than by the request. */
   public static boolean isMissingOrCorrupt(Throwable failure) {
-    return isMissing(failure) || AsyncLoops.unwrapFailure(failure) instanceof CorruptDataException;
+    return isMissing(failure) || Completions.unwrapFailure(failure) instanceof CorruptDataException;
   }
 
   /** Passes a missing or corrupt block to {@code onDamage}. Any other failure fails the result. */
@@ -69,7 +70,7 @@ public final class BlockReader {
           if (!isMissingOrCorrupt(failure)) {
             return CompletableFuture.failedFuture(failure);
           }
-          onDamage.accept(AsyncLoops.unwrapFailure(failure));
+          onDamage.accept(Completions.unwrapFailure(failure));
           return CompletableFuture.completedFuture(null);
         });
   }
@@ -121,7 +122,7 @@ public final class BlockReader {
                   })
               .thenApply(_ -> true);
         };
-    return AsyncLoops.awaitAll(
+    return Completions.awaitAll(
             IntStream.range(0, Math.min(ranges.size(), MAX_PARALLEL_REQUEST_COUNT))
                 .mapToObj(_ -> AsyncLoops.repeatWhile(context.executor(), readNextRange))
                 .toList())
@@ -193,7 +194,7 @@ public final class BlockReader {
                 attemptCount == MAX_ATTEMPT_COUNT || isMissing(failure)
                     ? CompletableFuture.failedFuture(failure)
                     : context
-                        .delayMs(RETRY_DELAY_MS << attemptCount)
+                        .awaitDelay(RETRY_DELAY_MS << attemptCount)
                         .thenCompose(_ -> retryRange(range, attemptCount + 1)));
   }
 

@@ -1,6 +1,7 @@
 package io.tidelog.storage.history.io;
 
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.common.Completions;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.storage.history.AsyncLoops;
@@ -56,7 +57,7 @@ public final class ObjectWriter {
   }
 
   /** Submits a command, and completes with its state version unless it is refused. */
-  public CompletableFuture<Long> commit(HistoryCommand command) {
+  public CompletableFuture<Long> commitCommand(HistoryCommand command) {
     return context
         .controller()
         .submit(command)
@@ -84,12 +85,12 @@ public final class ObjectWriter {
           key,
           body.getKind(),
           attemptCount,
-          AsyncLoops.unwrapFailure(failure).getMessage());
+          Completions.unwrapFailure(failure).getMessage());
     }
     long delayMs = Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * attemptCount * attemptCount);
     // The key spreads the retries of different writers over time.
     return context
-        .delayMs(delayMs / 2 + Math.floorMod(key.hashCode(), delayMs / 2))
+        .awaitDelay(delayMs / 2 + Math.floorMod(key.hashCode(), delayMs / 2))
         .thenApply(_ -> true);
   }
 }

@@ -49,7 +49,7 @@ final class CompactionJob {
     this.job = job;
   }
 
-  CompletableFuture<Long> run() {
+  CompletableFuture<Long> runJob() {
     int objectBytes = context.getSetting(HistorySettings.OBJECT_BYTES);
     int extentBytes = context.getSetting(HistorySettings.EXTENT_BYTES);
     List<Item<Merge>> merges =
@@ -66,7 +66,7 @@ final class CompactionJob {
                         items, Math.ceilDiv(ObjectPacker.sumSizeBytes(items), objectBytes))
                         .stream())
             .toList();
-    return AsyncLoops.forEach(
+    return AsyncLoops.runForEach(
             context.getExecutor(),
             objects,
             object ->
@@ -76,7 +76,7 @@ final class CompactionJob {
             _ ->
                 context
                     .writer()
-                    .commit(
+                    .commitCommand(
                         new HistoryCommand.CommitCompaction(
                             context.brokerEpoch(),
                             context.timeMs(),

@@ -1,5 +1,6 @@
 package io.tidelog.storage.history.maintenance;
 
+import io.tidelog.common.Completions;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.IndexRoot;
 import io.tidelog.metadata.history.LedgerEntry;
@@ -20,7 +21,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ final class IndexUpdateJob {
 
   private final JobContext context;
   private final MaintenanceJob.IndexUpdate job;
+  private final Set<Long> cleanedPartitionIds;
   private final int pageExtentCount;
   private final LedgerChanges ledgerChanges = new LedgerChanges();
   private final List<HistoryCommand.IndexChange> indexChanges = new ArrayList<>();
@@ -46,6 +50,7 @@ final class IndexUpdateJob {
   IndexUpdateJob(JobContext context, MaintenanceJob.IndexUpdate job) {
     this.context = context;
     this.job = job;
+    cleanedPartitionIds = Set.copyOf(job.cleanedPartitionIds());
     pageExtentCount = context.getSetting(HistorySettings.PAGE_EXTENT_COUNT);
     cleanedOutput =
         new CleanedOutput(
@@ -55,8 +60,8 @@ final class IndexUpdateJob {
     rootObject = context.startObject(ObjectFooter.Kind.ROOT_PAGES);
   }
 
-  CompletableFuture<Long> run() {
-    return AsyncLoops.forEach(
+  CompletableFuture<Long> runJob() {
+    return AsyncLoops.runForEach(
             context.getExecutor(),
             AsyncLoops.splitIntoBatches(job.partitions(), PARTITION_BATCH_SIZE),
             this::updatePartitions)
@@ -74,34 +79,33 @@ final class IndexUpdateJob {
     return context
         .reader()
         .readPages(locations)
+        .thenCompose(pages -> editRoots(createEditors(partitions, pages.iterator())));
+  }
+
+  /** {@code rootPages} has one page for each partition that has a root. */
+  private List<RootEditor> createEditors(
+      List<IndexedPartition> partitions, Iterator<byte[]> rootPages) {
+    List<RootEditor> editors = new ArrayList<>();
+    for (IndexedPartition partition : partitions) {
+      byte[] rootPage = partition.index().history().root() == null ? new byte[0] : rootPages.next();
+      editors.add(new RootEditor(partition, rootPage, ledgerChanges));
+    }
+    return editors;
+  }
+
+  private CompletableFuture<Void> editRoots(List<RootEditor> editors) {
+    Executor executor = context.getExecutor();
+    List<RootEditor> unfinished = new ArrayList<>(editors);
+    List<RootEditor> cleaned =
+        editors.stream()
+            .filter(editor -> cleanedPartitionIds.contains(editor.getPartitionId()))
+            .toList();
+    return AsyncLoops.repeatWhile(executor, () -> applyRetention(unfinished))
         .thenCompose(
-            pages -> {
-              Iterator<byte[]> rootPages = pages.iterator();
-              List<RootEditor> editors = new ArrayList<>();
-              partitions.forEach(
-                  partition ->
-                      editors.add(
-                          new RootEditor(
-                              partition,
-                              partition.index().history().root() == null
-                                  ? new byte[0]
-                                  : rootPages.next(),
-                              ledgerChanges)));
-              List<RootEditor> unfinished = new ArrayList<>(editors);
-              return AsyncLoops.repeatWhile(context.getExecutor(), () -> applyRetention(unfinished))
-                  .thenCompose(
-                      _ ->
-                          AsyncLoops.forEach(
-                              context.getExecutor(),
-                              editors.stream()
-                                  .filter(
-                                      editor ->
-                                          job.cleanedPartitionIds()
-                                              .contains(editor.getPartitionId()))
-                                  .toList(),
-                              editor -> editor.cleanKeys(context, cleanedOutput)))
-                  .thenRunAsync(() -> editors.forEach(this::writePages), context.getExecutor());
-            });
+            _ ->
+                AsyncLoops.runForEach(
+                    executor, cleaned, editor -> editor.cleanKeys(context, cleanedOutput)))
+        .thenRunAsync(() -> editors.forEach(this::writePages), executor);
   }
 
   /** Advances each editor to its next leaf page, reads those, and removes the finished editors. */
@@ -162,7 +166,7 @@ final class IndexUpdateJob {
     List<CompletableFuture<Void>> writes =
         List.of(
             context.writer().writeObject(rootObject.finishObject()),
-            cleanedOutput.flush(),
+            cleanedOutput.writePendingObject(),
             leafObject == null
                 ? CompletableFuture.completedFuture(null)
                 : writeCountedObject(leafObject.finishObject()));
@@ -172,7 +176,7 @@ final class IndexUpdateJob {
             context.timeMs(),
             job.shard(),
             job.header().generation(),
-            !job.cleanedPartitionIds().isEmpty(),
+            !cleanedPartitionIds.isEmpty(),
             writtenIds.stream().sorted().toList(),
             ledger,
             indexChanges,
@@ -182,6 +186,6 @@ final class IndexUpdateJob {
                 .toList(),
             ledgerChanges.toList(),
             deadIds);
-    return AsyncLoops.awaitAll(writes).thenCompose(_ -> context.writer().commit(command));
+    return Completions.awaitAll(writes).thenCompose(_ -> context.writer().commitCommand(command));
   }
 }

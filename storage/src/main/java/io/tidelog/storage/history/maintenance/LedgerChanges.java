@@ -16,7 +16,7 @@ final class LedgerChanges {
   private final Map<ObjectId, LedgerEntry> changes = new HashMap<>();
 
   void addChange(LedgerEntry change) {
-    changes.merge(change.objectId(), change, LedgerEntry::add);
+    changes.merge(change.objectId(), change, LedgerEntry::addChange);
   }
 
   void releaseBlock(BlockLocation location) {

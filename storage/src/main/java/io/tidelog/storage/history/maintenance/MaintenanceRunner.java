@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs this broker's maintenance jobs, one at a time, which keeps its commits in sequence order. In
  * each cycle every queue gets one turn, so a job that keeps failing blocks no other. An idle broker
- * makes one query per poll interval.
+ * makes one query per poll interval. Confined to the scheduler, except for {@link #start} and
+ * {@link #close}.
  */
 public final class MaintenanceRunner {
   /** The metric label of this runner's requests. */
@@ -121,7 +122,7 @@ public final class MaintenanceRunner {
     context
         .scheduler()
         .onCompletion(
-            AsyncLoops.startOn(context.executor(), () -> runJob(job, jobContext)),
+            AsyncLoops.startOnExecutor(context.executor(), () -> runJob(job, jobContext)),
             _ -> {
               context.metrics().jobs().labelValues(name, "succeeded").inc();
               cycleSucceeded = true;
@@ -140,14 +141,14 @@ public final class MaintenanceRunner {
 
   private static CompletableFuture<Long> runJob(MaintenanceJob job, JobContext context) {
     return switch (job) {
-      case MaintenanceJob.Compaction compaction -> new CompactionJob(context, compaction).run();
-      case MaintenanceJob.IndexUpdate update -> new IndexUpdateJob(context, update).run();
-      case MaintenanceJob.OrphanScan scan -> new OrphanScanJob(context, scan).run();
+      case MaintenanceJob.Compaction compaction -> new CompactionJob(context, compaction).runJob();
+      case MaintenanceJob.IndexUpdate update -> new IndexUpdateJob(context, update).runJob();
+      case MaintenanceJob.OrphanScan scan -> new OrphanScanJob(context, scan).runJob();
       case MaintenanceJob.Deletion(List<ObjectId> objectIds) ->
           context
               .deleteObjects(objectIds, "dead")
               .thenCompose(
-                  _ -> context.writer().commit(new HistoryCommand.ForgetObjects(objectIds)));
+                  _ -> context.writer().commitCommand(new HistoryCommand.ForgetObjects(objectIds)));
     };
   }
 }

@@ -37,7 +37,7 @@ final class OrphanScanJob {
     knownIds = new HashSet<>(job.knownObjectIds());
   }
 
-  CompletableFuture<Long> run() {
+  CompletableFuture<Long> runJob() {
     return context
         .reader()
         .readLedger(job.ledger())
@@ -47,7 +47,8 @@ final class OrphanScanJob {
             _ ->
                 context
                     .writer()
-                    .commit(new HistoryCommand.CompleteOrphanScan(job.shard(), context.timeMs())));
+                    .commitCommand(
+                        new HistoryCommand.CompleteOrphanScan(job.shard(), context.timeMs())));
   }
 
   private CompletableFuture<Boolean> scanNextPage() {
@@ -74,7 +75,7 @@ final class OrphanScanJob {
                 }
               }
 
-              return AsyncLoops.forEach(
+              return AsyncLoops.runForEach(
                   context.getExecutor(),
                   AsyncLoops.splitIntoBatches(orphanIds, MaintenanceJob.Deletion.MAX_OBJECT_COUNT),
                   batch -> context.deleteObjects(batch, "orphaned"));

@@ -118,7 +118,7 @@ final class RootEditor {
                       output,
                       getPartitionId(),
                       entries.stream().map(Extent.class::cast).toList())
-                  .clean(partition.policy(), state, context.timeMs());
+                  .cleanPartition(partition.policy(), state, context.timeMs());
             })
         .thenAccept(
             result -> {

@@ -82,8 +82,8 @@ final class BlockCache {
     this.capacityBytes = capacityBytes;
     this.maxLoadingCount = maxLoadingCount;
     this.rateLimit = rateLimit;
-    hits = context.metrics().coldReads().labelValues(name, "hit");
-    misses = context.metrics().coldReads().labelValues(name, "miss");
+    hits = context.metrics().cacheLookups().labelValues(name, "hit");
+    misses = context.metrics().cacheLookups().labelValues(name, "miss");
     usedBytesGauge = context.metrics().cachedBytes().labelValues(name);
     nextAdmissionTimeNs = scheduler.getTimeNs();
   }
@@ -130,7 +130,7 @@ final class BlockCache {
     return waiter;
   }
 
-  /** Starts to read a block at low priority. Returns false if there is no room for it. */
+  /** Starts to read a block at low priority. Returns false if the prefetch capacity is used up. */
   boolean prefetchBlock(BlockLocation location) {
     if (entries.containsKey(location)) {
       return true;
@@ -190,7 +190,7 @@ final class BlockCache {
         return;
       }
       Entry entry = queuedReads.isEmpty() ? queuedPrefetches.getFirst() : queuedReads.getFirst();
-      if (!makeRoom(entry.weightBytes)) {
+      if (!evictUntilFits(entry.weightBytes)) {
         return;
       }
       if (!queuedReads.remove(entry)) {
@@ -216,7 +216,7 @@ final class BlockCache {
    * Evicts until {@code weightBytes} fit. It evicts no unread block while reads in flight have half
    * of the capacity. A block that exceeds the capacity is admitted alone.
    */
-  private boolean makeRoom(long weightBytes) {
+  private boolean evictUntilFits(long weightBytes) {
     while (usedBytes + weightBytes > capacityBytes) {
       if (consumed.isEmpty() && loadingBytes > capacityBytes - getPrefetchCapacityBytes()) {
         return false;

@@ -2,6 +2,7 @@ package io.tidelog.storage.history.read;
 
 import static io.tidelog.common.Invariants.checkState;
 
+import io.tidelog.common.Completions;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexCodec;
@@ -12,7 +13,6 @@ import io.tidelog.metadata.history.PageReference;
 import io.tidelog.metadata.history.PartitionHistory;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.model.AbortedTransaction;
-import io.tidelog.storage.history.AsyncLoops;
 import io.tidelog.storage.history.HistoryMetrics;
 import io.tidelog.storage.history.io.BlockReader;
 import java.util.ArrayList;
@@ -103,7 +103,7 @@ final class IndexReader {
   CompletableFuture<List<IndexEntry>> expandEntries(
       List<IndexEntry> entries, OffsetRange range, int maxCount) {
     for (int index = 0;
-        index < Math.min(maxCount, entries.size()) && range.overlaps(entries.get(index));
+        index < Math.min(maxCount, entries.size()) && range.overlapsEntry(entries.get(index));
         index++) {
       if (entries.get(index) instanceof PageReference page) {
         int pageIndex = index;
@@ -128,7 +128,7 @@ final class IndexReader {
             .filter(entry -> entry.abortedStartOffset() < endOffset)
             .map(this::listExtents)
             .toList();
-    return AsyncLoops.awaitAll(candidates)
+    return Completions.awaitAll(candidates)
         .thenApply(
             _ ->
                 candidates.stream()
@@ -165,7 +165,7 @@ final class IndexReader {
                           LOG.error(
                               "A committed object is missing or truncated: {}: {}",
                               range,
-                              AsyncLoops.unwrapFailure(failure).getMessage());
+                              Completions.unwrapFailure(failure).getMessage());
                           return CompletableFuture.failedFuture(failure);
                         }
                         return retryIfReplaced(current, range, uploadedOffset, operation);

@@ -19,7 +19,13 @@ final class ReadAhead {
 
   private record Position(long partitionId, long offset) {}
 
-  private record Reader(int windowExtentCount, long readTimeNs) {}
+  private record Reader(int windowExtentCount, long readTimeNs) {
+    int computeNextWindow(boolean waited) {
+      return waited
+          ? Math.min(MAX_WINDOW_EXTENT_COUNT, WINDOW_GROWTH_FACTOR * windowExtentCount + 2)
+          : windowExtentCount;
+    }
+  }
 
   private final Scheduler scheduler;
   private final IndexReader indexReader;
@@ -48,14 +54,7 @@ final class ReadAhead {
             || timeNs - readers.firstEntry().getValue().readTimeNs() > READER_TIMEOUT_NS)) {
       readers.pollFirstEntry();
     }
-    int windowExtentCount =
-        previous == null
-            ? 0
-            : waited
-                ? Math.min(
-                    MAX_WINDOW_EXTENT_COUNT,
-                    WINDOW_GROWTH_FACTOR * previous.windowExtentCount() + 2)
-                : previous.windowExtentCount();
+    int windowExtentCount = previous == null ? 0 : previous.computeNextWindow(waited);
     readers.putLast(
         new Position(range.partitionId(), nextOffset), new Reader(windowExtentCount, timeNs));
     if (windowExtentCount > 0) {
@@ -73,7 +72,7 @@ final class ReadAhead {
     long remainingBytes = extents.getPrefetchCapacityBytes() / Math.max(1, readers.size());
     for (IndexEntry entry : entries.subList(0, Math.min(windowExtentCount, entries.size()))) {
       if (remainingBytes <= 0
-          || !range.overlaps(entry)
+          || !range.overlapsEntry(entry)
           || !extents.prefetchBlock(entry.location())) {
         return;
       }

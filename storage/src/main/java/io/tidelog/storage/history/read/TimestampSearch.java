@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the first record at or after a timestamp, or the first with the highest one. It visits the
- * entries in the order of their bounds, and stops once no other can hold a better record.
+ * entries in the order of their bounds, and stops once no other can hold a better record. Its steps
+ * run one after another, on the scheduler or the executor.
  */
 final class TimestampSearch {
   private final HistoryContext context;
@@ -52,7 +53,7 @@ final class TimestampSearch {
   }
 
   /** Runs the search. Called on the scheduler, on which the future completes. */
-  CompletableFuture<Optional<TimestampedOffset>> search(PartitionIndex index) {
+  CompletableFuture<Optional<TimestampedOffset>> findOffset(PartitionIndex index) {
     return indexReader
         .listEntries(index, range.startOffset())
         .thenAccept(this::addCandidates)
@@ -63,7 +64,7 @@ final class TimestampSearch {
 
   private void addCandidates(List<? extends IndexEntry> entries) {
     entries.stream()
-        .filter(entry -> range.overlaps(entry) && entry.maxTimestamp() >= timestamp)
+        .filter(entry -> range.overlapsEntry(entry) && entry.maxTimestamp() >= timestamp)
         .forEach(candidates::add);
   }
 

@@ -1,6 +1,7 @@
 package io.tidelog.storage.history.upload;
 
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.common.Completions;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.storage.api.TailSlice;
 import io.tidelog.storage.history.AsyncLoops;
@@ -58,13 +59,13 @@ public final class FlushUploader {
     return CompletableFuture.supplyAsync(() -> planner.planFlush(slices), context.executor())
         .thenCompose(
             commits ->
-                AsyncLoops.forEach(
+                AsyncLoops.runForEach(
                     context.executor(),
                     commits,
                     commit ->
-                        AsyncLoops.awaitAll(
+                        Completions.awaitAll(
                                 commit.objects().stream().map(writer::writeObject).toList())
-                            .thenCompose(_ -> writer.commit(commit.command()))
+                            .thenCompose(_ -> writer.commitCommand(commit.command()))
                             .thenAccept(version::set)))
         .thenApply(_ -> version.get());
   }

@@ -1,0 +1,46 @@
+package io.tidelog.metadata.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.metadata.protocol.HistoryCommand.NewObject;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The references that one command adds to its own objects. */
+final class NewReferences {
+  private final Map<ObjectId, Long> liveBytes = new HashMap<>();
+  private final Map<ObjectId, Set<Long>> partitionIds = new HashMap<>();
+
+  void addExtent(long partitionId, Extent extent) {
+    ObjectId objectId = extent.location().objectId();
+    liveBytes.merge(objectId, (long) extent.location().sizeBytes(), Long::sum);
+    partitionIds.computeIfAbsent(objectId, _ -> new TreeSet<>()).add(partitionId);
+  }
+
+  void registerObjects(
+      ObjectRegistry registry,
+      List<NewObject> newObjects,
+      int brokerId,
+      long timeMs,
+      boolean compacted) {
+    for (NewObject object : newObjects) {
+      var usage =
+          new LedgerEntry(
+              object.objectId(), object.sizeBytes(), liveBytes.getOrDefault(object.objectId(), 0L));
+      if (usage.liveBytes() == 0) {
+        registry.unlinkObject(object.objectId(), timeMs);
+      } else if (object.staged()) {
+        long[] ids =
+            requireNonNull(partitionIds.get(object.objectId())).stream()
+                .mapToLong(Long::longValue)
+                .toArray();
+        registry.stageObject(new StagedObject(usage, brokerId, timeMs, compacted, ids));
+      } else {
+        registry.applyChange(usage, timeMs);
+      }
+    }
+  }
+}
