@@ -76,27 +76,6 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-cloud</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-metadata</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-storage</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
       <version>${prometheus.version}</version>

@@ -76,6 +76,8 @@ public final class BrokerNode implements Node {
   private final ControllerSession session;
   private volatile long brokerEpoch = ControllerSession.NO_EPOCH;
   private volatile boolean listening;
+
+  /** Confined to the scheduler. */
   private boolean listenerStarted;
 
   private BrokerNode(Settings settings, PrometheusRegistry metrics) {
@@ -147,7 +149,7 @@ public final class BrokerNode implements Node {
             this::applyUpdate);
     BrokerProbes.addHandlers(rpcServer, rpcClient, scheduler, session);
     BrokerInspection.addHandlers(rpcServer, brokerId, log, metrics);
-    LogMetrics.register(log, metrics);
+    LogMetrics.registerMetrics(log, metrics);
   }
 
   /** Binds the ports and registers with the controllers. Throws ConfigurationException. */
@@ -228,7 +230,7 @@ public final class BrokerNode implements Node {
     } else if (!listenerStarted) {
       listenerStarted = true;
       scheduler.onCompletion(
-          listener.start(), _ -> listening = true, retirement::completeExceptionally);
+          listener.startAccepting(), _ -> listening = true, retirement::completeExceptionally);
     }
   }
 

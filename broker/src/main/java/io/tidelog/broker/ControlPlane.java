@@ -77,7 +77,7 @@ public final class ControlPlane implements AutoCloseable {
     AdminApis.registerHandlers(
         registry, settings, groupSettings, logAccess, controller, topicCreator, executor);
     security.registerHandlers(registry, log::getView, controller);
-    registry.register(
+    registry.registerHandler(
         ApiKeys.DESCRIBE_QUORUM,
         0,
         2,

@@ -95,7 +95,8 @@ public final class KafkaListener implements AutoCloseable {
           new Log.Listener() {
             @Override
             public void onFenced() {
-              server.forEachConnection(connection -> connection.close("this broker was fenced"));
+              server.forEachConnection(
+                  connection -> connection.closeChannel("this broker was fenced"));
             }
           });
     }
@@ -119,8 +120,8 @@ public final class KafkaListener implements AutoCloseable {
    *
    * @return a future that fails with a ConfigurationException if the bootstrap port is in use
    */
-  public CompletableFuture<Void> start() {
-    return CompletableFuture.runAsync(server::start, handlerThread);
+  public CompletableFuture<Void> startAccepting() {
+    return CompletableFuture.runAsync(server::startAccepting, handlerThread);
   }
 
   public int getPort() {
@@ -140,7 +141,7 @@ public final class KafkaListener implements AutoCloseable {
   @Override
   public void close() {
     server.close();
-    handlerThread.execute(metadataHandler::close);
+    handlerThread.execute(metadataHandler::releaseCaches);
     handlerThread.shutdown();
     workers.shutdown();
   }
@@ -151,7 +152,7 @@ public final class KafkaListener implements AutoCloseable {
         apiKey,
         minVersion,
         maxVersion,
-        EncodingHandler.adapt(authorizer.guardHandler(apiKey, handler), handlerThread));
+        EncodingHandler.adaptHandler(authorizer.guardHandler(apiKey, handler), handlerThread));
   }
 
   private void addEndpoint(

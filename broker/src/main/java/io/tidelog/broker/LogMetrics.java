@@ -19,7 +19,7 @@ final class LogMetrics {
     this.registry = registry;
   }
 
-  static void register(BrokerLog log, PrometheusRegistry registry) {
+  static void registerMetrics(BrokerLog log, PrometheusRegistry registry) {
     var metrics = new LogMetrics(log, registry);
     metrics.addGauge(
         "partitions", "Partitions that the broker owns", LogStatistics::partitionCount);

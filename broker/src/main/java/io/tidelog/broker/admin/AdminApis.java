@@ -25,30 +25,35 @@ public final class AdminApis {
     if (settings.get(ControlSettings.AUTO_CREATE_TOPICS)) {
       registry.setTopicCreator(creator::createIfAbsent);
     }
-    registry.register(
+    registry.registerHandler(
         ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(logAccess, creator, executor));
-    registry.register(ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(logAccess, creator));
-    registry.register(
+    registry.registerHandler(
+        ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(logAccess, creator));
+    registry.registerHandler(
         ApiKeys.DELETE_RECORDS, 0, 2, new DeleteRecordsHandler(logAccess, controller));
 
     var topics = new TopicHandlers(logAccess, controller);
-    registry.register(ApiKeys.DELETE_TOPICS, 1, 6, topics::deleteTopics);
-    registry.register(ApiKeys.CREATE_PARTITIONS, 0, 3, topics::createPartitions);
-    registry.register(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, 0, 0, topics::describeTopicPartitions);
+    registry.registerHandler(ApiKeys.DELETE_TOPICS, 1, 6, topics::deleteTopics);
+    registry.registerHandler(ApiKeys.CREATE_PARTITIONS, 0, 3, topics::createPartitions);
+    registry.registerHandler(
+        ApiKeys.DESCRIBE_TOPIC_PARTITIONS, 0, 0, new DescribeTopicPartitionsHandler(logAccess));
 
     var configs = new ConfigHandlers(settings, groupSettings, logAccess, controller);
-    registry.register(ApiKeys.DESCRIBE_CONFIGS, 1, 4, configs::describeConfigs);
-    registry.register(ApiKeys.ALTER_CONFIGS, 0, 2, configs::alterConfigs);
-    registry.register(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1, configs::alterConfigsIncrementally);
-    registry.register(ApiKeys.LIST_CONFIG_RESOURCES, 1, 1, configs::listConfigResources);
+    registry.registerHandler(ApiKeys.DESCRIBE_CONFIGS, 1, 4, configs::describeConfigs);
+    registry.registerHandler(ApiKeys.ALTER_CONFIGS, 0, 2, configs::alterConfigs);
+    registry.registerHandler(
+        ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1, configs::alterConfigsIncrementally);
+    registry.registerHandler(ApiKeys.LIST_CONFIG_RESOURCES, 1, 1, configs::listConfigResources);
 
     var placement = new PlacementHandlers(logAccess, controller);
-    registry.register(ApiKeys.ALTER_PARTITION_REASSIGNMENTS, 0, 1, placement::alterReassignments);
-    registry.register(ApiKeys.LIST_PARTITION_REASSIGNMENTS, 0, 0, placement::listReassignments);
-    registry.register(ApiKeys.ELECT_LEADERS, 0, 2, placement::electLeaders);
+    registry.registerHandler(
+        ApiKeys.ALTER_PARTITION_REASSIGNMENTS, 0, 1, placement::alterReassignments);
+    registry.registerHandler(
+        ApiKeys.LIST_PARTITION_REASSIGNMENTS, 0, 0, placement::listReassignments);
+    registry.registerHandler(ApiKeys.ELECT_LEADERS, 0, 2, placement::electLeaders);
 
     var cluster = new ClusterHandlers(settings.get(NodeSettings.NODE_ID), logAccess, controller);
-    registry.register(ApiKeys.DESCRIBE_CLUSTER, 0, 2, cluster::describeCluster);
-    registry.register(ApiKeys.DESCRIBE_LOG_DIRS, 1, 5, cluster::describeLogDirs);
+    registry.registerHandler(ApiKeys.DESCRIBE_CLUSTER, 0, 2, cluster::describeCluster);
+    registry.registerHandler(ApiKeys.DESCRIBE_LOG_DIRS, 1, 5, cluster::describeLogDirs);
   }
 }

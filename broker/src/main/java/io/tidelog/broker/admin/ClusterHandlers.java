@@ -12,6 +12,7 @@ import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.Log;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.EndpointType;
@@ -56,8 +57,7 @@ final class ClusterHandlers {
     ClusterView view = logAccess.getView();
     var response = new DescribeClusterResponseData().setClusterId(view.clusterId());
     for (Broker broker : view.brokers().values()) {
-      boolean fenced =
-          broker.phase() == Broker.Phase.FENCED || broker.phase() == Broker.Phase.DRAINED;
+      boolean fenced = !broker.isRunning();
       if (!fenced || data.includeFencedBrokers()) {
         response
             .brokers()
@@ -96,7 +96,7 @@ final class ClusterHandlers {
                             .map(index -> TopicLookup.findPartitionId(view, topic.topic(), index)));
     List<Long> ownedIds = candidates.filter(id -> isOwned(view, id)).distinct().toList();
     return controller
-        .query(new HistoryQuery.DescribeSizes(ownedIds), ControllerAccess.DEFAULT_TIMEOUT_MS)
+        .runQuery(new HistoryQuery.DescribeSizes(ownedIds), ControllerAccess.DEFAULT_TIMEOUT_MS)
         .thenApply(
             sizes -> {
               var directory = new DescribeLogDirsResult().setLogDir(LOG_DIRECTORY);
@@ -105,24 +105,24 @@ final class ClusterHandlers {
                       (name, ids) ->
                           directory
                               .topics()
-                              .add(
-                                  new DescribeLogDirsTopic()
-                                      .setName(name)
-                                      .setPartitions(
-                                          ids.stream()
-                                              .map(
-                                                  id ->
-                                                      new DescribeLogDirsPartition()
-                                                          .setPartitionIndex(
-                                                              PartitionIds.getPartitionIndex(id))
-                                                          .setPartitionSize(
-                                                              sizes
-                                                                      .sizeBytesByPartitionId()
-                                                                      .getOrDefault(id, 0L)
-                                                                  + getUnuploadedBytes(id)))
-                                              .toList())));
+                              .add(describeTopic(name, ids, sizes.sizeBytesByPartitionId())));
               return new DescribeLogDirsResponseData().setResults(List.of(directory));
             });
+  }
+
+  private DescribeLogDirsTopic describeTopic(
+      String name, List<Long> partitionIds, Map<Long, Long> uploadedBytesById) {
+    var topic = new DescribeLogDirsTopic().setName(name);
+    for (long id : partitionIds) {
+      topic
+          .partitions()
+          .add(
+              new DescribeLogDirsPartition()
+                  .setPartitionIndex(PartitionIds.getPartitionIndex(id))
+                  .setPartitionSize(
+                      uploadedBytesById.getOrDefault(id, 0L) + getUnuploadedBytes(id)));
+    }
+    return topic;
   }
 
   private boolean isOwned(ClusterView view, long partitionId) {

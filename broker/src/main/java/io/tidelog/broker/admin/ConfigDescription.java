@@ -13,7 +13,7 @@ record ConfigDescription(
     boolean readOnly,
     ConfigDef.@Nullable ConfigKey definition) {
   /** Describes a setting of Kafka's {@code definition} that {@code overrides} may replace. */
-  static ConfigDescription resolve(
+  static ConfigDescription resolveValue(
       ConfigDef.ConfigKey definition,
       @Nullable String defaultValue,
       Map<String, String> overrides,

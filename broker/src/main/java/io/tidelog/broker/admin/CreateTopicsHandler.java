@@ -40,7 +40,7 @@ public final class CreateTopicsHandler implements ApiHandler {
   }
 
   @Override
-  public CompletableFuture<CreateTopicsResponseData> handle(KafkaRequest request) {
+  public CompletableFuture<CreateTopicsResponseData> handleRequest(KafkaRequest request) {
     return createTopics(request.getBody(CreateTopicsRequest.class).data());
   }
 
@@ -71,14 +71,14 @@ public final class CreateTopicsHandler implements ApiHandler {
             : creator.createTopics(validTopics, data.timeoutMs());
     return creation.thenApply(
         errors -> {
-          for (int i = 0; i < errors.size(); i++) {
-            NewTopic topic = validTopics.get(i);
+          for (int index = 0; index < errors.size(); index++) {
+            NewTopic topic = validTopics.get(index);
             response
                 .topics()
                 .add(
-                    errors.get(i).isSuccess()
+                    errors.get(index).isSuccess()
                         ? buildSuccess(topic)
-                        : buildError(topic.name(), errors.get(i)));
+                        : buildError(topic.name(), errors.get(index)));
           }
           return response;
         });

@@ -42,7 +42,7 @@ final class DeleteRecordsHandler implements ApiHandler {
   }
 
   @Override
-  public CompletableFuture<DeleteRecordsResponseData> handle(KafkaRequest request) {
+  public CompletableFuture<DeleteRecordsResponseData> handleRequest(KafkaRequest request) {
     DeleteRecordsRequestData data = request.getBody(DeleteRecordsRequest.class).data();
     var response = new DeleteRecordsResponseData();
     List<CompletableFuture<Optional<Deletion>>> checks = new ArrayList<>();

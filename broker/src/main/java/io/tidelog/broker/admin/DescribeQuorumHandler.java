@@ -45,7 +45,7 @@ public final class DescribeQuorumHandler implements ApiHandler {
   }
 
   @Override
-  public CompletableFuture<DescribeQuorumResponseData> handle(KafkaRequest request) {
+  public CompletableFuture<DescribeQuorumResponseData> handleRequest(KafkaRequest request) {
     DescribeQuorumRequestData data = request.getBody(DescribeQuorumRequest.class).data();
     if (!data.equals(
         DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION))) {

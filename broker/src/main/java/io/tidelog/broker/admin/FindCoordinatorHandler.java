@@ -35,7 +35,7 @@ final class FindCoordinatorHandler implements ApiHandler {
   }
 
   @Override
-  public CompletableFuture<FindCoordinatorResponseData> handle(KafkaRequest request) {
+  public CompletableFuture<FindCoordinatorResponseData> handleRequest(KafkaRequest request) {
     FindCoordinatorRequestData data = request.getBody(FindCoordinatorRequest.class).data();
     boolean batched = request.getVersion() >= FindCoordinatorRequest.MIN_BATCHED_VERSION;
     List<String> keys = batched ? data.coordinatorKeys() : List.of(data.key());

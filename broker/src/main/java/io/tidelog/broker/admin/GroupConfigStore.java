@@ -38,7 +38,7 @@ final class GroupConfigStore implements ConfigStore {
         .filter(key -> isSupported(key.name))
         .map(
             key ->
-                ConfigDescription.resolve(
+                ConfigDescription.resolveValue(
                     key,
                     groupSettings.getValues().get("group." + key.name),
                     overrides,

@@ -68,42 +68,7 @@ final class PlacementHandlers {
     ListPartitionReassignmentsRequestData data =
         request.getBody(ListPartitionReassignmentsRequest.class).data();
     return queryReassignments(data.timeoutMs())
-        .thenApply(
-            targetIds -> {
-              ClusterView view = logAccess.getView();
-              Collection<Long> partitionIds =
-                  data.topics() == null
-                      ? new TreeSet<>(targetIds.keySet())
-                      : data.topics().stream()
-                          .flatMap(
-                              topic ->
-                                  topic.partitionIndexes().stream()
-                                      .map(
-                                          index ->
-                                              TopicLookup.findPartitionId(
-                                                  view, topic.name(), index)))
-                          .filter(targetIds::containsKey)
-                          .toList();
-              var response = new ListPartitionReassignmentsResponseData().setErrorMessage(null);
-              TopicLookup.groupByTopicName(view, partitionIds)
-                  .forEach(
-                      (name, ids) ->
-                          response
-                              .topics()
-                              .add(
-                                  new OngoingTopicReassignment()
-                                      .setName(name)
-                                      .setPartitions(
-                                          ids.stream()
-                                              .map(
-                                                  id ->
-                                                      describeReassignment(
-                                                          view,
-                                                          id,
-                                                          requireNonNull(targetIds.get(id))))
-                                              .toList())));
-              return response;
-            });
+        .thenApply(targetIds -> buildListing(data, targetIds));
   }
 
   /** A partition's only replica is its leader, so no election is ever needed. */
@@ -112,32 +77,23 @@ final class PlacementHandlers {
     ClusterView view = logAccess.getView();
     var response = new ElectLeadersResponseData();
     if (data.topicPartitions() != null) {
-      data.topicPartitions()
-          .forEach(
-              topic ->
-                  response
-                      .replicaElectionResults()
-                      .add(
-                          new ReplicaElectionResult()
-                              .setTopic(topic.topic())
-                              .setPartitionResult(
-                                  topic.partitions().stream()
-                                      .map(
-                                          index -> {
-                                            boolean exists =
-                                                TopicLookup.findPartitionId(
-                                                        view, topic.topic(), index)
-                                                    != TopicLookup.NO_PARTITION;
-                                            Errors error =
-                                                exists
-                                                    ? Errors.ELECTION_NOT_NEEDED
-                                                    : Errors.UNKNOWN_TOPIC_OR_PARTITION;
-                                            return new ElectLeadersResponseData.PartitionResult()
-                                                .setPartitionId(index)
-                                                .setErrorCode(error.code())
-                                                .setErrorMessage(error.message());
-                                          })
-                                      .toList())));
+      for (var topic : data.topicPartitions()) {
+        var result = new ReplicaElectionResult().setTopic(topic.topic());
+        response.replicaElectionResults().add(result);
+        for (int index : topic.partitions()) {
+          Errors error =
+              TopicLookup.hasPartition(view, topic.topic(), index)
+                  ? Errors.ELECTION_NOT_NEEDED
+                  : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+          result
+              .partitionResult()
+              .add(
+                  new ElectLeadersResponseData.PartitionResult()
+                      .setPartitionId(index)
+                      .setErrorCode(error.code())
+                      .setErrorMessage(error.message()));
+        }
+      }
     }
     return CompletableFuture.completedFuture(response);
   }
@@ -178,14 +134,38 @@ final class PlacementHandlers {
     return targetIds.isEmpty()
         ? CompletableFuture.completedFuture(response)
         : controller
-            .submit(new TopicCommand.ReassignPartitions(targetIds), data.timeoutMs())
+            .submitCommand(new TopicCommand.ReassignPartitions(targetIds), data.timeoutMs())
             .thenApply(_ -> response);
   }
 
   private CompletableFuture<Map<Long, Integer>> queryReassignments(int timeoutMs) {
     return controller
-        .query(new ClusterQuery.ListReassignments(), timeoutMs)
+        .runQuery(new ClusterQuery.ListReassignments(), timeoutMs)
         .thenApply(ClusterQuery.Reassignments::brokerIdByPartitionId);
+  }
+
+  private ListPartitionReassignmentsResponseData buildListing(
+      ListPartitionReassignmentsRequestData data, Map<Long, Integer> targetIds) {
+    ClusterView view = logAccess.getView();
+    Collection<Long> partitionIds =
+        data.topics() == null
+            ? new TreeSet<>(targetIds.keySet())
+            : data.topics().stream()
+                .flatMap(
+                    topic ->
+                        topic.partitionIndexes().stream()
+                            .map(index -> TopicLookup.findPartitionId(view, topic.name(), index)))
+                .filter(targetIds::containsKey)
+                .toList();
+    var response = new ListPartitionReassignmentsResponseData().setErrorMessage(null);
+    for (var entry : TopicLookup.groupByTopicName(view, partitionIds).entrySet()) {
+      var topic = new OngoingTopicReassignment().setName(entry.getKey());
+      response.topics().add(topic);
+      for (long id : entry.getValue()) {
+        topic.partitions().add(describeReassignment(view, id, requireNonNull(targetIds.get(id))));
+      }
+    }
+    return response;
   }
 
   private static OngoingPartitionReassignment describeReassignment(

@@ -28,7 +28,7 @@ public final class TopicConfigs {
         .filter(key -> !key.internalConfig)
         .map(
             key ->
-                ConfigDescription.resolve(
+                ConfigDescription.resolveValue(
                     key,
                     ConfigDef.convertToString(key.defaultValue, key.type),
                     overrides,

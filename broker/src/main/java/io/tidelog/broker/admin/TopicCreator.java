@@ -27,7 +27,7 @@ import org.apache.kafka.common.requests.ApiError;
  * Thread-safe.
  */
 public final class TopicCreator {
-  private static final int TOPICS_PER_COMMAND = 256;
+  static final int TOPICS_PER_COMMAND = 256;
   private static final int MAX_PENDING_CREATION_COUNT = 4096;
   private static final int AUTOMATIC_TIMEOUT_MS = 3000;
   private static final Map<String, String> INTERNAL_CONFIGS =

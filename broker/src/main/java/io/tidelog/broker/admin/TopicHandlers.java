@@ -1,21 +1,17 @@
 package io.tidelog.broker.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -32,19 +28,13 @@ import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartit
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
-import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
-import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
-import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponsePartition;
-import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData.DescribeTopicPartitionsResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
-import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
 
-/** Answers DeleteTopics, CreatePartitions and DescribeTopicPartitions. */
+/** Answers DeleteTopics and CreatePartitions. */
 final class TopicHandlers {
   private static final int MAX_PARTITIONS_PER_TOPIC = 100_000;
-  private static final int TOPICS_PER_COMMAND = 256;
 
   private final LogAccess logAccess;
   private final ControllerAccess controller;
@@ -91,7 +81,7 @@ final class TopicHandlers {
           response.responses().add(result);
         });
     List<List<DeletableTopicResult>> chunks =
-        accepted.stream().gather(Gatherers.windowFixed(TOPICS_PER_COMMAND)).toList();
+        accepted.stream().gather(Gatherers.windowFixed(TopicCreator.TOPICS_PER_COMMAND)).toList();
     return Futures.mapConcurrently(chunks, chunk -> deleteChunk(chunk, body.data().timeoutMs()))
         .thenApply(_ -> response);
   }
@@ -103,7 +93,7 @@ final class TopicHandlers {
     return Futures.mapConcurrently(
             names,
             name ->
-                Futures.captureApiError(() -> growTopic(data, name))
+                Futures.captureApiError(() -> addPartitions(data, name))
                     .thenApply(
                         error ->
                             new CreatePartitionsTopicResult()
@@ -111,79 +101,6 @@ final class TopicHandlers {
                                 .setErrorCode(error.error().code())
                                 .setErrorMessage(error.message())))
         .thenApply(results -> new CreatePartitionsResponseData().setResults(results));
-  }
-
-  CompletableFuture<DescribeTopicPartitionsResponseData> describeTopicPartitions(
-      KafkaRequest request) {
-    DescribeTopicPartitionsRequestData data =
-        request.getBody(DescribeTopicPartitionsRequest.class).data();
-    ClusterView view = logAccess.getView();
-    var names =
-        new TreeSet<>(
-            data.topics().isEmpty()
-                ? view.topicsByName().keySet()
-                : data.topics().stream().map(topic -> topic.name()).toList());
-    var cursor =
-        data.cursor() == null ? new DescribeTopicPartitionsRequestData.Cursor() : data.cursor();
-    if (cursor.partitionIndex() < 0
-        || (data.cursor() != null
-            && !data.topics().isEmpty()
-            && !names.contains(cursor.topicName()))) {
-      throw new InvalidRequestException(
-          "The cursor " + cursor + " does not name a partition of a requested topic.");
-    }
-    var response = new DescribeTopicPartitionsResponseData();
-    int remainingCount = Math.max(1, data.responsePartitionLimit());
-    for (String name : names.tailSet(cursor.topicName())) {
-      int startIndex = name.equals(cursor.topicName()) ? cursor.partitionIndex() : 0;
-      if (remainingCount == 0) {
-        response.setNextCursor(new DescribeTopicPartitionsResponseData.Cursor().setTopicName(name));
-        break;
-      }
-      DescribeTopicPartitionsResponseTopic result =
-          describeTopic(view, name, startIndex, remainingCount);
-      response.topics().add(result);
-      remainingCount -= result.partitions().size();
-      int nextIndex = startIndex + result.partitions().size();
-      if (TopicLookup.findPartitionId(view, name, nextIndex) != TopicLookup.NO_PARTITION) {
-        response.setNextCursor(
-            new DescribeTopicPartitionsResponseData.Cursor()
-                .setTopicName(name)
-                .setPartitionIndex(nextIndex));
-        break;
-      }
-    }
-    return CompletableFuture.completedFuture(response);
-  }
-
-  private static DescribeTopicPartitionsResponseTopic describeTopic(
-      ClusterView view, String name, int startIndex, int maxCount) {
-    var result = new DescribeTopicPartitionsResponseTopic().setName(name);
-    Topic topic = view.topicsByName().get(name);
-    if (topic == null) {
-      boolean validName = org.apache.kafka.common.internals.Topic.isValid(name);
-      return result.setErrorCode(
-          (validName ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.INVALID_TOPIC_EXCEPTION).code());
-    }
-    List<DescribeTopicPartitionsResponsePartition> partitions =
-        requireNonNull(view.topicsByNumber().get(topic.topicNumber())).partitions().stream()
-            .skip(startIndex)
-            .limit(maxCount)
-            .map(
-                partition ->
-                    new DescribeTopicPartitionsResponsePartition()
-                        .setPartitionIndex(PartitionIds.getPartitionIndex(partition.partitionId()))
-                        .setLeaderId(view.getLeaderId(partition))
-                        .setLeaderEpoch(partition.leaderEpoch())
-                        .setReplicaNodes(ReplicaLists.getReplicas(view, partition))
-                        .setIsrNodes(ReplicaLists.getReplicas(view, partition))
-                        .setEligibleLeaderReplicas(List.of())
-                        .setLastKnownElr(List.of()))
-            .toList();
-    return result
-        .setTopicId(TopicLookup.toKafkaId(topic.topicId()))
-        .setIsInternal(topic.isInternal())
-        .setPartitions(partitions);
   }
 
   private static Topic getDeletableTopic(ClusterView view, DeleteTopicState target) {
@@ -218,41 +135,41 @@ final class TopicHandlers {
                             .setErrorMessage(error.message())));
   }
 
-  private CompletableFuture<Void> growTopic(CreatePartitionsRequestData data, String name) {
+  private CompletableFuture<Void> addPartitions(CreatePartitionsRequestData data, String name) {
     if (data.topics().findAll(name).size() > 1) {
       throw new InvalidRequestException("Duplicate topic name.");
     }
-    CreatePartitionsTopic growth = data.topics().find(name);
+    CreatePartitionsTopic requested = data.topics().find(name);
     ClusterView view = logAccess.getView();
     Topic topic = TopicLookup.getTopic(view, name);
     if (topic.isInternal()) {
       throw new InvalidTopicException(
           "The partition count of the internal topic " + name + " is fixed.");
     }
-    if (growth.count() <= topic.partitionCount()) {
+    if (requested.count() <= topic.partitionCount()) {
       throw new InvalidPartitionsException(
           "Topic "
               + name
               + " already has "
               + topic.partitionCount()
               + " partition(s); "
-              + growth.count()
+              + requested.count()
               + " would not be an increase.");
     }
-    validatePartitionCount(growth.count());
-    int addedCount = growth.count() - topic.partitionCount();
+    validatePartitionCount(requested.count());
+    int addedCount = requested.count() - topic.partitionCount();
     List<Integer> ownerIds = List.of();
-    if (growth.assignments() != null) {
-      if (growth.assignments().size() != addedCount) {
+    if (requested.assignments() != null) {
+      if (requested.assignments().size() != addedCount) {
         throw new InvalidReplicaAssignmentException(
             "Adding "
                 + addedCount
                 + " partition(s) with "
-                + growth.assignments().size()
+                + requested.assignments().size()
                 + " assignment(s).");
       }
       ownerIds =
-          growth.assignments().stream()
+          requested.assignments().stream()
               .map(assignment -> ReplicaLists.selectOwner(view, assignment.brokerIds()))
               .toList();
     }
@@ -260,7 +177,7 @@ final class TopicHandlers {
         ? CompletableFuture.completedFuture(null)
         : controller
             .submitAndAwaitView(
-                new TopicCommand.CreatePartitions(topic.topicId(), growth.count(), ownerIds),
+                new TopicCommand.CreatePartitions(topic.topicId(), requested.count(), ownerIds),
                 data.timeoutMs())
             .thenAccept(_ -> {});
   }

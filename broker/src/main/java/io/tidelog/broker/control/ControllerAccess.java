@@ -37,11 +37,11 @@ public final class ControllerAccess {
   }
 
   /** Submits a command, again while it is UNAVAILABLE, and fails unless its status becomes OK. */
-  public CompletableFuture<CommandResult> submit(Command command, int timeoutMs) {
+  public CompletableFuture<CommandResult> submitCommand(Command command, int timeoutMs) {
     return submitBefore(command, computeDeadlineNs(timeoutMs));
   }
 
-  /** As {@link #submit}, and then waits until this broker's view includes the command. */
+  /** As {@link #submitCommand}, and then waits until this broker's view includes the command. */
   public CompletableFuture<CommandResult> submitAndAwaitView(Command command, int timeoutMs) {
     long deadlineNs = computeDeadlineNs(timeoutMs);
     return submitBefore(command, deadlineNs)
@@ -54,7 +54,7 @@ public final class ControllerAccess {
                     .thenApplyAsync(_ -> result, executor));
   }
 
-  public <R> CompletableFuture<R> query(Query<R> query, int timeoutMs) {
+  public <R> CompletableFuture<R> runQuery(Query<R> query, int timeoutMs) {
     return applyDeadline(client.query(query), computeDeadlineNs(timeoutMs));
   }
 

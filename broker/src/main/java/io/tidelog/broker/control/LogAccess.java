@@ -41,10 +41,10 @@ public final class LogAccess implements Log.Listener {
     Waiter(BooleanSupplier condition, CompletableFuture<Void> future, long timeoutMs) {
       this.condition = condition;
       this.future = future;
-      this.timer = scheduler.scheduleMs(timeoutMs, this::complete);
+      this.timer = scheduler.scheduleMs(timeoutMs, this::completeFuture);
     }
 
-    void complete() {
+    void completeFuture() {
       waiters.remove(this);
       future.complete(null);
     }
@@ -52,7 +52,7 @@ public final class LogAccess implements Log.Listener {
     void completeIfSatisfied() {
       if (condition.getAsBoolean()) {
         timer.cancel();
-        complete();
+        completeFuture();
       }
     }
   }
@@ -167,16 +167,16 @@ public final class LogAccess implements Log.Listener {
    * Appends one batch. Requires the log's lock. Throws {@link NotLeaderOrFollowerException}, having
    * stored nothing, if the partition is not ACTIVE or the WAL is full.
    */
-  public AppendResult append(LeaderPartition partition, MemoryRecords batch) {
-    AppendResult result = tryAppend(partition, batch);
+  public AppendResult appendBatch(LeaderPartition partition, MemoryRecords batch) {
+    AppendResult result = tryAppendBatch(partition, batch);
     if (result == null) {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
     return result;
   }
 
-  /** As {@link #append}, but returns null if the WAL is full. */
-  public @Nullable AppendResult tryAppend(LeaderPartition partition, MemoryRecords batch) {
+  /** As {@link #appendBatch}, but returns null if the WAL is full. */
+  public @Nullable AppendResult tryAppendBatch(LeaderPartition partition, MemoryRecords batch) {
     if (batch.sizeInBytes() > log.getMaxBatchSizeBytes()) {
       throw new RecordTooLargeException(
           "A batch of "

@@ -54,21 +54,21 @@ public final class ShardTable<S extends ShardTable.Shard> implements Log.Listene
 
   @Override
   public void onPartitionsChanged(List<? extends LeaderPartition> partitions) {
-    reconcile();
+    reconcileShards();
   }
 
   @Override
   public void onViewChanged(ClusterView view) {
-    reconcile();
+    reconcileShards();
   }
 
   @Override
   public void onFenced() {
-    reconcile();
+    reconcileShards();
   }
 
   /** Makes the shards match the log's partitions. */
-  public void reconcile() {
+  public void reconcileShards() {
     Topic internalTopic = log.getView().topicsByName().get(topic.getTopicName());
     if (internalTopic != null) {
       for (int index = 0; index < internalTopic.partitionCount(); index++) {

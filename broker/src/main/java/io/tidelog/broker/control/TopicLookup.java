@@ -38,16 +38,16 @@ public final class TopicLookup {
     return topic;
   }
 
-  public static boolean hasPartition(Topic topic, int partitionIndex) {
-    return partitionIndex >= 0 && partitionIndex < topic.partitionCount();
-  }
-
   /** Returns the partition's id, or {@link #NO_PARTITION}. */
   public static long findPartitionId(ClusterView view, String topicName, int partitionIndex) {
     Topic topic = view.topicsByName().get(topicName);
-    return topic != null && hasPartition(topic, partitionIndex)
+    return topic != null && partitionIndex >= 0 && partitionIndex < topic.partitionCount()
         ? PartitionIds.of(topic.topicNumber(), partitionIndex)
         : NO_PARTITION;
+  }
+
+  public static boolean hasPartition(ClusterView view, String topicName, int partitionIndex) {
+    return findPartitionId(view, topicName, partitionIndex) != NO_PARTITION;
   }
 
   /** Returns the partition's id, or throws {@link UnknownTopicOrPartitionException}. */

@@ -37,7 +37,7 @@ public final class ApiVersionsHandler implements EncodingHandler {
   }
 
   @Override
-  public CompletableFuture<ByteBuf> handle(KafkaRequest request, ClientState client) {
+  public CompletableFuture<ByteBuf> handleRequest(KafkaRequest request, ClientState client) {
     ApiVersionsRequest body = request.getBody(ApiVersionsRequest.class);
     Errors error = checkRequest(body);
     if (error != Errors.NONE) {
@@ -47,7 +47,7 @@ public final class ApiVersionsHandler implements EncodingHandler {
         new ClientInformation(
             body.data().clientSoftwareName(), body.data().clientSoftwareVersion()));
     return CompletableFuture.completedFuture(
-        Messages.encode(createResponse(), request.getVersion()));
+        Messages.encodeMessage(createResponse(), request.getVersion()));
   }
 
   private Errors checkRequest(ApiVersionsRequest body) {

@@ -3,6 +3,7 @@ package io.tidelog.broker.discovery;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.KafkaRequest;
@@ -17,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -68,7 +68,7 @@ public final class MetadataHandler implements EncodingHandler {
   }
 
   @Override
-  public CompletableFuture<ByteBuf> handle(KafkaRequest request, ClientState client) {
+  public CompletableFuture<ByteBuf> handleRequest(KafkaRequest request, ClientState client) {
     MetadataRequest body = request.getBody(MetadataRequest.class);
     if (!body.isAllTopics()
         && body.version() < FIRST_TOPIC_ID_VERSION
@@ -92,7 +92,7 @@ public final class MetadataHandler implements EncodingHandler {
   }
 
   /** Releases the cached buffers. */
-  public void close() {
+  public void releaseCaches() {
     cachesByVersion.values().forEach(TopicMetadataCache::releaseAllTopics);
   }
 
@@ -142,7 +142,7 @@ public final class MetadataHandler implements EncodingHandler {
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
     var writer = new WireWriter();
-    writer.wrap(ByteBufAllocator.DEFAULT.directBuffer(), version >= FIRST_FLEXIBLE_VERSION);
+    writer.wrapBuffer(ByteBufAllocator.DEFAULT.directBuffer(), version >= FIRST_FLEXIBLE_VERSION);
     ByteBuf prefix = writer.getBuffer();
     if (version >= FIRST_THROTTLE_VERSION) {
       prefix.writeInt(0);
@@ -199,9 +199,7 @@ public final class MetadataHandler implements EncodingHandler {
       Map<String, CompletableFuture<Errors>> creations) {
     if (hasTopicId(requested) || requested.name() == null) {
       Uuid topicId = requested.topicId();
-      Topic topic =
-          view.topicsById()
-              .get(new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()));
+      Topic topic = view.topicsById().get(TopicLookup.fromKafkaId(topicId));
       if (topic == null) {
         return cache.encodeError(null, topicId, Errors.UNKNOWN_TOPIC_ID);
       }
@@ -256,7 +254,7 @@ public final class MetadataHandler implements EncodingHandler {
   private ByteBuf encodeSuffix(RequestContext context, MetadataRequest body, boolean rebootstrap) {
     short version = body.version();
     var writer = new WireWriter();
-    writer.wrap(ByteBufAllocator.DEFAULT.directBuffer(), version >= FIRST_FLEXIBLE_VERSION);
+    writer.wrapBuffer(ByteBufAllocator.DEFAULT.directBuffer(), version >= FIRST_FLEXIBLE_VERSION);
     if (version >= FIRST_CLUSTER_OPERATIONS_VERSION && version <= LAST_CLUSTER_OPERATIONS_VERSION) {
       writer
           .getBuffer()

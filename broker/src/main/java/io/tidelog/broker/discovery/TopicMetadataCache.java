@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.broker.protocol.Messages;
 import io.tidelog.metadata.model.Broker;
@@ -85,7 +86,7 @@ final class TopicMetadataCache {
   }
 
   byte[] encodeError(@Nullable String name, Uuid topicId, Errors error) {
-    return encode(
+    return encodeMessage(
         new MetadataResponseTopic().setName(name).setTopicId(topicId).setErrorCode(error.code()));
   }
 
@@ -102,10 +103,7 @@ final class TopicMetadataCache {
         new MetadataResponseTopic()
             .setName(topic.name())
             .setIsInternal(topic.isInternal())
-            .setTopicId(
-                new Uuid(
-                    topic.topicId().getMostSignificantBits(),
-                    topic.topicId().getLeastSignificantBits()));
+            .setTopicId(TopicLookup.toKafkaId(topic.topicId()));
     for (Partition partition : source.partitions()) {
       int leaderId = leadersByWal.getOrDefault(partition.walEpoch(), Broker.NO_BROKER);
       List<Integer> replicas = leaderId == Broker.NO_BROKER ? List.of() : List.of(leaderId);
@@ -121,11 +119,11 @@ final class TopicMetadataCache {
                   .setReplicaNodes(replicas)
                   .setIsrNodes(replicas));
     }
-    return new EncodedTopic(source, encode(message));
+    return new EncodedTopic(source, encodeMessage(message));
   }
 
-  private byte[] encode(MetadataResponseTopic message) {
-    return ByteBufUtil.getBytes(Messages.encode(message, version));
+  private byte[] encodeMessage(MetadataResponseTopic message) {
+    return ByteBufUtil.getBytes(Messages.encodeMessage(message, version));
   }
 
   /** Returns the WALs that a listed broker can write or is handing off. */

@@ -47,8 +47,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
       if (broker.phase() == Broker.Phase.FENCED
           && broker.brokerId() != brokerId
           && previous != null
-          && (previous.phase() == Broker.Phase.ACTIVE
-              || previous.phase() == Broker.Phase.DRAINING)) {
+          && previous.isRunning()) {
         var replacement = new CompletableFuture<Void>();
         replacementsByFencedBroker.put(broker, replacement);
         Thread.ofVirtual().name("kafka-probe").start(() -> probeBroker(broker, replacement));

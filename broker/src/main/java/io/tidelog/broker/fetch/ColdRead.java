@@ -56,7 +56,7 @@ final class ColdRead {
     return completionTimeNs + RETRY_DELAY_NS;
   }
 
-  void discard() {
+  void discardResult() {
     discarded = true;
     if (result != null) {
       result.batches().release();

@@ -48,8 +48,8 @@ final class FetchEntry implements ServedPartition.Subscriber {
   long logStartOffset;
   int recordBytes;
 
-  /** Whether the next response must look at the entry even without a notification. */
-  boolean unsettled;
+  /** Whether the next response must evaluate the entry even without a notification. */
+  boolean needsEvaluation;
 
   /** Completes with whether this broker still owned the partition after it saw the fetch offset. */
   @Nullable CompletableFuture<Boolean> ownershipCheck;
@@ -92,7 +92,7 @@ final class FetchEntry implements ServedPartition.Subscriber {
 
   void discardColdRead() {
     if (coldRead != null) {
-      coldRead.discard();
+      coldRead.discardResult();
       coldRead = null;
     }
   }

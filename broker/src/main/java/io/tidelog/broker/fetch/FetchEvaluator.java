@@ -39,16 +39,18 @@ final class FetchEvaluator {
   boolean evaluateEntry(FetchEntry entry) {
     entry.recordBytes = 0;
     entry.error = Errors.NONE;
-    entry.unsettled = true;
+    entry.needsEvaluation = true;
     if (!guard.isTopicAllowed(entry.topic)) {
-      return fail(entry, Errors.TOPIC_AUTHORIZATION_FAILED);
+      setError(entry, Errors.TOPIC_AUTHORIZATION_FAILED);
+      return false;
     }
     ServedPartition partition = entry.partition;
     if (partition == null || partition.getLeader().getStatus() == LeaderPartition.Status.CLOSED) {
       partition = entry.partitionId < 0 ? null : directory.findPartition(entry.partitionId);
       entry.setPartition(partition);
       if (partition == null) {
-        return fail(entry, getAbsenceError(entry));
+        setError(entry, getAbsenceError(entry));
+        return false;
       }
     }
     LeaderPartition leader = partition.getLeader();
@@ -58,24 +60,30 @@ final class FetchEvaluator {
     if (leader.getStatus() == LeaderPartition.Status.PAUSED) {
       long remainingPauseNs = directory.getRemainingPauseNs(partition);
       if (remainingPauseNs <= 0) {
-        return fail(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+        setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+        return false;
       }
       connection.wakeUpAt(System.nanoTime() + remainingPauseNs);
       return false;
     }
     Errors epochError = partition.checkLeaderEpoch(entry.expectedLeaderEpoch);
     if (epochError != Errors.NONE) {
-      return fail(entry, epochError);
+      setError(entry, epochError);
+      return false;
     }
     if (entry.fetchOffset < entry.logStartOffset || entry.fetchOffset > entry.highWatermark) {
-      return isOwnershipConfirmed(entry) && fail(entry, Errors.OFFSET_OUT_OF_RANGE);
+      if (isOwnershipConfirmed(entry)) {
+        setError(entry, Errors.OFFSET_OUT_OF_RANGE);
+      }
+      return false;
     }
     if (request.version >= FetchRequest.FIRST_HINT_VERSION
         && connection.getClient().takeRefreshNotice()) {
-      return fail(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+      setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+      return false;
     }
-    entry.unsettled = entry.fetchOffset < getEndOffset(entry);
-    return entry.unsettled;
+    entry.needsEvaluation = entry.fetchOffset < getEndOffset(entry);
+    return entry.needsEvaluation;
   }
 
   long getEndOffset(FetchEntry entry) {
@@ -134,15 +142,14 @@ final class FetchEvaluator {
       return Errors.NOT_LEADER_OR_FOLLOWER;
     }
     // The topic may be created again under the same name, with other partition ids.
-    entry.session.invalidate();
+    entry.session.invalidateEpoch();
     return entry.topic.getUnknownPartitionError(view, request.version);
   }
 
-  private static boolean fail(FetchEntry entry, Errors error) {
+  private static void setError(FetchEntry entry, Errors error) {
     entry.error = error;
     entry.highWatermark = -1;
     entry.lastStableOffset = -1;
     entry.logStartOffset = -1;
-    return false;
   }
 }

@@ -67,7 +67,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
     guard.beginRequest(version, reader);
-    request.parse(
+    request.parseFields(
         version,
         correlationId,
         reader,
@@ -91,13 +91,13 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
       }
     }
     if (sessionError != Errors.NONE || request.minBytes <= 0) {
-      expedite();
+      endWait();
     }
     return this;
   }
 
   @Override
-  public void expedite() {
+  public void endWait() {
     deadlineNs = System.nanoTime();
   }
 
@@ -143,10 +143,10 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   }
 
   @Override
-  public void close() {
+  public void onConnectionClosed() {
     responseWriter.releaseColdRecords();
     synchronized (lock) {
-      session.close();
+      session.removeAllEntries();
     }
   }
 

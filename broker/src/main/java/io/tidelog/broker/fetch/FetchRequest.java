@@ -13,10 +13,10 @@ final class FetchRequest {
   static final short FIRST_FLEXIBLE_VERSION = 12;
   static final short FIRST_HINT_VERSION = 16;
 
-  /** The session epoch of a full request that wants a new session. */
+  /** The session epoch of a full request that creates a session. */
   static final int INITIAL_EPOCH = 0;
 
-  /** The session epoch of a full request that wants none. */
+  /** The session epoch of a full request that creates no session. */
   static final int FINAL_EPOCH = -1;
 
   private static final short LAST_REPLICA_ID_VERSION = 14;
@@ -31,7 +31,7 @@ final class FetchRequest {
   int sessionId;
   int sessionEpoch;
 
-  void parse(short version, int correlationId, WireReader reader, int brokerMaxBytes) {
+  void parseFields(short version, int correlationId, WireReader reader, int brokerMaxBytes) {
     this.version = version;
     this.correlationId = correlationId;
     reader.skipNullableString();

@@ -41,7 +41,7 @@ final class FetchSession {
   }
 
   /** Makes the client's next incremental request fail, so that it lists its partitions again. */
-  void invalidate() {
+  void invalidateEpoch() {
     nextEpoch = FetchRequest.FINAL_EPOCH;
   }
 
@@ -96,7 +96,7 @@ final class FetchSession {
   boolean applyIncrementalRequest(FetchRequest request, WireReader reader) {
     nextEpoch = nextEpoch == Integer.MAX_VALUE ? 1 : nextEpoch + 1;
     if (!readPartitions(request, reader)) {
-      invalidate();
+      invalidateEpoch();
       return false;
     }
     boolean anyRemoved = false;
@@ -130,7 +130,7 @@ final class FetchSession {
       entry.markAsSent(metrics);
       if (entry.recordBytes > 0) {
         servedCandidates.add(entry);
-      } else if (entry.unsettled) {
+      } else if (entry.needsEvaluation) {
         candidates.set(keptCount++, entry);
       } else {
         entry.candidate = false;
@@ -149,7 +149,7 @@ final class FetchSession {
     candidates.forEach(FetchEntry::discardColdRead);
   }
 
-  void close() {
+  void removeAllEntries() {
     List.copyOf(entries.values()).forEach(this::removeEntry);
     candidates.clear();
   }

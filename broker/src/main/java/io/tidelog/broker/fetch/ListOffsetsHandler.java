@@ -45,7 +45,7 @@ public final class ListOffsetsHandler implements ApiHandler {
   }
 
   @Override
-  public CompletableFuture<ListOffsetsResponseData> handle(KafkaRequest request) {
+  public CompletableFuture<ListOffsetsResponseData> handleRequest(KafkaRequest request) {
     ListOffsetsRequest body = request.getBody(ListOffsetsRequest.class);
     boolean readCommitted = body.data().isolationLevel() == IsolationLevel.READ_COMMITTED.id();
     var response = new ListOffsetsResponseData();

@@ -26,7 +26,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
   }
 
   @Override
-  public CompletableFuture<OffsetForLeaderEpochResponseData> handle(KafkaRequest request) {
+  public CompletableFuture<OffsetForLeaderEpochResponseData> handleRequest(KafkaRequest request) {
     var response = new OffsetForLeaderEpochResponseData();
     List<OffsetLookups.Query> queries = new ArrayList<>();
     List<EpochEndOffset> results = new ArrayList<>();

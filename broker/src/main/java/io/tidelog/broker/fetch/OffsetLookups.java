@@ -1,9 +1,8 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.ServedPartition;
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.model.Topic;
 import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.Log;
 import io.tidelog.storage.api.TimestampedOffset;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * consumer's position, so none is given before this broker has proved that it owned the partition.
  */
 final class OffsetLookups {
-  /** A question about one partition. {@code lookUp} runs under the log's lock. */
+  /** A lookup in one partition. {@code lookUp} runs under the log's lock. */
   record Query(
       String topicName,
       int partitionIndex,
@@ -103,7 +102,7 @@ final class OffsetLookups {
     Errors error;
     if (partition == null || partition.getLeader().getStatus() != LeaderPartition.Status.ACTIVE) {
       error =
-          getPartitionId(query) < 0
+          findPartitionId(query) == TopicLookup.NO_PARTITION
               ? Errors.UNKNOWN_TOPIC_OR_PARTITION
               : Errors.NOT_LEADER_OR_FOLLOWER;
     } else {
@@ -122,16 +121,11 @@ final class OffsetLookups {
   }
 
   private @Nullable ServedPartition findPartition(Query query) {
-    long partitionId = getPartitionId(query);
-    return partitionId < 0 ? null : directory.findPartition(partitionId);
+    long partitionId = findPartitionId(query);
+    return partitionId == TopicLookup.NO_PARTITION ? null : directory.findPartition(partitionId);
   }
 
-  private long getPartitionId(Query query) {
-    Topic topic = log.getView().topicsByName().get(query.topicName());
-    return topic == null
-            || query.partitionIndex() < 0
-            || query.partitionIndex() >= topic.partitionCount()
-        ? -1
-        : PartitionIds.of(topic.topicNumber(), query.partitionIndex());
+  private long findPartitionId(Query query) {
+    return TopicLookup.findPartitionId(log.getView(), query.topicName(), query.partitionIndex());
   }
 }

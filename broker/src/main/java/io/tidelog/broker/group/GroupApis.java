@@ -51,21 +51,23 @@ public final class GroupApis {
       ApiRegistry registry, GroupService service, LogAccess logAccess) {
     var groups = new GroupApis(service);
     registry.registerFeature("group.version", 1);
-    registry.register(ApiKeys.JOIN_GROUP, 0, 9, groups::joinGroup);
-    registry.register(ApiKeys.SYNC_GROUP, 0, 5, groups::syncGroup);
-    registry.register(ApiKeys.HEARTBEAT, 0, 4, groups::processHeartbeat);
-    registry.register(ApiKeys.LEAVE_GROUP, 0, 5, groups::leaveGroup);
-    registry.register(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 0, 1, groups::processConsumerHeartbeat);
-    registry.register(ApiKeys.LIST_GROUPS, 0, 5, groups::listGroups);
-    registry.register(ApiKeys.DESCRIBE_GROUPS, 0, 6, groups::describeGroups);
-    registry.register(ApiKeys.CONSUMER_GROUP_DESCRIBE, 0, 1, groups::describeConsumerGroups);
-    registry.register(ApiKeys.DELETE_GROUPS, 0, 3, groups::deleteGroups);
+    registry.registerHandler(ApiKeys.JOIN_GROUP, 0, 9, groups::joinGroup);
+    registry.registerHandler(ApiKeys.SYNC_GROUP, 0, 5, groups::syncGroup);
+    registry.registerHandler(ApiKeys.HEARTBEAT, 0, 4, groups::processHeartbeat);
+    registry.registerHandler(ApiKeys.LEAVE_GROUP, 0, 5, groups::leaveGroup);
+    registry.registerHandler(
+        ApiKeys.CONSUMER_GROUP_HEARTBEAT, 0, 1, groups::processConsumerHeartbeat);
+    registry.registerHandler(ApiKeys.LIST_GROUPS, 0, 5, groups::listGroups);
+    registry.registerHandler(ApiKeys.DESCRIBE_GROUPS, 0, 6, groups::describeGroups);
+    registry.registerHandler(ApiKeys.CONSUMER_GROUP_DESCRIBE, 0, 1, groups::describeConsumerGroups);
+    registry.registerHandler(ApiKeys.DELETE_GROUPS, 0, 3, groups::deleteGroups);
 
     var offsets = new OffsetHandlers(service, logAccess);
-    registry.register(ApiKeys.OFFSET_COMMIT, 2, 10, offsets::commitOffsets);
-    registry.register(ApiKeys.TXN_OFFSET_COMMIT, 0, 6, offsets::commitTransactionalOffsets);
-    registry.register(ApiKeys.OFFSET_DELETE, 0, 0, offsets::deleteOffsets);
-    registry.register(ApiKeys.OFFSET_FETCH, 1, 10, new OffsetFetchHandler(service, logAccess));
+    registry.registerHandler(ApiKeys.OFFSET_COMMIT, 2, 10, offsets::commitOffsets);
+    registry.registerHandler(ApiKeys.TXN_OFFSET_COMMIT, 0, 6, offsets::commitTransactionalOffsets);
+    registry.registerHandler(ApiKeys.OFFSET_DELETE, 0, 0, offsets::deleteOffsets);
+    registry.registerHandler(
+        ApiKeys.OFFSET_FETCH, 1, 10, new OffsetFetchHandler(service, logAccess));
   }
 
   private CompletableFuture<JoinGroupResponseData> joinGroup(KafkaRequest request) {

@@ -1,5 +1,6 @@
 package io.tidelog.broker.group;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.Futures;
@@ -64,9 +65,14 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   // Completes once the coordinator knows the topics. A shard that loaded earlier would revoke the
   // assignments of its consumer groups.
   private final CompletableFuture<Void> readiness = new CompletableFuture<>();
-  // The remaining fields are guarded by the log's lock.
+
+  @GuardedBy("log.getLock()")
   private ClusterView publishedView = ClusterView.EMPTY;
+
+  @GuardedBy("log.getLock()")
   private boolean publicationScheduled;
+
+  @GuardedBy("log.getLock()")
   private boolean closed;
 
   public GroupService(
@@ -164,6 +170,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   }
 
   @Override
+  @GuardedBy("log.getLock()")
   public void onViewChanged(ClusterView view) {
     if (!closed
         && !publicationScheduled
@@ -175,11 +182,13 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   }
 
   @Override
+  @GuardedBy("log.getLock()")
   public void onPartitionsChanged(List<? extends LeaderPartition> partitions) {
     reconcileShards();
   }
 
   @Override
+  @GuardedBy("log.getLock()")
   public void onFenced() {
     reconcileShards();
   }
@@ -197,9 +206,10 @@ public final class GroupService implements Log.Listener, AutoCloseable {
     return new GroupShard(partition, coordinator.join());
   }
 
+  @GuardedBy("log.getLock()")
   private void reconcileShards() {
     if (readiness.isDone() && !closed) {
-      shards.reconcile();
+      shards.reconcileShards();
     }
   }
 

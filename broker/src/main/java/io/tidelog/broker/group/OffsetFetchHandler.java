@@ -34,7 +34,7 @@ final class OffsetFetchHandler implements ApiHandler {
   }
 
   @Override
-  public CompletableFuture<OffsetFetchResponseData> handle(KafkaRequest request) {
+  public CompletableFuture<OffsetFetchResponseData> handleRequest(KafkaRequest request) {
     List<OffsetFetchRequestGroup> groups = request.getBody(OffsetFetchRequest.class).groups();
     return Futures.mapConcurrently(new LinkedHashSet<>(groups), group -> fetchGroup(request, group))
         .thenApply(
@@ -50,7 +50,7 @@ final class OffsetFetchHandler implements ApiHandler {
       List<OffsetFetchRequestTopics> knownTopics = new ArrayList<>();
       for (OffsetFetchRequestTopics entry : group.topics()) {
         RequestedTopic topic =
-            RequestedTopic.resolve(logAccess.getView(), true, entry.name(), entry.topicId());
+            RequestedTopic.resolveTopic(logAccess.getView(), true, entry.name(), entry.topicId());
         if (topic.partitionCount() == 0) {
           unknownTopics.add(buildError(entry, topic.missingError()));
         } else {
@@ -82,7 +82,7 @@ final class OffsetFetchHandler implements ApiHandler {
   private boolean resolveTopicId(OffsetFetchResponseTopics topic) {
     if (topic.topicId().equals(Uuid.ZERO_UUID)) {
       topic.setTopicId(
-          RequestedTopic.resolve(logAccess.getView(), false, topic.name(), Uuid.ZERO_UUID)
+          RequestedTopic.resolveTopic(logAccess.getView(), false, topic.name(), Uuid.ZERO_UUID)
               .topicId());
     }
     return !topic.topicId().equals(Uuid.ZERO_UUID);

@@ -45,19 +45,12 @@ final class OffsetHandlers {
     OffsetCommitResponse.Builder response = OffsetCommitResponse.newBuilder(byId);
     ClusterView view = logAccess.getView();
     for (OffsetCommitRequestTopic entry : data.topics()) {
-      RequestedTopic topic = RequestedTopic.resolve(view, byId, entry.name(), entry.topicId());
-      entry
-          .setName(topic.name())
-          .setTopicId(topic.topicId())
-          .setPartitions(
-              topic.selectExisting(
-                  entry.partitions(),
-                  OffsetCommitRequestPartition::partitionIndex,
-                  index ->
-                      response.addPartition(
-                          topic.topicId(), topic.name(), index, topic.missingError())));
+      RequestedTopic topic = RequestedTopic.resolveTopic(view, byId, entry.name(), entry.topicId());
+      entry.setName(topic.name()).setTopicId(topic.topicId());
+      topic.removeMissingPartitions(
+          entry.partitions(), OffsetCommitRequestPartition::partitionIndex, response::addPartition);
     }
-    data.setTopics(data.topics().stream().filter(entry -> !entry.partitions().isEmpty()).toList());
+    data.topics().removeIf(entry -> entry.partitions().isEmpty());
     if (data.topics().isEmpty()) {
       return CompletableFuture.completedFuture(response.build().data());
     }
@@ -77,19 +70,14 @@ final class OffsetHandlers {
     TxnOffsetCommitResponse.Builder response = TxnOffsetCommitResponse.newBuilder(byId);
     ClusterView view = logAccess.getView();
     for (TxnOffsetCommitRequestTopic entry : data.topics()) {
-      RequestedTopic topic = RequestedTopic.resolve(view, byId, entry.name(), entry.topicId());
-      entry
-          .setName(topic.name())
-          .setTopicId(topic.topicId())
-          .setPartitions(
-              topic.selectExisting(
-                  entry.partitions(),
-                  TxnOffsetCommitRequestPartition::partitionIndex,
-                  index ->
-                      response.addPartition(
-                          topic.topicId(), topic.name(), index, topic.missingError())));
+      RequestedTopic topic = RequestedTopic.resolveTopic(view, byId, entry.name(), entry.topicId());
+      entry.setName(topic.name()).setTopicId(topic.topicId());
+      topic.removeMissingPartitions(
+          entry.partitions(),
+          TxnOffsetCommitRequestPartition::partitionIndex,
+          response::addPartition);
     }
-    data.setTopics(data.topics().stream().filter(entry -> !entry.partitions().isEmpty()).toList());
+    data.topics().removeIf(entry -> entry.partitions().isEmpty());
     if (data.topics().isEmpty()) {
       return CompletableFuture.completedFuture(response.build().data());
     }
@@ -109,12 +97,11 @@ final class OffsetHandlers {
     var response = new OffsetDeleteResponse.Builder();
     ClusterView view = logAccess.getView();
     for (OffsetDeleteRequestTopic entry : data.topics()) {
-      RequestedTopic topic = RequestedTopic.resolve(view, false, entry.name(), Uuid.ZERO_UUID);
-      entry.setPartitions(
-          topic.selectExisting(
-              entry.partitions(),
-              OffsetDeleteRequestPartition::partitionIndex,
-              index -> response.addPartition(topic.name(), index, topic.missingError())));
+      RequestedTopic topic = RequestedTopic.resolveTopic(view, false, entry.name(), Uuid.ZERO_UUID);
+      topic.removeMissingPartitions(
+          entry.partitions(),
+          OffsetDeleteRequestPartition::partitionIndex,
+          (_, name, index, error) -> response.addPartition(name, index, error));
     }
     data.topics().removeIf(entry -> entry.partitions().isEmpty());
     return service

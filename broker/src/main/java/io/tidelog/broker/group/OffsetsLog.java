@@ -2,6 +2,7 @@ package io.tidelog.broker.group;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.storage.api.AppendResult;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets Kafka's coordinator runtime load and append to {@code __consumer_offsets}. The runtime calls
- * it from its event threads, serially for each partition. State is guarded by the log's lock.
+ * it from its event threads, serially for each partition. {@code lock} is the log's.
  */
 final class OffsetsLog implements PartitionWriter, CoordinatorLoader<CoordinatorRecord> {
   /** Eight times Kafka's default, since a classic group's whole assignment is one record. */
@@ -48,18 +49,29 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   private final OffsetCommitVerifier verifier;
   private final long maxStateBytes;
   private final GroupCoordinatorRecordSerde serde = new GroupCoordinatorRecordSerde();
+
   // The runtime learns of a new leader epoch asynchronously, so its appends go to the partition
   // from which it loaded, and fail once that one is closed.
+  @GuardedBy("lock")
   private final Map<Integer, GroupShard> loadedShards = new HashMap<>();
+
+  @GuardedBy("lock")
   private final Map<Integer, Listener> listeners = new HashMap<>();
+
+  @GuardedBy("lock")
   private final Map<VerificationGuard, Verification> verifications = new WeakHashMap<>();
+
   private volatile LogConfig config = new LogConfig(Map.of());
+
+  @GuardedBy("lock")
   private boolean walFull;
+
+  @GuardedBy("lock")
   private long walFullDeadlineMs;
 
   /** The producer's latest marker on a leader epoch when a verification began. */
   private record Verification(int leaderEpoch, int markerSequence) {
-    static Verification capture(LeaderPartition partition, long producerId) {
+    static Verification captureState(LeaderPartition partition, long producerId) {
       return new Verification(
           partition.getLeaderEpoch(), partition.getCoordinatorEpoch(producerId));
     }
@@ -162,7 +174,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
         LeaderPartition partition = getActivePartition(topicPartition);
         checkTransaction(partition, batch, guard, transactionVersion);
         checkStateSize(partition, batch);
-        AppendResult result = logAccess.tryAppend(partition, records);
+        AppendResult result = logAccess.tryAppendBatch(partition, records);
         if (result != null) {
           walFull = false;
           verifications.remove(guard);
@@ -192,7 +204,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     long partitionId;
     synchronized (lock) {
       LeaderPartition partition = getActivePartition(topicPartition);
-      verifications.put(guard, Verification.capture(partition, producerId));
+      verifications.put(guard, Verification.captureState(partition, producerId));
       if (partition.hasOpenTransaction(producerId, producerEpoch)) {
         return CompletableFuture.completedFuture(guard);
       }
@@ -216,6 +228,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   @Override
   public void close() {}
 
+  @GuardedBy("lock")
   private CompletableFuture<Void> awaitCapacity() {
     long nowMs = Time.SYSTEM.hiResClockMs();
     if (!walFull) {
@@ -228,6 +241,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     return logAccess.awaitCapacity(walFullDeadlineMs - nowMs);
   }
 
+  @GuardedBy("lock")
   private void checkTransaction(
       LeaderPartition partition,
       RecordBatch batch,
@@ -240,7 +254,8 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
         throw Errors.INVALID_PRODUCER_EPOCH.exception();
       }
     } else if (batch.isTransactional()
-        && !Verification.capture(partition, batch.producerId()).equals(verifications.get(guard))) {
+        && !Verification.captureState(partition, batch.producerId())
+            .equals(verifications.get(guard))) {
       // A marker or a move has overtaken the verification, so the client must repeat the request.
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
@@ -250,6 +265,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
    * Refuses a batch that would enlarge a state that is above its limit. The state is on the heap
    * and in the WAL's state ring, and exhausting either would stop each of its owners in turn.
    */
+  @GuardedBy("lock")
   private void checkStateSize(LeaderPartition partition, RecordBatch batch) {
     long sizeBytes = 0;
     for (GroupShard shard : loadedShards.values()) {
@@ -269,6 +285,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     }
   }
 
+  @GuardedBy("lock")
   private LeaderPartition getActivePartition(TopicPartition topicPartition) {
     GroupShard shard = loadedShards.get(topicPartition.partition());
     if (shard == null || shard.getPartition().getStatus() != LeaderPartition.Status.ACTIVE) {
@@ -282,9 +299,11 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
    * complete in any order, and the runtime keeps only the last report.
    */
   private void reportHighWatermark(TopicPartition topicPartition, LeaderPartition partition) {
-    Listener listener = listeners.get(topicPartition.partition());
-    if (listener != null && partition.getStatus() != LeaderPartition.Status.CLOSED) {
-      listener.onHighWatermarkUpdated(topicPartition, partition.getHighWatermark());
+    synchronized (lock) {
+      Listener listener = listeners.get(topicPartition.partition());
+      if (listener != null && partition.getStatus() != LeaderPartition.Status.CLOSED) {
+        listener.onHighWatermarkUpdated(topicPartition, partition.getHighWatermark());
+      }
     }
   }
 }

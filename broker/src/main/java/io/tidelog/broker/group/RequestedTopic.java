@@ -3,9 +3,8 @@ package io.tidelog.broker.group;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
@@ -18,7 +17,13 @@ import org.apache.kafka.common.protocol.Errors;
  * @param missingError the error for a partition that does not exist
  */
 record RequestedTopic(String name, Uuid topicId, int partitionCount, Errors missingError) {
-  static RequestedTopic resolve(ClusterView view, boolean byId, String name, Uuid topicId) {
+  /** The signature of {@code addPartition} in Kafka's response builders. */
+  @FunctionalInterface
+  interface ErrorSink {
+    void addError(Uuid topicId, String topicName, int partitionIndex, Errors error);
+  }
+
+  static RequestedTopic resolveTopic(ClusterView view, boolean byId, String name, Uuid topicId) {
     Topic topic =
         byId
             ? view.topicsById().get(TopicLookup.fromKafkaId(topicId))
@@ -33,19 +38,14 @@ record RequestedTopic(String name, Uuid topicId, int partitionCount, Errors miss
             Errors.UNKNOWN_TOPIC_OR_PARTITION);
   }
 
-  /**
-   * Returns the partitions that exist, and passes the index of each other one to {@code onMissing}.
-   */
-  <P> List<P> selectExisting(List<P> partitions, ToIntFunction<P> getIndex, IntConsumer onMissing) {
-    List<P> existing = new ArrayList<>(partitions.size());
-    for (P partition : partitions) {
-      int index = getIndex.applyAsInt(partition);
-      if (index >= 0 && index < partitionCount) {
-        existing.add(partition);
-      } else {
-        onMissing.accept(index);
-      }
-    }
-    return existing;
+  /** Removes the partitions that do not exist, and adds an error for each to {@code errors}. */
+  <P> void removeMissingPartitions(
+      List<P> partitions, ToIntFunction<P> getIndex, ErrorSink errors) {
+    IntPredicate isMissing = index -> index < 0 || index >= partitionCount;
+    partitions.stream()
+        .mapToInt(getIndex)
+        .filter(isMissing)
+        .forEach(index -> errors.addError(topicId, name, index, missingError));
+    partitions.removeIf(partition -> isMissing.test(getIndex.applyAsInt(partition)));
   }
 }

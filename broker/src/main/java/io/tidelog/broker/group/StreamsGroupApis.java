@@ -39,8 +39,8 @@ public record StreamsGroupApis(
 
   public void registerHandlers(ApiRegistry registry) {
     registry.registerFeature("streams.version", 1);
-    registry.register(ApiKeys.STREAMS_GROUP_HEARTBEAT, 0, 1, this::processHeartbeat);
-    registry.register(ApiKeys.STREAMS_GROUP_DESCRIBE, 0, 1, this::describeGroups);
+    registry.registerHandler(ApiKeys.STREAMS_GROUP_HEARTBEAT, 0, 1, this::processHeartbeat);
+    registry.registerHandler(ApiKeys.STREAMS_GROUP_DESCRIBE, 0, 1, this::describeGroups);
   }
 
   private CompletableFuture<StreamsGroupHeartbeatResponseData> processHeartbeat(

@@ -2,9 +2,9 @@ package io.tidelog.broker.inspection;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
-import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicView;
 import io.tidelog.rpc.RpcMethod;
@@ -107,15 +107,12 @@ public final class BrokerInspection {
             .deserialize(ByteBuffer.wrap(record.key()), ByteBuffer.wrap(record.value()));
     if (decoded.key() instanceof OffsetCommitKey key
         && decoded.value().message() instanceof OffsetCommitValue value) {
-      Topic topic = view.topicsByName().get(key.topic());
-      if (topic != null
-          && key.partition() >= 0
-          && key.partition() < topic.partitionCount()
-          && value.offset() >= 0) {
+      long partitionId = TopicLookup.findPartitionId(view, key.topic(), key.partition());
+      if (partitionId != TopicLookup.NO_PARTITION && value.offset() >= 0) {
         offsets
             .committedOffsets()
             .computeIfAbsent(key.group(), _ -> new HashMap<>())
-            .put(PartitionIds.of(topic.topicNumber(), key.partition()), value.offset());
+            .put(partitionId, value.offset());
       }
     }
   }

@@ -11,5 +11,5 @@ public interface ApiHandler {
    * connection's next request starts only after this one is answered. An exception, thrown or in
    * the future, becomes the request's {@code getErrorResponse}.
    */
-  CompletableFuture<? extends ApiMessage> handle(KafkaRequest request);
+  CompletableFuture<? extends ApiMessage> handleRequest(KafkaRequest request);
 }

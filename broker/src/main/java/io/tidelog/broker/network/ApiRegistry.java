@@ -26,7 +26,7 @@ public final class ApiRegistry {
   private @Nullable Function<String, CompletableFuture<Errors>> topicCreator;
   private @Nullable TransactionVerifier transactionVerifier;
 
-  public void register(ApiKeys apiKey, int minVersion, int maxVersion, ApiHandler handler) {
+  public void registerHandler(ApiKeys apiKey, int minVersion, int maxVersion, ApiHandler handler) {
     checkState(
         apiKey.oldestVersion() <= minVersion
             && minVersion <= maxVersion

@@ -63,7 +63,10 @@ final class BoundedReadable extends ByteBufferAccessor {
   private void countField() {
     if (++fieldCount > maxFieldCount) {
       throw new MalformedRequestException(
-          "It has more fields than " + ListenerSettings.REQUEST_MAX_FIELDS.key() + " allows");
+          "The request has more than "
+              + maxFieldCount
+              + " fields; see "
+              + ListenerSettings.REQUEST_MAX_FIELDS.key());
     }
     if (fieldCount % FIELDS_PER_TIME_CHECK == 0) {
       long cpuTimeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
@@ -71,7 +74,7 @@ final class BoundedReadable extends ByteBufferAccessor {
         startCpuTimeNs = cpuTimeNs;
       } else if (cpuTimeNs - startCpuTimeNs > TimeUnit.MILLISECONDS.toNanos(MAX_CPU_TIME_MS)) {
         throw new MalformedRequestException(
-            "Parsing it takes more than " + MAX_CPU_TIME_MS + " ms of CPU time");
+            "Parsing the request takes more than " + MAX_CPU_TIME_MS + " ms of CPU time");
       }
     }
   }

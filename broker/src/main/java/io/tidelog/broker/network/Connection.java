@@ -118,7 +118,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** Closes the connection once the current event has been processed. */
-  public void close(String reason) {
+  public void closeChannel(String reason) {
     if (!closed) {
       closed = true;
       LOGGER.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
@@ -142,25 +142,25 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     closed = true;
-    timer.cancel();
-    input.release();
-    pendingResponses.forEach(PendingResponse::cancel);
+    timer.cancelTimer();
+    input.releaseBacklog();
+    pendingResponses.forEach(PendingResponse::cancelRequest);
     pendingResponses.clear();
-    processors.values().forEach(RequestProcessor::close);
+    processors.values().forEach(RequestProcessor::onConnectionClosed);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-    output.discard();
+    output.discardResponses();
     if (error instanceof IOException) {
       // A reset by the client is routine, and is not logged.
       closed = true;
       scheduleClose();
     } else if (error instanceof MalformedRequestException) {
-      close(String.valueOf(error.getMessage()));
+      closeChannel(String.valueOf(error.getMessage()));
     } else {
       LOGGER.error("A request from {} failed", channel.remoteAddress(), error);
-      close("internal error");
+      closeChannel("internal error");
     }
   }
 
@@ -183,7 +183,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     requestStartedSinceCheck = false;
     if (nowNs - lastActiveNs > resources.idleTimeoutNs()
         && (pendingResponses.isEmpty() || output.isDraining())) {
-      close("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
+      closeChannel("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
     } else if (lastActiveNs != nowNs
         && pendingResponses.isEmpty()
         && client.isJavaBootstrapConnection()) {
@@ -191,11 +191,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       scheduleClose();
     } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS
         && resources.requestMemory().isExhausted()) {
-      close("its request arrives slowly while request memory is exhausted");
+      closeChannel("its request arrives slowly while request memory is exhausted");
     } else if (output.isDraining()
         && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS
         && resources.responseMemory().isExhausted()) {
-      close("it reads its response slowly while response memory is exhausted");
+      closeChannel("it reads its response slowly while response memory is exhausted");
     }
   }
 
@@ -212,7 +212,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     try {
       PendingResponse latest = pendingResponses.peekLast();
       if (latest != null) {
-        latest.resume();
+        latest.resumeRequest();
       }
       processEvents(input.getBacklog());
     } catch (RuntimeException | Error e) {
@@ -224,7 +224,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     do {
       startRequests(source);
     } while (writeResponses() && source.isReadable());
-    output.flush();
+    output.flushResponses();
     if (closed) {
       return;
     }
@@ -245,7 +245,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       if (source.readableBytes() < requiredBytes || (paused && !tryResume())) {
         return;
       }
-      reader.wrap(source, source.readerIndex() + Integer.BYTES, requiredBytes - Integer.BYTES);
+      reader.wrapBuffer(
+          source, source.readerIndex() + Integer.BYTES, requiredBytes - Integer.BYTES);
       ApiKeys apiKey = ApiKeys.forId(reader.readShort());
       PendingResponse latest = pendingResponses.peekLast();
       if (latest != null
@@ -254,7 +255,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
               && pendingWeight < MAX_PENDING_WEIGHT)) {
         // A client that pipelines Fetch requests would spin if each one ended the previous wait.
         if (apiKey != ApiKeys.FETCH) {
-          latest.expedite();
+          latest.endWait();
         }
         return;
       }

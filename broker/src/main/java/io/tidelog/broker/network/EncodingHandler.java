@@ -8,17 +8,21 @@ import java.util.concurrent.Executor;
 /** An {@link ApiHandler} that sees the connection's client and encodes the response body itself. */
 @FunctionalInterface
 public interface EncodingHandler {
-  /** The caller releases the buffer. The threading rules are those of {@link ApiHandler#handle}. */
-  CompletableFuture<ByteBuf> handle(KafkaRequest request, ClientState client);
+  /**
+   * The caller releases the buffer. The threading rules are those of {@link
+   * ApiHandler#handleRequest}.
+   */
+  CompletableFuture<ByteBuf> handleRequest(KafkaRequest request, ClientState client);
 
   /**
    * Adapts {@code handler}. Encoding runs on {@code executor}, since futures may complete under a
    * lock.
    */
-  static EncodingHandler adapt(ApiHandler handler, Executor executor) {
+  static EncodingHandler adaptHandler(ApiHandler handler, Executor executor) {
     return (request, _) ->
         handler
-            .handle(request)
-            .thenApplyAsync(message -> Messages.encode(message, request.getVersion()), executor);
+            .handleRequest(request)
+            .thenApplyAsync(
+                message -> Messages.encodeMessage(message, request.getVersion()), executor);
   }
 }

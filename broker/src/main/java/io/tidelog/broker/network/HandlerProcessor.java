@@ -54,7 +54,7 @@ public final class HandlerProcessor implements RequestProcessor {
     }
 
     @Override
-    public void cancel() {
+    public void cancelRequest() {
       var _ = response.thenAccept(ByteBuf::release);
     }
   }

@@ -12,7 +12,8 @@ public record ListenerResources(
     long idleTimeoutNs,
     MemoryBudget requestMemory,
     MemoryBudget responseMemory) {
-  public static ListenerResources create(Settings settings, PrometheusRegistry metrics) {
+  public static ListenerResources createFromSettings(
+      Settings settings, PrometheusRegistry metrics) {
     var requestMemory = new MemoryBudget(settings.get(ListenerSettings.REQUEST_MEMORY_BYTES));
     var responseMemory = new MemoryBudget(settings.get(ListenerSettings.RESPONSE_MEMORY_BYTES));
     GaugeWithCallback.builder()

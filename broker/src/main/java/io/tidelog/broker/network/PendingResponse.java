@@ -9,7 +9,7 @@ public interface PendingResponse {
   boolean tryWrite(ResponseOutput output);
 
   /** Continues a delayed request. Called on the connection's latest request at each wake-up. */
-  default void resume() {}
+  default void resumeRequest() {}
 
   /** Returns whether a Produce request may start before this one is answered. */
   default boolean allowsPipelining() {
@@ -22,8 +22,8 @@ public interface PendingResponse {
   }
 
   /** Ends a voluntary wait, because a request of another API is queued behind this one. */
-  default void expedite() {}
+  default void endWait() {}
 
   /** Releases resources, because the connection has closed. */
-  default void cancel() {}
+  default void cancelRequest() {}
 }

@@ -13,13 +13,13 @@ record ReadBuffers(ByteBuf large, ByteBuf small) {
    */
   private static final int LARGE_BUFFER_BYTES = 256 << 10;
 
-  static ReadBuffers allocate() {
+  static ReadBuffers allocateBuffers() {
     return new ReadBuffers(
         Unpooled.directBuffer(LARGE_BUFFER_BYTES),
         Unpooled.directBuffer(RequestInput.SMALL_BUFFER_BYTES));
   }
 
-  void release() {
+  void releaseBuffers() {
     large.release();
     small.release();
   }

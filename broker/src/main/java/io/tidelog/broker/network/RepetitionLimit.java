@@ -51,7 +51,11 @@ final class RepetitionLimit {
     for (T element : elements) {
       if (countsByKey.merge(getKey.apply(element), 1, Integer::sum) > MAX_REPETITION_COUNT) {
         throw new MalformedRequestException(
-            "It lists " + getKey.apply(element) + " more than " + MAX_REPETITION_COUNT + " times");
+            "The request lists "
+                + getKey.apply(element)
+                + " more than "
+                + MAX_REPETITION_COUNT
+                + " times");
       }
     }
   }

@@ -9,9 +9,9 @@ import io.tidelog.broker.protocol.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestContext;
@@ -73,8 +73,9 @@ public final class RequestDispatcher {
 
   private CompletableFuture<ByteBuf> handleRequest(KafkaRequest request) {
     return CompletableFuture.completedFuture(request)
-        .thenCompose(_ -> handler.handle(request, client))
-        .exceptionallyAsync(error -> encodeError(request, getCause(error)), executor)
+        .thenCompose(_ -> handler.handleRequest(request, client))
+        .exceptionallyAsync(
+            error -> encodeError(request, Errors.maybeUnwrapException(error)), executor)
         .thenApply(body -> addHeader(request.context().header, body));
   }
 
@@ -86,12 +87,12 @@ public final class RequestDispatcher {
       LOGGER.error("The handler of {} failed", request.context().header.apiKey(), error);
     }
     AbstractResponse response = request.body().getErrorResponse(error);
-    return Messages.encode(response.data(), request.getVersion());
+    return Messages.encodeMessage(response.data(), request.getVersion());
   }
 
   private static ByteBuf addHeader(RequestHeader requestHeader, ByteBuf body) {
     var writer = new WireWriter();
-    writer.wrap(
+    writer.wrapBuffer(
         Unpooled.buffer(16),
         requestHeader.apiKey().responseHeaderVersion(requestHeader.apiVersion()) > 0);
     ByteBuf header = writer.getBuffer();
@@ -102,11 +103,5 @@ public final class RequestDispatcher {
     return Unpooled.wrappedBuffer(
         body.isDirect() ? ByteBufAllocator.DEFAULT.directBuffer(16).writeBytes(header) : header,
         body);
-  }
-
-  private static Throwable getCause(Throwable error) {
-    return error instanceof CompletionException
-        ? Objects.requireNonNullElse(error.getCause(), error)
-        : error;
   }
 }

@@ -85,7 +85,7 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
   boolean keepRemainder(ByteBuf source, int requiredBytes) {
     int remainingBytes = source.readableBytes();
     if (remainingBytes == 0) {
-      release();
+      releaseBacklog();
       return true;
     }
     boolean incomplete = remainingBytes < requiredBytes;
@@ -118,7 +118,7 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
     return replacement.isWritable();
   }
 
-  void release() {
+  void releaseBacklog() {
     if (backlog != null) {
       backlog.release();
       backlog = null;

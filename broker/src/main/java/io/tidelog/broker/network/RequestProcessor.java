@@ -16,5 +16,5 @@ public interface RequestProcessor {
   default void onPeriodicCheck(long nowNs) {}
 
   /** Releases the state of the connection, which has closed. */
-  default void close() {}
+  default void onConnectionClosed() {}
 }

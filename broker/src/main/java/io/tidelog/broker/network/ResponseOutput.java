@@ -38,7 +38,7 @@ public final class ResponseOutput {
     if (buffer == null) {
       buffer = channel.alloc().ioBuffer(expectedSizeBytes);
     }
-    writer.wrap(buffer, flexible);
+    writer.wrapBuffer(buffer, flexible);
     return writer;
   }
 
@@ -70,7 +70,7 @@ public final class ResponseOutput {
     return drainStartNs;
   }
 
-  void flush() {
+  void flushResponses() {
     queueBuffer();
     ChannelFuture write = lastWrite;
     if (write == null) {
@@ -94,7 +94,7 @@ public final class ResponseOutput {
   }
 
   /** Drops the responses that have not been flushed, the last of which may be incomplete. */
-  void discard() {
+  void discardResponses() {
     if (buffer != null) {
       buffer.release();
       buffer = null;
@@ -107,7 +107,7 @@ public final class ResponseOutput {
       buffer = null;
       queueWrite(collected);
     } else {
-      discard();
+      discardResponses();
     }
   }
 

@@ -52,7 +52,7 @@ public final class SocketServer implements AutoCloseable {
   /** The state of one event loop, which only that loop touches. */
   private static final class LoopState {
     final Set<Connection> connections = new LinkedHashSet<>();
-    final ReadBuffers readBuffers = ReadBuffers.allocate();
+    final ReadBuffers readBuffers = ReadBuffers.allocateBuffers();
     final ScheduledFuture<?> timeoutCheck;
 
     LoopState(EventLoop eventLoop) {
@@ -82,7 +82,7 @@ public final class SocketServer implements AutoCloseable {
   private final Channel serverChannel;
   private volatile @Nullable Channel bootstrapChannel;
 
-  /** Binds the port. Connections wait in the kernel's queue until {@link #start}. */
+  /** Binds the port. Connections wait in the kernel's queue until {@link #startAccepting}. */
   public SocketServer(
       Settings settings,
       EventLoopGroup eventLoops,
@@ -91,7 +91,7 @@ public final class SocketServer implements AutoCloseable {
       PrometheusRegistry metrics) {
     this.gate = gate;
     this.endpoints = endpoints;
-    resources = ListenerResources.create(settings, metrics);
+    resources = ListenerResources.createFromSettings(settings, metrics);
     maxConnectionCount = settings.get(ListenerSettings.MAX_CONNECTIONS);
     GaugeWithCallback.builder()
         .name("tidelog_kafka_connections")
@@ -123,7 +123,7 @@ public final class SocketServer implements AutoCloseable {
   /**
    * Accepts connections, on the bootstrap port too. Blocks, so it must not run on an event loop.
    */
-  public void start() {
+  public void startAccepting() {
     serverChannel.config().setAutoRead(true);
     if (bootstrapPort != 0) {
       bootstrapChannel =
@@ -138,7 +138,7 @@ public final class SocketServer implements AutoCloseable {
   /**
    * Takes the shared bootstrap port from the brokers that do not call this, until {@code release}
    * completes. The kernel would also give connections to a frozen broker's listener, but it prefers
-   * a listener that is bound to the interface. Blocks, like {@link #start}.
+   * a listener that is bound to the interface. Blocks, like {@link #startAccepting}.
    */
   public void claimBootstrapPort(CompletableFuture<Void> release) {
     if (bootstrapChannel != null) {
@@ -188,7 +188,7 @@ public final class SocketServer implements AutoCloseable {
                               connection -> {
                                 var _ = connection.getChannel().close();
                               });
-                      state.readBuffers.release();
+                      state.readBuffers.releaseBuffers();
                     })
                 .syncUninterruptibly());
     loopStates.clear();

@@ -26,13 +26,13 @@ final class WakeUpTimer {
 
   void scheduleAt(long timeNs) {
     if (timer == null || timeNs - expiryNs < 0) {
-      cancel();
+      cancelTimer();
       expiryNs = timeNs;
       timer = eventLoop.schedule(onExpiry, timeNs - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 
-  void cancel() {
+  void cancelTimer() {
     if (timer != null) {
       timer.cancel(false);
       timer = null;

@@ -60,7 +60,7 @@ public final class LeaderHints {
       return;
     }
     var endpoints = new WireWriter();
-    endpoints.wrap(Unpooled.buffer(), true);
+    endpoints.wrapBuffer(Unpooled.buffer(), true);
     ClusterNodes.writeNodes(endpoints, leaders, true);
     writer.writeTaggedFieldCount(1);
     writer.writeUnsignedVarint(0);

@@ -7,7 +7,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** What the Kafka listener keeps with a {@link LeaderPartition}. Guarded by the log's lock. */
 public final class ServedPartition {
-  /** Is told when the partition's offsets or status change. */
+  /** Is notified when the partition's offsets or status change. */
   public interface Subscriber {
     void onPartitionChanged();
   }

@@ -25,8 +25,8 @@ public final class TopicTable {
     slotsById = new WireTopic[slotCount];
     slotsByName = new WireTopic[slotCount];
     for (WireTopic topic : topics) {
-      insert(slotsById, hashId(topic.idHigh, topic.idLow), topic);
-      insert(
+      insertTopic(slotsById, hashId(topic.idHigh, topic.idLow), topic);
+      insertTopic(
           slotsByName,
           hashName(Unpooled.wrappedBuffer(topic.utf8Name), 0, topic.utf8Name.length),
           topic);
@@ -81,7 +81,7 @@ public final class TopicTable {
     }
   }
 
-  private void insert(@Nullable WireTopic[] slots, int hash, WireTopic topic) {
+  private void insertTopic(@Nullable WireTopic[] slots, int hash, WireTopic topic) {
     int slot = hash;
     while (slots[slot & mask] != null) {
       slot++;

@@ -49,7 +49,7 @@ public final class WireTopic {
     return new String(utf8Name, StandardCharsets.UTF_8);
   }
 
-  public boolean exists() {
+  public boolean isKnown() {
     return topic != null;
   }
 

@@ -92,7 +92,7 @@ final class ProduceOperation implements PendingResponse {
   }
 
   @Override
-  public void resume() {
+  public void resumeRequest() {
     ByteBuf copy = requestCopy;
     if (copy == null) {
       return;
@@ -146,7 +146,7 @@ final class ProduceOperation implements PendingResponse {
         service.metrics.recordError(entry.error);
         // Only a closed connection makes a client that expects no response refresh its metadata.
         if (request.acks == 0) {
-          processor.connection.close("a Produce request with acks=0 got " + entry.error);
+          processor.connection.closeChannel("a Produce request with acks=0 got " + entry.error);
         }
       }
     }
@@ -158,7 +158,7 @@ final class ProduceOperation implements PendingResponse {
   }
 
   @Override
-  public void cancel() {
+  public void cancelRequest() {
     releaseCopy();
     synchronized (service.log.getLock()) {
       service.directory.removeChangeWaiter(processor.wakeUpTask);

@@ -15,9 +15,7 @@ public final class ClusterNodes {
    */
   public static List<Broker> listBrokers(ClusterView view) {
     return view.brokers().values().stream()
-        .filter(
-            broker ->
-                broker.phase() == Broker.Phase.ACTIVE || broker.phase() == Broker.Phase.DRAINING)
+        .filter(Broker::isRunning)
         .sorted(Comparator.comparingInt(Broker::brokerId))
         .toList();
   }

@@ -10,7 +10,7 @@ public final class Messages {
   private Messages() {}
 
   /** Returns a heap buffer that holds exactly the encoded message. */
-  public static ByteBuf encode(Message message, short version) {
+  public static ByteBuf encodeMessage(Message message, short version) {
     return Unpooled.wrappedBuffer(MessageUtil.toByteBufferAccessor(message, version).buffer());
   }
 }

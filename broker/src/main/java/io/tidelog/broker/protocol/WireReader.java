@@ -18,7 +18,7 @@ public final class WireReader {
   private boolean flexible;
 
   /** Starts at {@code startIndex}, with the encoding of non-flexible versions. */
-  public void wrap(ByteBuf buffer, int startIndex, int sizeBytes) {
+  public void wrapBuffer(ByteBuf buffer, int startIndex, int sizeBytes) {
     this.buffer = buffer;
     this.startIndex = startIndex;
     index = startIndex;

@@ -10,7 +10,7 @@ public final class WireWriter {
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private boolean flexible;
 
-  public void wrap(ByteBuf buffer, boolean flexible) {
+  public void wrapBuffer(ByteBuf buffer, boolean flexible) {
     this.buffer = buffer;
     this.flexible = flexible;
   }

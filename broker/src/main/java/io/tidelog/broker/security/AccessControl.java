@@ -40,6 +40,8 @@ public final class AccessControl {
   private final Optional<Plugin<Authorizer>> plugin;
   private final AuthHelper helper;
   private final EntryCache<AccessControlEntryRecord, Long> generation;
+
+  /** Confined to {@link #loadAcls}, whose calls the cache serializes. */
   private long loadCount;
 
   AccessControl(Settings settings, Supplier<ClusterView> view) {

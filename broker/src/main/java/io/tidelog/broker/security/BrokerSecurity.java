@@ -81,23 +81,25 @@ public final class BrokerSecurity implements AutoCloseable {
       ApiRegistry registry, Supplier<ClusterView> view, ControllerAccess controller) {
     var store = new EntryStore(view, controller);
     var acls = new AclHandlers(access, store);
-    registry.register(ApiKeys.DESCRIBE_ACLS, 1, 3, acls::describeAcls);
-    registry.register(ApiKeys.CREATE_ACLS, 1, 3, acls::createAcls);
-    registry.register(ApiKeys.DELETE_ACLS, 1, 3, acls::deleteAcls);
-    var users = new CredentialHandlers(credentials, store);
-    registry.register(ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS, 0, 0, users::describeCredentials);
-    registry.register(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, 0, 0, users::alterCredentials);
-    var rates = new QuotaHandlers(quotas, store);
-    registry.register(ApiKeys.DESCRIBE_CLIENT_QUOTAS, 0, 1, rates::describeQuotas);
-    registry.register(ApiKeys.ALTER_CLIENT_QUOTAS, 0, 1, rates::alterQuotas);
+    registry.registerHandler(ApiKeys.DESCRIBE_ACLS, 1, 3, acls::describeAcls);
+    registry.registerHandler(ApiKeys.CREATE_ACLS, 1, 3, acls::createAcls);
+    registry.registerHandler(ApiKeys.DELETE_ACLS, 1, 3, acls::deleteAcls);
+    var credentialHandlers = new CredentialHandlers(credentials, store);
+    registry.registerHandler(
+        ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS, 0, 0, credentialHandlers::describeCredentials);
+    registry.registerHandler(
+        ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, 0, 0, credentialHandlers::alterCredentials);
+    var quotaHandlers = new QuotaHandlers(quotas, store);
+    registry.registerHandler(ApiKeys.DESCRIBE_CLIENT_QUOTAS, 0, 1, quotaHandlers::describeQuotas);
+    registry.registerHandler(ApiKeys.ALTER_CLIENT_QUOTAS, 0, 1, quotaHandlers::alterQuotas);
     // These arrive here only after SaslExchange has left the pipeline, or if SASL is off.
     ApiHandler refuseSasl =
         _ ->
             CompletableFuture.failedFuture(
                 new IllegalSaslStateException(
                     "SASL is off, or this connection has already authenticated"));
-    registry.register(ApiKeys.SASL_HANDSHAKE, 0, 1, refuseSasl);
-    registry.register(ApiKeys.SASL_AUTHENTICATE, 0, 2, refuseSasl);
+    registry.registerHandler(ApiKeys.SASL_HANDSHAKE, 0, 1, refuseSasl);
+    registry.registerHandler(ApiKeys.SASL_AUTHENTICATE, 0, 2, refuseSasl);
   }
 
   @Override

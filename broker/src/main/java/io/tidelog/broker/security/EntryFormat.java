@@ -52,7 +52,7 @@ record EntryFormat<R extends Message>(
   }
 
   private byte[] encodeRecord(R record) {
-    return ByteBufUtil.getBytes(Messages.encode(record, RECORD_VERSION));
+    return ByteBufUtil.getBytes(Messages.encodeMessage(record, RECORD_VERSION));
   }
 
   private R decodeRecord(byte[] bytes) {

@@ -19,7 +19,7 @@ record EntryStore(Supplier<ClusterView> view, ControllerAccess controller) {
   <R extends Message> CompletableFuture<List<R>> readCurrentRecords(EntryFormat<R> format) {
     ClusterView known = view.get();
     return controller
-        .query(new ClusterQuery.GetUpdate(known.version()), ControllerAccess.DEFAULT_TIMEOUT_MS)
+        .runQuery(new ClusterQuery.GetUpdate(known.version()), ControllerAccess.DEFAULT_TIMEOUT_MS)
         .thenApply(
             update -> format.readRecords(requireNonNullElse(update.entries(), known.entries())));
   }

@@ -54,6 +54,8 @@ final class Quotas implements AutoCloseable {
   private final Counter throttleSeconds;
   private final Map<QuotaType, ClientQuotaManager> managers = new ConcurrentHashMap<>();
   private final List<Metrics> sensorRegistries = new CopyOnWriteArrayList<>();
+
+  /** Confined to {@link #applyRecords}, whose calls the cache serializes. */
   private Set<ClientQuotaRecord> appliedRecords = Set.of();
 
   Quotas(Supplier<ClusterView> view, PrometheusRegistry metrics) {

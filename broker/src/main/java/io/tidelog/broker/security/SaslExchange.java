@@ -139,7 +139,7 @@ final class SaslExchange extends ByteToMessageDecoder {
 
   private CompletableFuture<ByteBuf> handleRequest(KafkaRequest request, ClientState client) {
     if (request.body() instanceof ApiVersionsRequest && server == null) {
-      return shared.apiVersions().handle(request, client);
+      return shared.apiVersions().handleRequest(request, client);
     }
     ApiMessage response =
         switch (request.body()) {
@@ -149,7 +149,8 @@ final class SaslExchange extends ByteToMessageDecoder {
                   .setAuthBytes(evaluateToken(token.data().authBytes()));
           default -> throw new MalformedRequestException("The request needs authentication");
         };
-    return CompletableFuture.completedFuture(Messages.encode(response, request.getVersion()));
+    return CompletableFuture.completedFuture(
+        Messages.encodeMessage(response, request.getVersion()));
   }
 
   private SaslHandshakeResponseData selectMechanism(SaslHandshakeRequest request) {

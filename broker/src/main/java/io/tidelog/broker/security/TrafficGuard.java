@@ -57,7 +57,7 @@ public final class TrafficGuard {
     if (context == null) {
       // The first client id stands for the connection, so that changing it evades no quota.
       var header = new WireReader();
-      header.wrap(
+      header.wrapBuffer(
           reader.getBuffer(),
           reader.getStartIndex() + CLIENT_ID_POSITION,
           reader.getSizeBytes() - CLIENT_ID_POSITION);
@@ -88,7 +88,7 @@ public final class TrafficGuard {
     if (!aclsEnabled) {
       return true;
     }
-    if (!topic.exists()) {
+    if (!topic.isKnown()) {
       return topic.getName().isEmpty() || authorizeTopic(topic);
     }
     int decision = decisionsByTopicNumber.get(topic.getTopicNumber());

@@ -30,7 +30,7 @@ final class MarkerWriter {
     return Futures.mapConcurrently(
             request.partitionIds(),
             id ->
-                writeOnce(id, request.marker())
+                writeMarkerOnce(id, request.marker())
                     .handle(
                         (_, failure) -> failure == null ? Optional.<Long>empty() : Optional.of(id)))
         .thenApply(
@@ -58,17 +58,12 @@ final class MarkerWriter {
         });
   }
 
-  private CompletableFuture<Void> writeOnce(long partitionId, Marker marker) {
+  private CompletableFuture<Void> writeMarkerOnce(long partitionId, Marker marker) {
     return logAccess.callWhenActive(
         partitionId,
         partition -> {
           CompletableFuture<Void> write =
-              isOffsetsPartition(partitionId)
-                  ? offsetsWriter.writeMarker(partitionId, marker, true)
-                  : Marker.isStored(partition, marker.producerId(), marker.sequence())
-                      ? CompletableFuture.failedFuture(
-                          Errors.TRANSACTION_COORDINATOR_FENCED.exception())
-                      : Futures.captureApiException(() -> appendMarker(partition, marker));
+              Futures.captureApiException(() -> appendUnlessStored(partition, marker));
           // Either error means that the partition has this marker or a later one, perhaps
           // unconfirmed.
           return write.exceptionallyCompose(
@@ -81,8 +76,19 @@ final class MarkerWriter {
         });
   }
 
+  private CompletableFuture<Void> appendUnlessStored(LeaderPartition partition, Marker marker) {
+    if (isOffsetsPartition(partition.getPartitionId())) {
+      return offsetsWriter.writeMarker(partition.getPartitionId(), marker, true);
+    }
+    if (Marker.isStored(partition, marker.producerId(), marker.sequence())) {
+      throw Errors.TRANSACTION_COORDINATOR_FENCED.exception();
+    }
+    return appendMarker(partition, marker);
+  }
+
   private CompletableFuture<Void> appendMarker(LeaderPartition partition, Marker marker) {
-    AppendResult result = logAccess.append(partition, marker.buildBatch(wallClockMs.getAsLong()));
+    AppendResult result =
+        logAccess.appendBatch(partition, marker.buildBatch(wallClockMs.getAsLong()));
     Marker.throwIfRefused(result);
     return logAccess.confirmTicket(result.getTicket(), marker).thenAccept(_ -> {});
   }

@@ -24,7 +24,9 @@ import org.apache.kafka.common.protocol.Errors;
  * stays open on a partition that the coordinator does not know. Thread-safe.
  */
 final class PartitionVerifier implements TransactionVerifier, OffsetCommitVerifier {
+  private static final int FIRST_ABORTABLE_PRODUCE_VERSION = 11;
   private static final int FIRST_ADDING_PRODUCE_VERSION = 12;
+  private static final int FIRST_ABORTABLE_OFFSET_COMMIT_VERSION = 4;
   private static final int FIRST_ADDING_OFFSET_COMMIT_VERSION = 5;
 
   private final Supplier<ClusterView> views;
@@ -63,7 +65,7 @@ final class PartitionVerifier implements TransactionVerifier, OffsetCommitVerifi
             List.copyOf(partitionsById.keySet()),
             produceVersion >= FIRST_ADDING_PRODUCE_VERSION);
     return callCoordinator(
-            request, produceVersion >= FIRST_ADDING_PRODUCE_VERSION - 1, Errors.NOT_ENOUGH_REPLICAS)
+            request, produceVersion >= FIRST_ABORTABLE_PRODUCE_VERSION, Errors.NOT_ENOUGH_REPLICAS)
         .thenApply(
             errorsById -> {
               errorsById.forEach(
@@ -89,7 +91,7 @@ final class PartitionVerifier implements TransactionVerifier, OffsetCommitVerifi
     Errors retriable =
         requestVersion < 2 ? Errors.COORDINATOR_NOT_AVAILABLE : Errors.COORDINATOR_LOAD_IN_PROGRESS;
     return callCoordinator(
-            request, requestVersion >= FIRST_ADDING_OFFSET_COMMIT_VERSION - 1, retriable)
+            request, requestVersion >= FIRST_ABORTABLE_OFFSET_COMMIT_VERSION, retriable)
         .thenApply(errors -> errors.getOrDefault(partitionId, Errors.NONE));
   }
 

@@ -53,7 +53,7 @@ final class ProducerIdPool {
       var pending = new CompletableFuture<Void>();
       refill = pending;
       scheduler.onCompletion(
-          controller.submit(new BrokerCommand.AllocateProducerIds(BLOCK_SIZE), TIMEOUT_MS),
+          controller.submitCommand(new BrokerCommand.AllocateProducerIds(BLOCK_SIZE), TIMEOUT_MS),
           result -> {
             refill = null;
             spareBlockStarts.add(result.value());

@@ -65,18 +65,18 @@ public final class TransactionApis {
     registry.setTransactionVerifier(verifier);
 
     var producers = new ProducerHandlers(coordinator, logAccess, topicCreator);
-    registry.register(ApiKeys.INIT_PRODUCER_ID, 0, 5, producers::initProducerId);
+    registry.registerHandler(ApiKeys.INIT_PRODUCER_ID, 0, 5, producers::initProducerId);
     // Later versions of AddPartitionsToTxn are for Kafka's own brokers.
-    registry.register(ApiKeys.ADD_PARTITIONS_TO_TXN, 0, 3, producers::addPartitions);
-    registry.register(ApiKeys.ADD_OFFSETS_TO_TXN, 0, 4, producers::addOffsets);
-    registry.register(ApiKeys.END_TXN, 0, 5, producers::endTransaction);
+    registry.registerHandler(ApiKeys.ADD_PARTITIONS_TO_TXN, 0, 3, producers::addPartitions);
+    registry.registerHandler(ApiKeys.ADD_OFFSETS_TO_TXN, 0, 4, producers::addOffsets);
+    registry.registerHandler(ApiKeys.END_TXN, 0, 5, producers::endTransaction);
 
     var admin =
         new TransactionAdminHandlers(
             coordinator, markerWriter, logAccess, scheduler::getWallTimeMs, executor);
-    registry.register(ApiKeys.LIST_TRANSACTIONS, 0, 2, admin::listTransactions);
-    registry.register(ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, admin::describeTransactions);
-    registry.register(ApiKeys.DESCRIBE_PRODUCERS, 0, 0, admin::describeProducers);
-    registry.register(ApiKeys.WRITE_TXN_MARKERS, 1, 2, admin::writeMarkers);
+    registry.registerHandler(ApiKeys.LIST_TRANSACTIONS, 0, 2, admin::listTransactions);
+    registry.registerHandler(ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, admin::describeTransactions);
+    registry.registerHandler(ApiKeys.DESCRIBE_PRODUCERS, 0, 0, admin::describeProducers);
+    registry.registerHandler(ApiKeys.WRITE_TXN_MARKERS, 1, 2, admin::writeMarkers);
   }
 }

@@ -86,7 +86,7 @@ final class TransactionCoordinator {
       return CompletableFuture.failedFuture(Errors.INVALID_TRANSACTION_TIMEOUT.exception());
     }
     return applyTransition(
-            transactionalId, current -> rules.initialize(current, expected, timeoutMs))
+            transactionalId, current -> rules.initializeProducer(current, expected, timeoutMs))
         .thenCompose(
             record ->
                 record.state().isPrepared()
@@ -113,7 +113,7 @@ final class TransactionCoordinator {
         .thenApply(TransactionRecord::producer);
   }
 
-  /** Answers the owner of partitions to which a producer wants to append. Never fails. */
+  /** Answers the owner of partitions before a producer appends to them. Never fails. */
   CompletableFuture<VerifyResponse> verifyPartitions(VerifyRequest request) {
     BooleanSupplier allKnown =
         () ->

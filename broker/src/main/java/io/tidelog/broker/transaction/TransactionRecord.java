@@ -61,7 +61,7 @@ record TransactionRecord(
     }
   }
 
-  static TransactionRecord decode(byte[] value) {
+  static TransactionRecord decodeValue(byte[] value) {
     checkState(
         value[0] == FORMAT_VERSION,
         "Transaction record version=%d, expected %d",
@@ -70,7 +70,7 @@ record TransactionRecord(
     return CODEC.decode(Arrays.copyOfRange(value, 1, value.length));
   }
 
-  byte[] encode() {
+  byte[] encodeValue() {
     byte[] body = CODEC.encode(this);
     return ByteBuffer.allocate(1 + body.length).put(FORMAT_VERSION).put(body).array();
   }
@@ -80,7 +80,7 @@ record TransactionRecord(
   }
 
   /** Returns the record that follows a prepared one once its markers are durable. */
-  TransactionRecord complete(long nowMs) {
+  TransactionRecord completeTransaction(long nowMs) {
     State completed = state == State.PREPARE_COMMIT ? State.COMPLETE_COMMIT : State.COMPLETE_ABORT;
     return new TransactionRecord(
         completed, producer, previousProducer, List.of(), marker, timeoutMs, startTimeMs, nowMs);

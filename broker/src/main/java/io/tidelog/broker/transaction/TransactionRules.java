@@ -40,7 +40,7 @@ final class TransactionRules {
    *
    * @param expected the identity that the client has, or NONE for a new instance that fences others
    */
-  TransactionRecord initialize(
+  TransactionRecord initializeProducer(
       @Nullable TransactionRecord current, ProducerIdentity expected, int timeoutMs) {
     if (current == null) {
       return buildEmpty(
@@ -85,7 +85,7 @@ final class TransactionRules {
       @Nullable TransactionRecord record, ProducerIdentity producer, boolean commit) {
     TransactionRecord current = verifyProducer(record, producer);
     return current.state() == State.ONGOING
-        ? prepare(current, commit, producer, producer, ProducerIdentity.NONE)
+        ? prepareOutcome(current, commit, producer, producer, ProducerIdentity.NONE)
         : verifyOutcome(current, commit);
   }
 
@@ -134,7 +134,7 @@ final class TransactionRules {
 
   private TransactionRecord prepareWithNewEpoch(
       TransactionRecord current, boolean commit, ProducerIdentity previous) {
-    return prepare(
+    return prepareOutcome(
         current,
         commit,
         current.producer().incrementEpoch(),
@@ -142,7 +142,7 @@ final class TransactionRules {
         previous);
   }
 
-  private TransactionRecord prepare(
+  private TransactionRecord prepareOutcome(
       TransactionRecord current,
       boolean commit,
       ProducerIdentity markerIdentity,

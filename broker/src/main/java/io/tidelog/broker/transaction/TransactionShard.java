@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * a former owner can neither mislead a client nor end a transaction differently from its successor.
  */
 final class TransactionShard implements ShardTable.Shard {
-  private static final Logger LOG = LoggerFactory.getLogger(TransactionShard.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionShard.class);
   private static final long RETRY_DELAY_MS = 20;
   private static final long MAX_EXPIRY_INTERVAL_MS = 600_000;
 
@@ -43,7 +43,7 @@ final class TransactionShard implements ShardTable.Shard {
   /** One of the {@link TransactionRules}, applied to a request. */
   @FunctionalInterface
   interface Transition {
-    TransactionRecord apply(@Nullable TransactionRecord current);
+    TransactionRecord applyToRecord(@Nullable TransactionRecord current);
   }
 
   private final LeaderPartition partition;
@@ -96,11 +96,11 @@ final class TransactionShard implements ShardTable.Shard {
     }
     TransactionRecord next;
     try {
-      next = transition.apply(current);
+      next = transition.applyToRecord(current);
     } catch (ApiException refusal) {
       if (refusal instanceof InvalidTxnStateException) {
         // The response has no message, and the error is fatal for the producer.
-        LOG.info("Refused to end transactionalId={} in its state: {}", transactionalId, current);
+        LOGGER.info("Refused to end transactionalId={} in its state: {}", transactionalId, current);
       }
       return logAccess
           .confirmAnswer(partition, refusal)
@@ -169,7 +169,7 @@ final class TransactionShard implements ShardTable.Shard {
         && !table.expireRecords(Long.MIN_VALUE, context.maxStateBytes())
         && table.findRecord(transactionalId) == null) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
-          "Open transactions fill transaction.state.max.bytes");
+          "Open transactions fill transaction.state.max.bytes=" + context.maxStateBytes());
     }
     CompletableFuture<TransactionRecord> durability =
         logAccess.confirmTicket(table.storeRecord(transactionalId, record), record);
@@ -227,7 +227,7 @@ final class TransactionShard implements ShardTable.Shard {
     try {
       // Nothing waits for this record: a later one confirms it, and without it markers are
       // repeated.
-      storeRecord(transactionalId, prepared.complete(scheduler.getWallTimeMs()));
+      storeRecord(transactionalId, prepared.completeTransaction(scheduler.getWallTimeMs()));
     } catch (ApiException e) {
       scheduler.scheduleMs(RETRY_DELAY_MS, () -> completeTransaction(transactionalId, prepared));
       return;
@@ -250,7 +250,7 @@ final class TransactionShard implements ShardTable.Shard {
     }
     try {
       storeRecord(transactionalId, context.rules().abortAfterTimeout(current));
-      LOG.info(
+      LOGGER.info(
           "Aborting transactionalId={} after timeoutMs={}", transactionalId, current.timeoutMs());
     } catch (ApiException e) {
       // The partition is paused or the WAL is full, so the retry applies.

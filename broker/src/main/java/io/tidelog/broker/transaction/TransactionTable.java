@@ -42,7 +42,7 @@ final class TransactionTable {
     for (KeyedRecord record : partition.getKeyedRecords()) {
       applyRecord(
           new String(record.key(), StandardCharsets.UTF_8),
-          TransactionRecord.decode(requireNonNull(record.value())));
+          TransactionRecord.decodeValue(requireNonNull(record.value())));
     }
   }
 
@@ -58,9 +58,9 @@ final class TransactionTable {
     return sizeBytes;
   }
 
-  /** Stores a record and returns its ticket, or throws as {@link LogAccess#append} does. */
+  /** Stores a record and returns its ticket, or throws as {@link LogAccess#appendBatch} does. */
   long storeRecord(String transactionalId, TransactionRecord record) {
-    long ticket = appendBatch(List.of(buildRecord(transactionalId, record.encode())));
+    long ticket = appendBatch(List.of(buildRecord(transactionalId, record.encodeValue())));
     applyRecord(transactionalId, record);
     return ticket;
   }
@@ -68,7 +68,7 @@ final class TransactionTable {
   /**
    * Removes one batch of idle ids, oldest first: those last updated before {@code cutoffTimeMs},
    * and others while the table exceeds {@code maxSizeBytes}. Returns whether it removed any, or
-   * throws as {@link LogAccess#append} does.
+   * throws as {@link LogAccess#appendBatch} does.
    */
   @CanIgnoreReturnValue
   boolean expireRecords(long cutoffTimeMs, long maxSizeBytes) {
@@ -110,7 +110,7 @@ final class TransactionTable {
   @CanIgnoreReturnValue
   private long appendBatch(List<SimpleRecord> records) {
     AppendResult result =
-        logAccess.append(
+        logAccess.appendBatch(
             partition,
             MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new)));
     Marker.throwIfRefused(result);

@@ -9,8 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
-  private static final long MS = 1_000_000;
-  private static final long SECOND = 1000 * MS;
+  private static final long MILLISECOND_NS = 1_000_000;
+  private static final long SECOND_NS = 1000 * MILLISECOND_NS;
 
   private final Pacer pacer = new Pacer(new Settings(Map.of("network.pacing.max.ms", "8")), 0);
 
@@ -26,28 +26,32 @@ class PacerTest {
       int requestsPerSecond, int batchCount, int sizeBytes, int expectedCycleMs) {
     applyLoad(requestsPerSecond, batchCount, sizeBytes);
 
-    assertEquals(SECOND + expectedCycleMs * MS, pacer.getNextPollTimeNs(SECOND, SECOND));
+    assertEquals(
+        SECOND_NS + expectedCycleMs * MILLISECOND_NS,
+        pacer.getNextPollTimeNs(SECOND_NS, SECOND_NS));
   }
 
   @Test
   void releasesFetchesInTheMiddleOfEveryThirdCycle() {
     applyLoad(4000, 6, 6000);
 
-    assertEquals(1012 * MS, pacer.getNextFetchTimeNs(SECOND, SECOND));
-    assertEquals(1036 * MS, pacer.getNextFetchTimeNs(1012 * MS, 1013 * MS));
+    assertEquals(1012 * MILLISECOND_NS, pacer.getNextFetchTimeNs(SECOND_NS, SECOND_NS));
+    assertEquals(
+        1036 * MILLISECOND_NS,
+        pacer.getNextFetchTimeNs(1012 * MILLISECOND_NS, 1013 * MILLISECOND_NS));
   }
 
   @Test
   void delaysNothingOnceTheLoadHasStopped() {
     applyLoad(4000, 6, 6000);
 
-    assertEquals(2 * SECOND, pacer.getNextPollTimeNs(2 * SECOND, 2 * SECOND));
-    assertEquals(2 * SECOND, pacer.getNextFetchTimeNs(2 * SECOND, 2 * SECOND));
+    assertEquals(2 * SECOND_NS, pacer.getNextPollTimeNs(2 * SECOND_NS, 2 * SECOND_NS));
+    assertEquals(2 * SECOND_NS, pacer.getNextFetchTimeNs(2 * SECOND_NS, 2 * SECOND_NS));
   }
 
   private void applyLoad(int requestsPerSecond, int batchCount, int sizeBytes) {
     for (long index = 1; index <= requestsPerSecond; index++) {
-      pacer.recordRequest(batchCount, sizeBytes, index * SECOND / requestsPerSecond);
+      pacer.recordRequest(batchCount, sizeBytes, index * SECOND_NS / requestsPerSecond);
     }
   }
 }

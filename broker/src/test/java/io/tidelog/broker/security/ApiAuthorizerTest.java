@@ -172,6 +172,35 @@ class ApiAuthorizerTest {
     }
   }
 
+  @Test
+  void keepsCoordinatorErrorOnThePartitionsOfOffsetFetchVersion1() {
+    allowOperation(AclOperation.DESCRIBE, ResourceType.GROUP, GROUP_ID);
+    allowOperation(AclOperation.DESCRIBE, ResourceType.TOPIC, VISIBLE.name());
+    var request = new OffsetFetchRequestData().setGroupId(GROUP_ID);
+    for (Topic topic : List.of(VISIBLE, HIDDEN)) {
+      request
+          .topics()
+          .add(
+              new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                  .setName(topic.name())
+                  .setPartitionIndexes(List.of(0)));
+    }
+
+    OffsetFetchResponseData response =
+        sendRequest(
+            request,
+            1,
+            received ->
+                CompletableFuture.completedFuture(
+                    received.body().getErrorResponse(Errors.NOT_COORDINATOR.exception()).data()));
+
+    assertEquals(
+        List.of(Errors.NOT_COORDINATOR, Errors.TOPIC_AUTHORIZATION_FAILED),
+        response.topics().stream()
+            .map(topic -> Errors.forCode(topic.partitions().getFirst().errorCode()))
+            .toList());
+  }
+
   /** Deletes {@code topic} and 512 unknown ids. The handler returns no result. */
   private DeleteTopicsResponseData deleteWithUnknownIds(Topic topic) {
     return sendRequest(
@@ -264,7 +293,7 @@ class ApiAuthorizerTest {
     return (R)
         new ApiAuthorizer(createAccessControl(view), () -> view)
             .guardHandler(ApiKeys.forId(data.apiKey()), handler)
-            .handle(createRequest(data, version))
+            .handleRequest(createRequest(data, version))
             .join();
   }
 

@@ -19,7 +19,8 @@ class TransactionRulesTest {
   private final AtomicLong nextProducerId = new AtomicLong(FIRST.id());
   private final TransactionRules rules =
       new TransactionRules(nextProducerId::getAndIncrement, () -> 5000);
-  private final TransactionRecord empty = rules.initialize(null, ProducerIdentity.NONE, 1000);
+  private final TransactionRecord empty =
+      rules.initializeProducer(null, ProducerIdentity.NONE, 1000);
   private final TransactionRecord ongoing = rules.addPartitions(empty, FIRST, List.of(9L, 3L));
 
   @Test
@@ -34,7 +35,8 @@ class TransactionRulesTest {
 
   @Test
   void givesEachTransactionItsOwnEpochAndAnswersRetries() {
-    TransactionRecord committed = rules.endWithNewEpoch(ongoing, FIRST, true).complete(0);
+    TransactionRecord committed =
+        rules.endWithNewEpoch(ongoing, FIRST, true).completeTransaction(0);
 
     assertEquals(new Marker(100, (short) 1, 0, true), committed.marker());
     assertEquals(SECOND, committed.producer());
@@ -48,15 +50,17 @@ class TransactionRulesTest {
   void refusesDelayedEndOfPreviousTransaction() {
     TransactionRecord next =
         rules.addPartitions(
-            rules.endWithNewEpoch(ongoing, FIRST, true).complete(0), SECOND, List.of(3L));
+            rules.endWithNewEpoch(ongoing, FIRST, true).completeTransaction(0),
+            SECOND,
+            List.of(3L));
 
     assertError(Errors.PRODUCER_FENCED, () -> rules.endWithNewEpoch(next, FIRST, true));
-    assertError(Errors.PRODUCER_FENCED, () -> rules.initialize(next, FIRST, 1000));
+    assertError(Errors.PRODUCER_FENCED, () -> rules.initializeProducer(next, FIRST, 1000));
   }
 
   @Test
   void numbersMarkersOfTheOlderProtocol() {
-    TransactionRecord first = rules.endWithSameEpoch(ongoing, FIRST, true).complete(0);
+    TransactionRecord first = rules.endWithSameEpoch(ongoing, FIRST, true).completeTransaction(0);
     TransactionRecord second =
         rules.endWithSameEpoch(rules.addPartitions(first, FIRST, List.of(3L)), FIRST, false);
 
@@ -68,8 +72,10 @@ class TransactionRulesTest {
   @Test
   void keepsMarkerSequenceAcrossInitialization() {
     TransactionRecord restarted =
-        rules.initialize(
-            rules.endWithSameEpoch(ongoing, FIRST, true).complete(0), ProducerIdentity.NONE, 1000);
+        rules.initializeProducer(
+            rules.endWithSameEpoch(ongoing, FIRST, true).completeTransaction(0),
+            ProducerIdentity.NONE,
+            1000);
 
     assertEquals(
         1,
@@ -81,18 +87,19 @@ class TransactionRulesTest {
 
   @Test
   void neverLetsFencedInstanceRecover() {
-    TransactionRecord aborted = rules.initialize(ongoing, ProducerIdentity.NONE, 1000).complete(0);
+    TransactionRecord aborted =
+        rules.initializeProducer(ongoing, ProducerIdentity.NONE, 1000).completeTransaction(0);
 
     assertEquals(new Marker(100, (short) 1, 0, false), aborted.marker());
-    assertError(Errors.PRODUCER_FENCED, () -> rules.initialize(aborted, FIRST, 1000));
+    assertError(Errors.PRODUCER_FENCED, () -> rules.initializeProducer(aborted, FIRST, 1000));
     assertError(Errors.PRODUCER_FENCED, () -> rules.endWithNewEpoch(aborted, FIRST, false));
   }
 
   @Test
   void letsProducerRecoverFromTimeoutButNotCommit() {
-    TransactionRecord aborted = rules.abortAfterTimeout(ongoing).complete(0);
+    TransactionRecord aborted = rules.abortAfterTimeout(ongoing).completeTransaction(0);
 
-    assertEquals(SECOND, rules.initialize(aborted, FIRST, 1000).producer());
+    assertEquals(SECOND, rules.initializeProducer(aborted, FIRST, 1000).producer());
     assertEquals(aborted, rules.endWithNewEpoch(aborted, FIRST, false));
     assertError(Errors.INVALID_TXN_STATE, () -> rules.endWithNewEpoch(aborted, FIRST, true));
     assertError(Errors.PRODUCER_FENCED, () -> rules.endWithSameEpoch(aborted, FIRST, true));
@@ -107,7 +114,7 @@ class TransactionRulesTest {
       record =
           rules
               .endWithNewEpoch(rules.addPartitions(record, last, List.of(3L)), last, true)
-              .complete(0);
+              .completeTransaction(0);
     }
 
     assertEquals(new Marker(100, Short.MAX_VALUE, Short.MAX_VALUE - 1, true), record.marker());
@@ -121,11 +128,11 @@ class TransactionRulesTest {
   @Test
   void decodesItsOwnVersionOnly() {
     TransactionRecord prepared = rules.endWithNewEpoch(ongoing, FIRST, true);
-    byte[] encoded = prepared.encode();
+    byte[] encoded = prepared.encodeValue();
 
-    assertEquals(prepared, TransactionRecord.decode(encoded));
+    assertEquals(prepared, TransactionRecord.decodeValue(encoded));
     encoded[0]++;
-    assertThrows(IllegalStateException.class, () -> TransactionRecord.decode(encoded));
+    assertThrows(IllegalStateException.class, () -> TransactionRecord.decodeValue(encoded));
   }
 
   private static void assertError(Errors expected, Executable operation) {

@@ -26,7 +26,8 @@ class TransactionShardTest {
   private final Scheduler scheduler = new OffsetClockScheduler();
   private final TransactionRules rules =
       new TransactionRules(PRODUCER::id, scheduler::getWallTimeMs);
-  private final TransactionRecord empty = rules.initialize(null, ProducerIdentity.NONE, TIMEOUT_MS);
+  private final TransactionRecord empty =
+      rules.initializeProducer(null, ProducerIdentity.NONE, TIMEOUT_MS);
   private long wallClockOffsetMs;
   private FakeLog log;
   private TransactionShard shard;
@@ -86,7 +87,7 @@ class TransactionShardTest {
         new FakeLog(
             List.of(
                 new KeyedRecord(
-                    0, -1, (short) -1, TRANSACTIONAL_ID.getBytes(UTF_8), record.encode())));
+                    0, -1, (short) -1, TRANSACTIONAL_ID.getBytes(UTF_8), record.encodeValue())));
     shard =
         new TransactionShard(
             log.findPartition(0),

@@ -35,7 +35,7 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
   }
 
   CompletableFuture<? extends ApiMessage> callHandler() {
-    return handler.handle(request);
+    return handler.handleRequest(request);
   }
 
   /** Calls the handler, and lets {@code edit} change a copy of its response. */
@@ -159,7 +159,7 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
     return Futures.captureApiException(
             () ->
                 handler
-                    .handle(new KafkaRequest(request.context(), body))
+                    .handleRequest(new KafkaRequest(request.context(), body))
                     .thenApply(ApiMessage.class::cast))
         .exceptionally(
             failure -> body.getErrorResponse(0, Errors.maybeUnwrapException(failure)).data());

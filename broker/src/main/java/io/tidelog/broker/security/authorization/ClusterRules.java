@@ -38,13 +38,10 @@ final class ClusterRules {
         rules,
         AclOperation.ALTER,
         ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
-        ApiKeys.ALTER_REPLICA_LOG_DIRS,
         ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
         ApiKeys.CREATE_ACLS,
         ApiKeys.DELETE_ACLS,
-        ApiKeys.ELECT_LEADERS,
-        ApiKeys.UNREGISTER_BROKER,
-        ApiKeys.UPDATE_FEATURES);
+        ApiKeys.ELECT_LEADERS);
     requireOperation(
         rules,
         AclOperation.DESCRIBE_CONFIGS,

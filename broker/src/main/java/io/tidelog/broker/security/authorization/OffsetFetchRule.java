@@ -6,10 +6,13 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.resource.ResourceType;
 
 /**
@@ -17,7 +20,6 @@ import org.apache.kafka.common.resource.ResourceType;
  * names it, and is otherwise left out.
  */
 final class OffsetFetchRule {
-  private static final short REFUSAL = Errors.TOPIC_AUTHORIZATION_FAILED.code();
 
   private OffsetFetchRule() {}
 
@@ -30,27 +32,29 @@ final class OffsetFetchRule {
         : fetchGroups(call);
   }
 
+  /**
+   * Converts the response to the layout with groups and back, so that one function restricts both.
+   */
   private static CompletableFuture<OffsetFetchResponseData> fetchOneGroup(Call call) {
-    OffsetFetchRequestData data = call.getData(OffsetFetchRequestData.class);
-    return call.requireAccess(AclOperation.DESCRIBE, ResourceType.GROUP, data.groupId())
-        .editResponse(
-            OffsetFetchResponseData.class,
+    OffsetFetchRequestGroup requested =
+        call.request().getBody(OffsetFetchRequest.class).groups().getFirst();
+    short version = call.request().getVersion();
+    return call.requireAccess(AclOperation.DESCRIBE, ResourceType.GROUP, requested.groupId())
+        .callHandler()
+        .thenApplyAsync(
             response -> {
-              response
-                  .topics()
-                  .removeIf(
-                      topic ->
-                          data.topics() == null && isHidden(call, topic.name(), Uuid.ZERO_UUID));
-              response.topics().stream()
-                  .filter(topic -> isHidden(call, topic.name(), Uuid.ZERO_UUID))
-                  .flatMap(topic -> topic.partitions().stream())
-                  .forEach(
-                      partition ->
-                          partition
-                              .setCommittedOffset(-1)
-                              .setCommittedLeaderEpoch(-1)
-                              .setMetadata("")
-                              .setErrorCode(REFUSAL));
+              OffsetFetchResponseGroup group =
+                  new OffsetFetchResponse((OffsetFetchResponseData) response, version)
+                      .group(requested.groupId())
+                      .duplicate();
+              if (group.errorCode() != Errors.NONE.code()) {
+                // Version 1 reports the error on each partition, and the conversion omits those.
+                group =
+                    OffsetFetchResponse.groupError(
+                        requested, Errors.forCode(group.errorCode()), version);
+              }
+              restrictTopics(call, group, OffsetFetchRequest.requestAllOffsets(requested));
+              return new OffsetFetchResponse.Builder(group).build(version).data();
             });
   }
 
@@ -69,25 +73,27 @@ final class OffsetFetchRule {
             OffsetFetchResponseData::groups),
         OffsetFetchResponseData.class,
         response -> {
-          for (var group : response.groups()) {
-            group
-                .topics()
-                .removeIf(
-                    topic ->
-                        groupsWithAllTopics.contains(group.groupId())
-                            && isHidden(call, topic.name(), topic.topicId()));
-            group.topics().stream()
-                .filter(topic -> isHidden(call, topic.name(), topic.topicId()))
-                .flatMap(topic -> topic.partitions().stream())
-                .forEach(
-                    partition ->
-                        partition
-                            .setCommittedOffset(-1)
-                            .setCommittedLeaderEpoch(-1)
-                            .setMetadata("")
-                            .setErrorCode(REFUSAL));
+          for (OffsetFetchResponseGroup group : response.groups()) {
+            restrictTopics(call, group, groupsWithAllTopics.contains(group.groupId()));
           }
         });
+  }
+
+  private static void restrictTopics(Call call, OffsetFetchResponseGroup group, boolean allTopics) {
+    if (allTopics) {
+      group.topics().removeIf(topic -> isHidden(call, topic.name(), topic.topicId()));
+      return;
+    }
+    group.topics().stream()
+        .filter(topic -> isHidden(call, topic.name(), topic.topicId()))
+        .flatMap(topic -> topic.partitions().stream())
+        .forEach(
+            partition ->
+                partition
+                    .setCommittedOffset(-1)
+                    .setCommittedLeaderEpoch(-1)
+                    .setMetadata("")
+                    .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
   }
 
   /** The result for an unknown topic id has neither a name nor offsets. */

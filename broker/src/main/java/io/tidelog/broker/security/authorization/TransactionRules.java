@@ -89,9 +89,7 @@ final class TransactionRules {
     for (var topic : data.v3AndBelowTopics()) {
       Errors error = call.checkTopic(AclOperation.WRITE, topic.name());
       for (int index : topic.partitions()) {
-        boolean exists =
-            TopicLookup.findPartitionId(call.view(), topic.name(), index)
-                != TopicLookup.NO_PARTITION;
+        boolean exists = TopicLookup.hasPartition(call.view(), topic.name(), index);
         errors.put(
             new TopicPartition(topic.name(), index),
             error != Errors.NONE
