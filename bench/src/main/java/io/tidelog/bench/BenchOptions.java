@@ -244,6 +244,7 @@ public final class BenchOptions {
   public static BenchOptions parseArguments(String... arguments) {
     var options = new BenchOptions();
     new CommandLine(options)
+        .setCommandName("tidelog bench")
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setOverwrittenOptionsAllowed(true)
         .parseArgs(arguments);

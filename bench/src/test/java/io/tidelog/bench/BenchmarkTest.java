@@ -165,6 +165,13 @@ final class BenchmarkTest {
   }
 
   @Test
+  void lightClientsAcceptBootstrapWithListenerName() {
+    try (var server = new NullServer(0, 2, (_, _, _) -> {})) {
+      assertVerified(runBench("PLAINTEXT://" + server.getBootstrap(), "--client light"));
+    }
+  }
+
+  @Test
   void namesInvalidOption() {
     assertEquals(
         "Invalid --record-size 3: expected 24 to 16777216.",

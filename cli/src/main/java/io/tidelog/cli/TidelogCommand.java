@@ -27,6 +27,8 @@ import io.tidelog.cli.quorum.QuorumCommands;
 import io.tidelog.cli.scenario.ScenarioCommand;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -128,6 +130,7 @@ public final class TidelogCommand {
     return commandLine
         .addSubcommand(new HelpCommand())
         .registerConverter(Role.class, TidelogCommand::convertRole)
+        .registerConverter(Instant.class, TidelogCommand::convertInstant)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(HELP_WIDTH)
         .setParameterExceptionHandler((exception, _) -> reportInvalidArguments(exception))
@@ -140,6 +143,15 @@ public final class TidelogCommand {
       return Role.parse(text);
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static Instant convertInstant(String text) {
+    try {
+      return Instant.parse(text);
+    } catch (DateTimeParseException e) {
+      throw new TypeConversionException(
+          "expected a time such as 2030-01-31T12:00:00Z but was '" + text + "'");
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Protocol-level producers and consumers on a few event loops. Offsets are committed through the
@@ -52,7 +53,10 @@ public final class LightClientPool implements ClientPool {
     eventLoops = Transport.createGroup("bench-light", threadCount + 1);
     loops = Stream.generate(eventLoops::next).limit(threadCount).toList();
     List<Address> bootstrap =
-        Arrays.stream(cluster.getBootstrap().split(",", -1)).map(Address::parse).toList();
+        Arrays.stream(cluster.getBootstrap().split(",", -1))
+            .map(String::strip)
+            .map(url -> new Address(Utils.getHost(url), Utils.getPort(url)))
+            .toList();
     directory = new LeaderDirectory(eventLoops.next(), bootstrap, assignment.workload().layout());
     committers =
         Executors.newScheduledThreadPool(

@@ -52,7 +52,7 @@ public final class AbandonWalCommand implements Runnable {
 
   @Override
   public void run() {
-    Settings settings = target.loadSettings();
+    Settings settings = target.loadRunningClusterSettings();
     try (var admin = new ClusterAdmin(settings)) {
       List<WalStatus> candidates =
           admin.describeCluster().wals().stream()

@@ -94,9 +94,11 @@ public final class BenchCommand implements Callable<Integer> {
     }
     addProcesses(pidsByName, "server", "--server-pids", serverPids);
     addProcesses(pidsByName, "services", "--service-pids", servicePids);
-    if (jsonFile != null && !Files.isWritable(jsonFile.toAbsolutePath().resolveSibling("."))) {
+    if (jsonFile != null
+        && (Files.isDirectory(jsonFile)
+            || !Files.isWritable(jsonFile.toAbsolutePath().resolveSibling(".")))) {
       throw new ConfigurationException(
-          "Invalid --json " + jsonFile + ": its directory is missing or not writable.");
+          "Invalid --json " + jsonFile + ": expected a file in a writable directory.");
     }
     BenchResult result =
         Benchmark.runLoad(target, options, pidsByName, new ProgressPrinter(System.err, _ -> {}));

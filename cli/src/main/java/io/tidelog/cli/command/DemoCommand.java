@@ -8,10 +8,10 @@ import io.tidelog.cli.local.PortLayout;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.utils.Utils;
@@ -51,11 +51,14 @@ public final class DemoCommand implements Callable<Integer> {
   private volatile boolean hasFailed;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() {
     var settings = new HashMap<>(Map.of("wal.capacity.bytes", Integer.toString(256 << 20)));
     settings.putAll(ClusterDefinition.loadSettings(settingsOptions));
+    // The directory is created with the cluster, so an invalid option leaves none behind.
     Path directory =
-        keptDirectory == null ? Files.createTempDirectory("tidelog-demo-") : keptDirectory;
+        keptDirectory == null
+            ? Path.of(System.getProperty("java.io.tmpdir"), "tidelog-demo-" + UUID.randomUUID())
+            : keptDirectory;
     if (new ClusterDirectory(directory).hasCluster()) {
       throw new ConfigurationException(
           "--dir " + directory + " already holds a cluster. The demo creates its own.");

@@ -18,6 +18,11 @@ public final class DirectoryOption {
     return path != null;
   }
 
+  /** Returns the command line that runs {@code command} on the selected cluster. */
+  String formatCommand(String command) {
+    return "`tidelog " + command + (path == null ? "" : " --dir " + path) + "`";
+  }
+
   ClusterDirectory getDirectory() {
     return new ClusterDirectory(path == null ? Path.of(".tidelog") : path);
   }

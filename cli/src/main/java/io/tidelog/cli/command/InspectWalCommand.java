@@ -49,7 +49,7 @@ public final class InspectWalCommand implements Runnable {
 
   @Override
   public void run() {
-    Settings settings = target.loadSettings();
+    Settings settings = target.loadRunningClusterSettings();
     try (var admin = new ClusterAdmin(settings)) {
       ClusterView view = admin.fetchView();
       if (walEpoch == null) {

@@ -24,7 +24,7 @@ public final class MoveCommand implements Runnable {
 
   @Override
   public void run() {
-    try (var admin = new ClusterAdmin(target.loadSettings())) {
+    try (var admin = new ClusterAdmin(target.loadRunningClusterSettings())) {
       admin.movePartition(topicName, partitionIndex, brokerId, timeoutOption.getTimeout());
     }
     System.out.println("Broker " + brokerId + " owns " + topicName + "-" + partitionIndex + ".");

@@ -17,7 +17,7 @@ public final class ObjectFaultCommand implements Runnable {
   @Override
   public void run() {
     Map<ObjectFault, Double> probabilities = faultOptions.getProbabilities(ObjectFault.UNAVAILABLE);
-    try (var admin = new ObjectServiceAdmin(target.loadSettings())) {
+    try (var admin = new ObjectServiceAdmin(target.loadRunningClusterSettings())) {
       probabilities.forEach(admin::setFaultProbability);
     }
     FaultOptions.printProbabilities(probabilities);

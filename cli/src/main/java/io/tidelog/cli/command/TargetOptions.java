@@ -48,6 +48,15 @@ public final class TargetOptions {
     return new Settings(entries);
   }
 
+  /** Like {@link #loadSettings}, but throws if the selected cluster is local and stopped. */
+  public Settings loadRunningClusterSettings() {
+    LocalCluster cluster = findLocalCluster();
+    if (cluster != null) {
+      cluster.getDirectory().requireStarted();
+    }
+    return loadSettings();
+  }
+
   /** Throws if settings were given, which a user may expect a local cluster's nodes to get. */
   void requireNoSettings() {
     if (settingsOptions.isSpecified()) {

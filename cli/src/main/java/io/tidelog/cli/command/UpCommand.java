@@ -177,11 +177,11 @@ public final class UpCommand implements Runnable {
         cluster.getBootstrap(),
         cluster.getConsoleUrl(),
         cluster.getDirectory().path(),
-        detach ? "`tidelog down`" : "Ctrl-C");
+        detach ? directoryOption.formatCommand("down") : "Ctrl-C");
   }
 
   /** Reports the nodes that exit, until the cluster is stopped. */
-  private static void monitorNodes(LocalCluster cluster) {
+  private void monitorNodes(LocalCluster cluster) {
     Set<NodeId> runningIds = new HashSet<>();
     while (!cluster.getDirectory().isStopped()) {
       for (LocalNode node : cluster.getNodes()) {
@@ -190,8 +190,10 @@ public final class UpCommand implements Runnable {
           runningIds.add(id);
         } else if (runningIds.remove(id) && !cluster.getDirectory().isStopped()) {
           System.err.printf(
-              "%s has exited (log: %s). `tidelog restart %s %d` starts it again.%n",
-              id, node.getLogFile(), id.role(), id.id());
+              "%s has exited (log: %s). %s starts it again.%n",
+              id,
+              node.getLogFile(),
+              directoryOption.formatCommand("restart " + id.role() + " " + id.id()));
         }
       }
       Polling.sleep(MONITOR_INTERVAL);

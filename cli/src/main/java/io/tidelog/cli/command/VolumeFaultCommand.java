@@ -28,7 +28,7 @@ public final class VolumeFaultCommand implements Runnable {
   @Override
   public void run() {
     Map<VolumeFault, Double> probabilities = faultOptions.getProbabilities(VolumeFault.UNAVAILABLE);
-    try (var admin = new VolumeServiceAdmin(target.loadSettings())) {
+    try (var admin = new VolumeServiceAdmin(target.loadRunningClusterSettings())) {
       probabilities.forEach(
           (fault, probability) -> admin.setFaultProbability(fault, scope, probability));
     } catch (RpcException e) {

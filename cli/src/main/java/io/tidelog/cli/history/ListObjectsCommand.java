@@ -19,7 +19,7 @@ final class ListObjectsCommand implements Runnable {
 
   @Override
   public void run() {
-    Settings settings = target.loadSettings();
+    Settings settings = target.loadRunningClusterSettings();
     try (var admin = new ClusterAdmin(settings);
         var store = new S3ObjectStore(settings, "list", HistoryCommands.REQUEST_CONCURRENCY)) {
       String clusterId = admin.fetchView().clusterId();

@@ -35,7 +35,7 @@ final class VerifyIndexCommand implements Runnable {
 
   @Override
   public void run() {
-    Settings settings = target.loadSettings();
+    Settings settings = target.loadRunningClusterSettings();
     EventLoopGroup group = Transport.createGroup("verify", 1);
     try (var admin = new ClusterAdmin(settings);
         var store = new S3ObjectStore(settings, "verify", HistoryCommands.REQUEST_CONCURRENCY)) {

@@ -51,6 +51,7 @@ public record ClusterDefinition(
    */
   public static ClusterDefinition of(
       int basePort, int brokerCount, int controllerCount, Map<String, String> settings) {
+    PortLayout.validateBasePort(basePort);
     Map<String, String> secrets =
         Stream.of(
                 RpcSettings.CLUSTER_SECRET,

@@ -15,6 +15,10 @@ public record PortLayout(int basePort) {
   private static final int PORTS_PER_NODE = 4;
 
   public PortLayout {
+    validateBasePort(basePort);
+  }
+
+  static void validateBasePort(int basePort) {
     OptionChecks.checkRange("--port", basePort, 1, 65536 - PORT_COUNT);
   }
 

@@ -81,6 +81,15 @@ class NodeConfiguratorTest {
   }
 
   @Test
+  void rejectsAnInvalidBasePort() {
+    assertEquals(
+        "Invalid --port 70000: expected 1 to 64536.",
+        assertThrows(
+                ConfigurationException.class, () -> ClusterDefinition.of(70_000, 1, 1, Map.of()))
+            .getMessage());
+  }
+
+  @Test
   void rejectsAnInvalidAutoscaleRange() {
     for (String text : List.of("3", "0:3", "4:3", "1:999", "a:b")) {
       assertThrows(ConfigurationException.class, () -> AutoscaleRange.parse(text), text);

@@ -66,6 +66,7 @@ class LocalClusterTest {
     readStatus().get("nodes").forEach(node -> assertTrue(node.get("pid").isNull(), node::toString));
     runCommand(1, "status", "--check", "--dir", directory);
     runCommand(1, "scale", 3, "--dir", directory).assertErrorContains("is stopped");
+    runCommand(1, "move", "telemetry", 0, 0, "--dir", directory).assertErrorContains("is stopped");
     runCommand(2, "up", "--port", 1234, "--dir", directory).assertErrorContains("--port");
     runCommand(0, "up", "--detach", "--dir", directory);
     topic.verifyRecords();
