@@ -54,7 +54,8 @@ public final class MetadataHandler implements EncodingHandler {
   private final @Nullable Function<String, CompletableFuture<Errors>> topicCreator;
   private final AccessControl access;
   private final Executor handlerThread;
-  private final Map<Short, TopicMetadataCache> cachesByVersion = new HashMap<>();
+  private final Map<TopicMetadataCache.Format, TopicMetadataCache> cachesByFormat = new HashMap<>();
+  private final TakeoverWindow takeoverWindow = new TakeoverWindow();
 
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
@@ -78,13 +79,7 @@ public final class MetadataHandler implements EncodingHandler {
           "Metadata version " + body.version() + " needs topic names, and no topic ids");
     }
     Map<String, CompletableFuture<Errors>> creations = startCreations(request.context(), body);
-    Supplier<ByteBuf> encoder =
-        () ->
-            encodeResponse(
-                request.context(),
-                body,
-                creations,
-                body.version() >= FIRST_ERROR_VERSION && client.takeRebootstrapNotice());
+    Supplier<ByteBuf> encoder = () -> encodeResponse(request.context(), body, creations, client);
     return creations.isEmpty()
         ? CompletableFuture.completedFuture(encoder.get())
         : CompletableFuture.allOf(creations.values().toArray(CompletableFuture[]::new))
@@ -93,7 +88,7 @@ public final class MetadataHandler implements EncodingHandler {
 
   /** Releases the cached buffers. */
   public void releaseCaches() {
-    cachesByVersion.values().forEach(TopicMetadataCache::releaseAllTopics);
+    cachesByFormat.values().forEach(TopicMetadataCache::releaseAllTopics);
   }
 
   private Map<String, CompletableFuture<Errors>> startCreations(
@@ -131,10 +126,13 @@ public final class MetadataHandler implements EncodingHandler {
       RequestContext context,
       MetadataRequest body,
       Map<String, CompletableFuture<Errors>> creations,
-      boolean rebootstrap) {
+      ClientState client) {
     ClusterView view = viewSupplier.get();
     short version = body.version();
-    TopicMetadataCache cache = cachesByVersion.computeIfAbsent(version, TopicMetadataCache::new);
+    var format =
+        new TopicMetadataCache.Format(
+            version, client.isJavaClient() && takeoverWindow.isOpen(view, System.nanoTime()));
+    TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
     cache.setView(view);
     List<Broker> brokers = ClusterNodes.listBrokers(view);
     if (brokers.isEmpty()) {
@@ -154,7 +152,9 @@ public final class MetadataHandler implements EncodingHandler {
     if (version > 0) {
       prefix.writeInt(ClusterNodes.getControllerId(brokers));
     }
-    ByteBuf suffix = encodeSuffix(context, body, rebootstrap);
+    ByteBuf suffix =
+        encodeSuffix(
+            context, body, version >= FIRST_ERROR_VERSION && client.takeRebootstrapNotice());
     List<byte[]> topics;
     if (body.isAllTopics()) {
       List<Topic> visibleTopics =

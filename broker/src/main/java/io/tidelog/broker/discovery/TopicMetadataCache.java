@@ -24,25 +24,33 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoded topics of Metadata responses for one version. A topic is encoded again only after it
- * or one of its leaders has changed. Holds at most two copies of a full response. Confined to the
+ * The encoded topics of Metadata responses in one format. A topic is encoded again only after it or
+ * one of its leaders has changed. Holds at most two copies of a full response. Confined to the
  * handler thread.
  */
 @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
 final class TopicMetadataCache {
+  /**
+   * A Java client doubles its refresh interval, up to 1 s, with each response that raises no leader
+   * epoch, but not if a response lacks one. {@code omitsOfflineEpochs} therefore makes it find a
+   * new leader within 100 ms. See journal/takeover-time.md.
+   */
+  record Format(short version, boolean omitsOfflineEpochs) {}
+
   private record EncodedTopic(TopicView source, byte[] bytes) {}
 
-  private final short version;
+  private final Format format;
   private final Map<Integer, EncodedTopic> topicsByNumber = new HashMap<>();
   private ClusterView view = ClusterView.EMPTY;
   private Map<Long, Integer> leadersByWal = Map.of();
   private @Nullable ByteBuf allTopics;
 
-  TopicMetadataCache(short version) {
-    this.version = version;
+  TopicMetadataCache(Format format) {
+    this.format = format;
   }
 
   /** Drops what {@code newView} makes obsolete. */
@@ -115,7 +123,10 @@ final class TopicMetadataCache {
                       (replicas.isEmpty() ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
                   .setPartitionIndex(PartitionIds.getPartitionIndex(partition.partitionId()))
                   .setLeaderId(leaderId)
-                  .setLeaderEpoch(partition.leaderEpoch())
+                  .setLeaderEpoch(
+                      replicas.isEmpty() && format.omitsOfflineEpochs()
+                          ? RecordBatch.NO_PARTITION_LEADER_EPOCH
+                          : partition.leaderEpoch())
                   .setReplicaNodes(replicas)
                   .setIsrNodes(replicas));
     }
@@ -123,7 +134,7 @@ final class TopicMetadataCache {
   }
 
   private byte[] encodeMessage(MetadataResponseTopic message) {
-    return ByteBufUtil.getBytes(Messages.encodeMessage(message, version));
+    return ByteBufUtil.getBytes(Messages.encodeMessage(message, format.version()));
   }
 
   /** Returns the WALs that a listed broker can write or is handing off. */

@@ -55,6 +55,10 @@ public final class ClientState {
     this.information = information;
   }
 
+  public boolean isJavaClient() {
+    return information.softwareName().equals(JAVA_CLIENT_NAME);
+  }
+
   void markAsBootstrapConnection() {
     bootstrapConnection = true;
   }
@@ -64,7 +68,7 @@ public final class ClientState {
    * its request timeout if this is the broker that froze, so the connection is closed once idle.
    */
   boolean isJavaBootstrapConnection() {
-    return bootstrapConnection && information.softwareName().equals(JAVA_CLIENT_NAME);
+    return bootstrapConnection && isJavaClient();
   }
 
   public void markAsConsumer() {
@@ -78,7 +82,7 @@ public final class ClientState {
    */
   public void noteUnresponsiveBroker() {
     noticeTimeNs = System.nanoTime();
-    rebootstrapPending.set(!consumer && information.softwareName().equals(JAVA_CLIENT_NAME));
+    rebootstrapPending.set(!consumer && isJavaClient());
     refreshPending.set(true);
   }
 
