@@ -1,7 +1,7 @@
 /* The life cycle of objects: upload, commit, compaction, unlinking, deletion and the orphan scan.
 
    Each of two writer epochs creates two objects in sequence. A put may land long after its writer
-   gave up, and a commit may be applied late and more than once. An object is either a flush or the
+   timed out, and a commit may be applied late and more than once. An object is either a flush or the
    compaction of one other object.
 
    Each WITHOUT_* macro removes one guard. */
@@ -26,7 +26,7 @@ bit referenced[OBJECT_COUNT];
 bit dead[OBJECT_COUNT];
 
 /* Deletions that a broker has decided on, and that take effect at any later time. */
-bit condemned[OBJECT_COUNT];
+bit deletion_pending[OBJECT_COUNT];
 
 hidden byte cursor;
 
@@ -69,9 +69,9 @@ end:
        :: else -> dead[o] = 1
        fi }
   :: d_step { referenced[o] -> referenced[o] = 0; dead[o] = 1 } /* Retention. */
-  :: d_step { dead[o] -> condemned[o] = 1 }
-  :: d_step { dead[o] && condemned[o] && !stored[o] -> dead[o] = 0 }
-  :: d_step { condemned[o] -> stored[o] = 0 }
+  :: d_step { dead[o] -> deletion_pending[o] = 1 }
+  :: d_step { dead[o] && deletion_pending[o] && !stored[o] -> dead[o] = 0 }
+  :: d_step { deletion_pending[o] -> stored[o] = 0 }
   od
 }
 
@@ -93,7 +93,7 @@ end:
 #endif
                   || SEQUENCE_OF(cursor) < commit_boundary[EPOCH_OF(cursor)])
 #endif
-            -> condemned[cursor] = 1
+            -> deletion_pending[cursor] = 1
          :: else
          fi
        }

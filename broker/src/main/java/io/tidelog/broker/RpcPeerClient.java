@@ -43,7 +43,8 @@ final class RpcPeerClient implements PeerClient {
 
   /** Encodes the request on the event loop, because the caller holds the log's lock. */
   @Override
-  public CompletableFuture<PeerResponse> call(Broker broker, PeerRequest request, long timeoutMs) {
+  public CompletableFuture<PeerResponse> sendRequest(
+      Broker broker, PeerRequest request, long timeoutMs) {
     RpcClient client = request instanceof PeerRequest.TransferStates ? handoffClient : readClient;
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(

@@ -17,7 +17,10 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 
 class BackupTest {
-  /** Objects die within seconds, and would be deleted long before the next periodic backup. */
+  /**
+   * Objects become unreferenced within seconds, and would be deleted long before the next periodic
+   * backup.
+   */
   private static final Map<String, String> SETTINGS =
       Map.of(
           "flush.interval.ms", "300",

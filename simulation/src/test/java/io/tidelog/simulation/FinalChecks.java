@@ -30,7 +30,7 @@ final class FinalChecks {
   /** Checks progress, the whole log and the bucket. Stops the nodes. */
   static void checkCluster(SimulatedCluster cluster, Workload workload) {
     workload.finishProducers();
-    cluster.runUntil("one open WAL per broker and no other", () -> isFleetSettled(cluster));
+    cluster.runUntil("one open WAL per broker and no other", () -> isFleetStable(cluster));
     workload.readAllPartitions();
     cluster.runUntil(
         "every batch is uploaded",
@@ -42,7 +42,7 @@ final class FinalChecks {
     verifyBucket(cluster, cluster.getState());
   }
 
-  private static boolean isFleetSettled(SimulatedCluster cluster) {
+  private static boolean isFleetStable(SimulatedCluster cluster) {
     FleetTable fleet = cluster.getState().getFleet();
     return cluster.hasAllWalsOpen()
         && cluster.getBrokers().stream().noneMatch(broker -> broker.getProcess().isKilled())

@@ -27,7 +27,7 @@ class HandoffFailureTest {
 
   @ParameterizedTest(name = "brokerId={0}, powerLoss={1}")
   @CsvSource({"0, false", "0, true", "1, false", "1, true"})
-  void survivesTheDeathOfEitherSideAtEveryStep(int victimId, boolean powerLoss) {
+  void survivesTheFailureOfEitherSideAtEveryStep(int failedBrokerId, boolean powerLoss) {
     Set<Step> reachedSteps = EnumSet.noneOf(Step.class);
     for (int eventCount = 0; !reachedSteps.contains(Step.TARGET_ACTIVE); eventCount++) {
       var scenario = new Scenario(3, 1);
@@ -41,12 +41,12 @@ class HandoffFailureTest {
       reachedSteps.add(step);
 
       long failureTimeNs = cluster.getScheduler().getTimeNs();
-      cluster.getBroker(victimId).killProcess(powerLoss);
+      cluster.getBroker(failedBrokerId).killProcess(powerLoss);
       scenario.runUntil(
           () -> scenario.getPartition().attempt() == null && scenario.isEveryPartitionServed());
       long durationNs = cluster.getScheduler().getTimeNs() - failureTimeNs;
       assertTrue(durationNs < MAX_UNAVAILABILITY_NS, "step=" + step + ", durationNs=" + durationNs);
-      cluster.restartBroker(victimId);
+      cluster.restartBroker(failedBrokerId);
       FinalChecks.checkCluster(cluster, workload);
     }
     assertEquals(EnumSet.allOf(Step.class), reachedSteps);

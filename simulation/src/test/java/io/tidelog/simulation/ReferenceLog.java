@@ -8,11 +8,14 @@ import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.storage.api.LeaderPartition;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
@@ -71,6 +74,16 @@ final class ReferenceLog {
     return offset >= endOffset
         ? Collections.emptyNavigableMap()
         : batchesByBaseOffset.tailMap(batchesByBaseOffset.floorKey(offset), true);
+  }
+
+  /** Returns the final records in [startOffset, rangeEndOffset). */
+  List<Record> getRecords(long startOffset, long rangeEndOffset) {
+    List<Record> records = new ArrayList<>();
+    for (RecordBatch batch : getBatchesFrom(startOffset).headMap(rangeEndOffset).values()) {
+      batch.forEach(records::add);
+    }
+    records.removeIf(record -> record.offset() < startOffset || record.offset() >= rangeEndOffset);
+    return records;
   }
 
   /** Records an append. One under a replaced leader epoch can never become final. */

@@ -149,7 +149,7 @@ final class SimulatedBroker {
     SimulatedBroker peer = cluster.getBroker(suspect.brokerId());
     return cluster
         .getNetwork()
-        .call(
+        .callProcess(
             process,
             peer.process,
             BrokerProbes.PING_TIMEOUT_MS,
@@ -163,7 +163,7 @@ final class SimulatedBroker {
     PeerRequest received = SimulatedController.copyValue(PeerRequest.class, request);
     return cluster
         .getNetwork()
-        .call(process, peer.process, timeoutMs, () -> peer.log.handlePeerRequest(received));
+        .callProcess(process, peer.process, timeoutMs, () -> peer.log.handlePeerRequest(received));
   }
 
   private void runWorkerTask(Runnable task) {

@@ -182,7 +182,8 @@ final class SimulatedController {
     SimulatedBroker prober = cluster.getBroker(standby.brokerId());
     return cluster
         .getNetwork()
-        .call(leader, prober.getProcess(), PROBE_TIMEOUT_MS, () -> prober.pingBroker(suspect));
+        .callProcess(
+            leader, prober.getProcess(), PROBE_TIMEOUT_MS, () -> prober.pingBroker(suspect));
   }
 
   private static ClusterState copyState(ClusterState original) {

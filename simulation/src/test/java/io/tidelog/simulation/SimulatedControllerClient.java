@@ -67,7 +67,7 @@ final class SimulatedControllerClient implements SessionClient {
     process.onCompletion(
         cluster
             .getNetwork()
-            .call(
+            .callProcess(
                 process, server, CALL_TIMEOUT_MS, () -> controller.callLeadership(server, action)),
         result::complete,
         _ -> process.scheduleMs(RETRY_DELAY_MS, () -> sendRequest(action, result)));

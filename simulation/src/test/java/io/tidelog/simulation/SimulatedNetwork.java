@@ -52,7 +52,7 @@ final class SimulatedNetwork {
   }
 
   /** Runs {@code handler} in {@code server}. The result completes in a task of {@code client}. */
-  <T> CompletableFuture<T> call(
+  <T> CompletableFuture<T> callProcess(
       SimulatedProcess client,
       SimulatedProcess server,
       long timeoutMs,

@@ -99,7 +99,7 @@ final class SimulatedProducer {
     }
   }
 
-  /** Gives up the unacknowledged batches, which may still arrive, and aborts the transaction. */
+  /** Discards the unacknowledged batches, which may still arrive, and aborts the transaction. */
   void bumpEpoch() {
     batches.clear();
     startEpoch();
@@ -198,7 +198,7 @@ final class SimulatedProducer {
     client.onCompletion(
         cluster
             .getNetwork()
-            .call(
+            .callProcess(
                 client, broker.getProcess(), REQUEST_TIMEOUT_MS, () -> appendBatch(broker, batch)),
         response -> completeBatch(batch, first, response),
         _ -> completeBatch(batch, first, Optional.empty()));
@@ -211,7 +211,7 @@ final class SimulatedProducer {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     var result = new AppendResult();
-    partition.append(batch.bytes, 0, batch.bytes.readableBytes(), result);
+    partition.appendBatch(batch.bytes, 0, batch.bytes.readableBytes(), result);
     if (result.getStatus() == AppendResult.Status.WAL_FULL) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -273,12 +273,16 @@ final class SimulatedProducer {
             batch);
         yield true;
       }
-      default -> {
+      case OUT_OF_ORDER_SEQUENCE,
+          INVALID_PRODUCER_EPOCH,
+          COORDINATOR_FENCED,
+          INVALID_TRANSACTION_STATE,
+          WAL_FULL -> {
         boolean replaced = batch.producerEpoch() < epoch;
-        boolean overtook =
+        boolean reordered =
             response.status() == AppendResult.Status.OUT_OF_ORDER_SEQUENCE && !sentAsFirst;
         checkInvariant(
-            replaced || overtook,
+            replaced || reordered,
             "no false error",
             "%s answered %s for %s, whose predecessors were acknowledged",
             reference,

@@ -4,25 +4,15 @@ import static io.tidelog.simulation.Violation.checkInvariant;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.storage.api.LeaderPartition;
 import io.tidelog.storage.api.ReadResult;
 import io.tidelog.storage.api.TimestampedOffset;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Reads one partition as the Fetch and ListOffsets handlers do, on any broker that believes that it
@@ -34,11 +24,13 @@ final class SimulatedReader {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final ReferenceLog reference;
+  private final ReadChecker checker;
 
   SimulatedReader(SimulatedCluster cluster, ReferenceLog reference) {
     this.cluster = cluster;
     this.random = cluster.getRandom();
     this.reference = reference;
+    checker = new ReadChecker(reference, cluster.getTrace());
   }
 
   /** Sends one random request to each broker. */
@@ -139,7 +131,7 @@ final class SimulatedReader {
 
   private void searchTimestamp(SimulatedBroker broker, LeaderPartition partition) {
     long startOffset = partition.getLogStartOffset();
-    List<Record> records = getRecords(startOffset, partition.getHighWatermark());
+    List<Record> records = reference.getRecords(startOffset, partition.getHighWatermark());
     boolean highest = random.nextBoolean();
     long timestamp =
         highest
@@ -194,9 +186,7 @@ final class SimulatedReader {
             result -> {
               cluster.getTrace().countPath(path);
               if (!reference.isDeleted()) {
-                List<RecordBatch> batches = parseBatches(result);
-                checkBatches(offset, endOffset, result, batches);
-                checkAbortedTransactions(offset, stableOffset, result, batches);
+                checker.checkRead(offset, endOffset, stableOffset, result);
               }
               result.batches().release();
               onRead.accept(result.nextOffset());
@@ -211,128 +201,5 @@ final class SimulatedReader {
 
   private void checkError(Throwable error) {
     cluster.getTrace().checkError(error.toString());
-  }
-
-  private List<RecordBatch> parseBatches(ReadResult result) {
-    List<RecordBatch> batches = new ArrayList<>();
-    try {
-      MemoryRecords.readableRecords(result.batches().nioBuffer()).batches().forEach(batches::add);
-      batches.forEach(RecordBatch::ensureValid);
-    } catch (KafkaException e) {
-      throw new Violation("read", "%s returned malformed batches: %s", reference, e);
-    }
-    return batches;
-  }
-
-  private void checkBatches(
-      long offset, long endOffset, ReadResult result, List<RecordBatch> actual) {
-    checkInvariant(
-        result.nextOffset() > offset && result.nextOffset() <= endOffset,
-        "read",
-        "%s returned nextOffset=%d for offset=%d and endOffset=%d",
-        reference,
-        result.nextOffset(),
-        offset,
-        endOffset);
-    if (reference.getTopic().isInternal()) {
-      checkCompactedBatches(offset, result.nextOffset(), actual);
-      return;
-    }
-    List<RecordBatch> expected =
-        List.copyOf(reference.getBatchesFrom(offset).headMap(result.nextOffset()).values());
-    checkInvariant(
-        actual.equals(expected) && actual.getLast().nextOffset() == result.nextOffset(),
-        "read",
-        "%s returned %s for offset=%d, expected %s",
-        reference,
-        actual,
-        offset,
-        expected);
-  }
-
-  /** Key compaction may remove any record but the latest value of a key. */
-  private void checkCompactedBatches(long offset, long nextOffset, List<RecordBatch> batches) {
-    List<Record> actual = new ArrayList<>();
-    batches.forEach(batch -> batch.forEach(actual::add));
-    actual.removeIf(record -> record.offset() < offset);
-    int matchCount = 0;
-    for (Record expected : getRecords(offset, nextOffset)) {
-      Record record = matchCount < actual.size() ? actual.get(matchCount) : null;
-      if (record != null && hasSameContent(record, expected)) {
-        matchCount++;
-      } else {
-        cluster.getTrace().countPath("read.compacted_record");
-        checkInvariant(
-            !reference.getState().getKeys().isLatestValue(expected)
-                || expected.offset() < reference.getLogStartOffset(),
-            "read",
-            "%s lacks %s",
-            reference,
-            expected);
-      }
-    }
-    checkInvariant(
-        matchCount == actual.size(),
-        "read",
-        "%s returned foreign records in %s",
-        reference,
-        actual);
-  }
-
-  private static boolean hasSameContent(Record first, Record second) {
-    return first.offset() == second.offset()
-        && first.timestamp() == second.timestamp()
-        && first.key().equals(second.key())
-        && (first.hasValue() ? first.value().equals(second.value()) : !second.hasValue());
-  }
-
-  /** Filters as a read_committed consumer does, which must drop exactly the aborted batches. */
-  private void checkAbortedTransactions(
-      long offset, long stableOffset, ReadResult result, List<RecordBatch> batches) {
-    // An abort marker that is not yet confirmed concerns only offsets from stableOffset.
-    for (AbortedTransaction aborted : result.abortedTransactions()) {
-      checkInvariant(
-          Math.max(offset, aborted.firstOffset()) >= stableOffset
-              || reference.getState().isAborted(aborted),
-          "aborted transactions",
-          "%s listed %s, which was not aborted",
-          reference,
-          aborted);
-    }
-    var listed = new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
-    listed.addAll(result.abortedTransactions());
-    Set<Long> abortedProducerIds = new HashSet<>();
-    for (RecordBatch batch : batches) {
-      while (!listed.isEmpty() && listed.peek().firstOffset() <= batch.lastOffset()) {
-        abortedProducerIds.add(listed.remove().producerId());
-      }
-      if (batch.lastOffset() >= stableOffset || batch.countOrNull() == 0) {
-        continue;
-      }
-      if (batch.isControlBatch()) {
-        if (ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT) {
-          abortedProducerIds.remove(batch.producerId());
-        }
-      } else if (batch.isTransactional() && batch.lastOffset() >= reference.getLogStartOffset()) {
-        checkInvariant(
-            abortedProducerIds.contains(batch.producerId())
-                == reference.getState().isAborted(batch),
-            "aborted transactions",
-            "%s listed %s for offset=%d, which is wrong for %s",
-            reference,
-            result.abortedTransactions(),
-            offset,
-            batch);
-      }
-    }
-  }
-
-  private List<Record> getRecords(long startOffset, long endOffset) {
-    List<Record> records = new ArrayList<>();
-    for (RecordBatch batch : reference.getBatchesFrom(startOffset).headMap(endOffset).values()) {
-      batch.forEach(records::add);
-    }
-    records.removeIf(record -> record.offset() < startOffset || record.offset() >= endOffset);
-    return records;
   }
 }

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
-/** One run, which its seed determines: load with faults, then the checks of a healed cluster. */
+/**
+ * One run, which its seed determines: load with faults, then the checks that follow the last fault.
+ */
 final class Simulation {
   private Simulation() {}
 

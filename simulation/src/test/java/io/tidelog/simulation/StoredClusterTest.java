@@ -307,7 +307,7 @@ class StoredClusterTest {
     var bytes = ByteBuffer.allocate(batch.sizeInBytes());
     batch.writeTo(bytes);
     var result = new AppendResult();
-    partition.append(Unpooled.wrappedBuffer(bytes.array()), 0, batch.sizeInBytes(), result);
+    partition.appendBatch(Unpooled.wrappedBuffer(bytes.array()), 0, batch.sizeInBytes(), result);
     return result.getStatus() == AppendResult.Status.DUPLICATE
         ? " duplicateOf=" + result.getBaseOffset()
         : "";

@@ -18,8 +18,8 @@ class TakeoverTest {
   private static final int MIB = 1 << 20;
 
   @Test
-  void survivesTheDeathOfTheRecovererAtEveryEvent() {
-    boolean diedBeforeEndCommit = false;
+  void survivesTheFailureOfTheRecovererAtEveryEvent() {
+    boolean killedBeforeEndCommit = false;
     boolean usedCommittedEnd = false;
     boolean completed = false;
     for (int eventCount = 0; !completed; eventCount++) {
@@ -33,7 +33,7 @@ class TakeoverTest {
       int recovererId = scenario.getOwningWal().holderBrokerId();
       scenario.runEvents(eventCount);
       completed = scenario.isEveryPartitionServed();
-      diedBeforeEndCommit |=
+      killedBeforeEndCommit |=
           cluster.getState().getFleet().findWal(walEpoch).endPosition() == Wal.UNKNOWN_END;
 
       cluster.getBroker(recovererId).killProcess(false);
@@ -48,7 +48,7 @@ class TakeoverTest {
       cluster.restartBroker(recovererId);
       FinalChecks.checkCluster(cluster, workload);
     }
-    assertTrue(diedBeforeEndCommit && usedCommittedEnd);
+    assertTrue(killedBeforeEndCommit && usedCommittedEnd);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
@@ -12,7 +13,9 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.storage.api.AppendResult;
 import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.storage.api.ProducerDescription;
 import io.tidelog.storage.log.LogEvent;
 import io.tidelog.storage.log.PeerRequest;
 import io.tidelog.storage.log.PeerResponse;
@@ -28,6 +31,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -143,7 +149,7 @@ class WalContainmentTest {
     SimulatedBroker recoverer = cluster.getBroker(RECOVERER_ID);
     for (int round = 0; round < 4; round++) {
       cluster.getScheduler().runFor(1_000);
-      damagedReferences.forEach(reference -> startReads(recoverer, reference, random));
+      damagedReferences.forEach(reference -> startRequests(recoverer, reference, random));
     }
     assertAcceptsAppends(scenario, cluster.getReferences().getLast());
     return recoverer;
@@ -170,13 +176,25 @@ class WalContainmentTest {
     frame.updateChecksum();
   }
 
-  private static void startReads(
+  private static void startRequests(
       SimulatedBroker broker, ReferenceLog reference, RandomGenerator random) {
     LeaderPartition partition = broker.findActivePartition(reference.getPartitionId());
     if (partition != null && partition.getHighWatermark() > 0) {
       long endOffset = partition.getHighWatermark();
       var _ = partition.readCold(random.nextLong(endOffset), endOffset, 1 << 20);
       var _ = partition.findMaxTimestamp();
+      for (ProducerDescription producer : partition.describeProducers()) {
+        if (producer.producerId() < 0 || producer.producerEpoch() < 0) {
+          continue; // Kafka's builder has no such marker.
+        }
+        MemoryRecords marker =
+            MemoryRecords.withEndTransactionMarker(
+                producer.producerId(),
+                producer.producerEpoch(),
+                new EndTransactionMarker(ControlRecordType.ABORT, 0));
+        partition.appendBatch(
+            Unpooled.wrappedBuffer(marker.buffer()), 0, marker.sizeInBytes(), new AppendResult());
+      }
     }
   }
 

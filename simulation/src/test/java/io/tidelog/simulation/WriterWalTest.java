@@ -43,7 +43,7 @@ class WriterWalTest {
 
   /** Closing the first WAL reconciled the second with a view in which its tail was longer. */
   @Test
-  void closesTwoWalsThatOneUpdateTakesAway() {
+  void closesTwoWalsThatOneUpdateRevokes() {
     var scenario = new Scenario(2, 1, 1 << 20, Map.of("wal.commit.interval.us", "100000"));
     SimulatedCluster cluster = scenario.cluster;
     SimulatedBroker writer = cluster.getBroker(0);

@@ -188,7 +188,7 @@ public final class LogAccess implements Log.Listener {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
     var result = new AppendResult();
-    partition.append(Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), result);
+    partition.appendBatch(Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), result);
     return result.getStatus() == AppendResult.Status.WAL_FULL ? null : result;
   }
 

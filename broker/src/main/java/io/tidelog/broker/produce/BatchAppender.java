@@ -71,7 +71,7 @@ final class BatchAppender {
       entry.verifiedCoordinatorEpoch = leader.getCoordinatorEpoch(entry.producerId);
       return Outcome.UNVERIFIED;
     }
-    leader.append(buffer, batchIndex, sizeBytes, result);
+    leader.appendBatch(buffer, batchIndex, sizeBytes, result);
     switch (result.getStatus()) {
       case WAL_FULL -> {
         return Outcome.WAL_FULL;

@@ -1,6 +1,9 @@
 package io.tidelog.storage.api;
 
-/** The outcome of {@link LeaderPartition#append}. Mutable, so that one instance serves a thread. */
+/**
+ * The outcome of {@link LeaderPartition#appendBatch}. Mutable, so that one instance serves a
+ * thread.
+ */
 public final class AppendResult {
   /** The class of an outcome. */
   public enum Status {

@@ -25,7 +25,7 @@ public interface History {
    * @param uploadedOffset the start of the partition's first tail; the result includes every
    *     overlapping aborted transaction whose marker is below it
    */
-  CompletableFuture<ReadResult> read(
+  CompletableFuture<ReadResult> readBatches(
       long partitionId, long offset, long endOffset, int maxBytes, long uploadedOffset);
 
   /** Finds the first record in [startOffset, endOffset) at or after {@code timestamp}. */

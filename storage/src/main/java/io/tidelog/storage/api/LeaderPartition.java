@@ -41,8 +41,8 @@ public interface LeaderPartition {
   void setAttachment(Object attachment);
 
   /**
-   * Loads what {@link #readHot} needs, and what {@link #append} needs if {@code producerId} is not
-   * -1, into the CPU's cache. The cache misses of a short loop of these calls overlap, whereas
+   * Loads what {@link #readHot} needs, and what {@link #appendBatch} needs if {@code producerId} is
+   * not -1, into the CPU's cache. The cache misses of a short loop of these calls overlap, whereas
    * those of appends and reads do not. Store the result, so that the compiler keeps the loads.
    */
   long prefetchState(long producerId);
@@ -52,7 +52,7 @@ public interface LeaderPartition {
    * format 2, setting its base offset and leader epoch. The status must be ACTIVE. A control batch
    * ends the producer's transaction. Overwrites {@code result} and allocates nothing.
    */
-  void append(ByteBuf source, int batchIndex, int batchSizeBytes, AppendResult result);
+  void appendBatch(ByteBuf source, int batchIndex, int batchSizeBytes, AppendResult result);
 
   /**
    * Copies whole batches to {@code output} from the hot cache, starting with the one that contains

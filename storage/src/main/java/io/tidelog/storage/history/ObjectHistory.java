@@ -77,7 +77,7 @@ public final class ObjectHistory implements History, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<ReadResult> read(
+  public CompletableFuture<ReadResult> readBatches(
       long partitionId, long offset, long endOffset, int maxBytes, long uploadedOffset) {
     return reader.readBatches(
         new OffsetRange(partitionId, offset, endOffset), maxBytes, uploadedOffset);

@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.tidelog.storage.api.RecordBatches;
 import java.util.Arrays;
 
-/** Locates the consecutive batches of one tail in one segment that is in memory. Append-only. */
+/**
+ * Locates the consecutive batches of one tail in one segment that is in memory. Append-only, and
+ * guarded by the log's lock once it is shared.
+ */
 final class BatchList {
   private final ByteBuf buffer;
 

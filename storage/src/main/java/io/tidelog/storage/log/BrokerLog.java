@@ -86,7 +86,7 @@ public final class BrokerLog implements Log {
         return held.handlePeerRequest(request);
       }
     }
-    return PeerResponse.refuse(
+    return PeerResponse.refuseRequest(
         "brokerId=%d has not opened walEpoch=%d",
         context.dependencies.brokerId(), request.walEpoch());
   }

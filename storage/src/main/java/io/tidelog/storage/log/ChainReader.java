@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One read or search of a partition's chain of extents and tails. A tail can be uploaded or change
- * its holder meanwhile, so a step that a holder refuses is repeated on the current view.
+ * its holder meanwhile, so a step that a holder refuses is repeated on the current view. Guarded by
+ * the log's lock.
  */
 final class ChainReader {
   /** Offsets up to {@code endOffset} that are all in {@code tail}, or all in objects. */
@@ -74,7 +75,7 @@ final class ChainReader {
           context
               .dependencies
               .history()
-              .read(partitionId, offset, link.endOffset(), maxBytes, link.uploadedOffset()),
+              .readBatches(partitionId, offset, link.endOffset(), maxBytes, link.uploadedOffset()),
           read -> completeRead(result, fillGap(read, offset), recent),
           result::completeExceptionally);
       return;

@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * The confirmed, unuploaded batches in a range of segments. It references the hot segments and
- * loads the others, so it stays readable until it is released.
+ * loads the others, so it stays readable until it is released. Guarded by the log's lock; the
+ * worker reads only what the constructor has built.
  */
 final class Flush {
   private record Part(
@@ -27,8 +28,7 @@ final class Flush {
       List<AbortedTransaction> aborted) {}
 
   private final List<Part> parts = new ArrayList<>();
-  private final List<ByteBuf> retainedBuffers = new ArrayList<>();
-  private final Set<ByteBuf> seenBuffers = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<ByteBuf> retainedBuffers = Collections.newSetFromMap(new IdentityHashMap<>());
   private final TreeMap<Long, CompletableFuture<SegmentLoader.LoadedSegment>> loads =
       new TreeMap<>();
   private final LongFunction<CompletableFuture<SegmentLoader.LoadedSegment>> loadSegment;
@@ -79,13 +79,11 @@ final class Flush {
       endOffset = Math.min(run.endOffset, tail.getConfirmedEndOffset());
     }
     if (!batchLists.isEmpty()) {
-      List<AbortedTransaction> aborted = new ArrayList<>();
-      for (AbortedTransaction transaction :
-          tail.state.getAbortedTransactions(startOffset, endOffset)) {
-        if (transaction.markerOffset() < endOffset) {
-          aborted.add(transaction);
-        }
-      }
+      long markerEndOffset = endOffset;
+      List<AbortedTransaction> aborted =
+          tail.state.getAbortedTransactions(startOffset, endOffset).stream()
+              .filter(transaction -> transaction.markerOffset() < markerEndOffset)
+              .toList();
       parts.add(new Part(tail.key, startOffset, endOffset, batchLists, aborted));
     }
   }
@@ -97,8 +95,8 @@ final class Flush {
       return () -> load.join().getBatches(key);
     }
     BatchList batches = run.batches.createSnapshot();
-    if (seenBuffers.add(batches.getBuffer())) {
-      retainedBuffers.add(batches.getBuffer().retain());
+    if (retainedBuffers.add(batches.getBuffer())) {
+      batches.getBuffer().retain();
     }
     return () -> batches;
   }

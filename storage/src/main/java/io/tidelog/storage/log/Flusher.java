@@ -10,7 +10,10 @@ import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when one WAL is uploaded, oldest segments first, one flush at a time. */
+/**
+ * Decides when one WAL is uploaded, oldest segments first, one flush at a time. Guarded by the
+ * log's lock.
+ */
 final class Flusher {
   private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);

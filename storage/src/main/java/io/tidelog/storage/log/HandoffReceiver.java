@@ -64,7 +64,8 @@ final class HandoffReceiver {
 
   CompletableFuture<PeerResponse> refuseStates(PeerRequest.TransferStates request, String reason) {
     context.countEvent(LogEvent.HANDOFF_REFUSED);
-    return PeerResponse.refuse("walEpoch=%d takes no handoff: %s", request.walEpoch(), reason);
+    return PeerResponse.refuseRequest(
+        "walEpoch=%d takes no handoff: %s", request.walEpoch(), reason);
   }
 
   /** Refuses the transfers that are not yet durable, because the WAL has stopped writing. */

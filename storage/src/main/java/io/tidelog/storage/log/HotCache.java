@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest segments of one WAL in off-heap memory, exactly as they are on the volume. Evicts the
- * oldest first, and reuses its memory unless a write or an upload still references it.
+ * oldest first, and reuses its memory unless a write or an upload still references it. Guarded by
+ * the log's lock.
  */
 final class HotCache {
   private record Segment(long number, ByteBuf buffer, List<SegmentRun> runs) {}

@@ -115,7 +115,7 @@ final class LogContext {
     Wal wal = view.wals().get(request.walEpoch());
     Broker holder = wal == null ? null : view.brokers().get(wal.holderBrokerId());
     return holder == null
-        ? PeerResponse.refuse("walEpoch=%d has no holder", request.walEpoch())
-        : dependencies.peers().call(holder, request, timeoutMs);
+        ? PeerResponse.refuseRequest("walEpoch=%d has no holder", request.walEpoch())
+        : dependencies.peers().sendRequest(holder, request, timeoutMs);
   }
 }

@@ -16,7 +16,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link LeaderPartition} over an incoming or open tail of a WAL that this broker writes. */
+/**
+ * A {@link LeaderPartition} over an incoming or open tail of a WAL that this broker writes. Guarded
+ * by the log's lock.
+ */
 final class OwnedPartition implements LeaderPartition {
   private final LogContext context;
   private final WalAppender appender;
@@ -102,12 +105,12 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   @Override
-  public void append(ByteBuf source, int batchIndex, int batchSizeBytes, AppendResult result) {
+  public void appendBatch(ByteBuf source, int batchIndex, int batchSizeBytes, AppendResult result) {
     if (status != Status.ACTIVE) {
       throw new IllegalStateException(
           "Append to %s, whose status is %s".formatted(tail.key, status));
     }
-    appender.append(tail, source, batchIndex, batchSizeBytes, result);
+    appender.appendBatch(tail, source, batchIndex, batchSizeBytes, result);
   }
 
   @Override

@@ -5,5 +5,5 @@ import java.util.concurrent.CompletableFuture;
 
 /** Delivers a request to another broker's {@link BrokerLog#handlePeerRequest}, or to this one's. */
 public interface PeerClient {
-  CompletableFuture<PeerResponse> call(Broker broker, PeerRequest request, long timeoutMs);
+  CompletableFuture<PeerResponse> sendRequest(Broker broker, PeerRequest request, long timeoutMs);
 }

@@ -18,7 +18,7 @@ public sealed interface PeerResponse {
   record TailOffset(@Nullable TimestampedOffset match) implements PeerResponse {}
 
   @FormatMethod
-  static CompletableFuture<PeerResponse> refuse(String format, Object... arguments) {
+  static CompletableFuture<PeerResponse> refuseRequest(String format, Object... arguments) {
     return CompletableFuture.completedFuture(
         new Refused(String.format(Locale.ROOT, format, arguments)));
   }

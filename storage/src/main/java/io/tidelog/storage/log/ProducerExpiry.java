@@ -4,7 +4,7 @@ import io.tidelog.storage.state.PartitionState;
 import java.util.Comparator;
 import java.util.List;
 
-/** Bounds the producer state of one WAL in age and in bytes. */
+/** Bounds the producer state of one WAL in age and in bytes. Guarded by the log's lock. */
 final class ProducerExpiry {
   /** Each tail is scanned once in this many seconds. */
   private static final int SWEEP_PERIOD_SECONDS = 600;
@@ -21,7 +21,10 @@ final class ProducerExpiry {
     periodSeconds = Math.min(SWEEP_PERIOD_SECONDS, expirationSeconds);
   }
 
-  /** Counts one second. Above {@code budgetBytes}, the largest tables lose their idler half. */
+  /**
+   * Counts one second. Above {@code budgetBytes}, the largest tables lose their least recently used
+   * half.
+   */
   void advanceSecond(List<WalTail> tails, long budgetBytes) {
     elapsedSeconds++;
     long totalBytes = 0;

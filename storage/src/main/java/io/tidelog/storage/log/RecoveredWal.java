@@ -129,11 +129,11 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
         () ->
             switch (request) {
               case PeerRequest.TransferStates _ ->
-                  PeerResponse.refuse("walEpoch=%d is revoked", wal.walEpoch());
+                  PeerResponse.refuseRequest("walEpoch=%d is revoked", wal.walEpoch());
               case PeerRequest.ReadTail read -> reader.readTail(read);
               case PeerRequest.SearchTail search -> reader.searchTail(search);
             },
-        () -> PeerResponse.refuse("walEpoch=%d is corrupt", wal.walEpoch()));
+        () -> PeerResponse.refuseRequest("walEpoch=%d is corrupt", wal.walEpoch()));
   }
 
   @Override

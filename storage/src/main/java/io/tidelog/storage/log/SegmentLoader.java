@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Rereads segments of one WAL that are not in the hot cache. One load runs at a time, so that the
  * broker's own WAL writes keep their share of the host's bandwidth. Readers get the newest segment
- * first, and share a small cache.
+ * first, and share a small cache. Guarded by the log's lock.
  */
 final class SegmentLoader {
   /** The batches of one segment. */
@@ -57,11 +57,11 @@ final class SegmentLoader {
       Ring ring,
       LongSupplier getEndPosition,
       LongSupplier getWritePosition) {
-    this.getWritePosition = getWritePosition;
     this.context = context;
     this.ring = ring;
     this.reader = new RingReader(volume, ring, context.dependencies.worker(), READ_PARALLELISM);
     this.getEndPosition = getEndPosition;
+    this.getWritePosition = getWritePosition;
   }
 
   /** Completes on the scheduler. */
@@ -122,11 +122,11 @@ final class SegmentLoader {
           finishLoad(number, load -> load.complete(segment));
         },
         error ->
-            finishLoad(number, load -> load.completeExceptionally(explainFailure(number, error))));
+            finishLoad(number, load -> load.completeExceptionally(classifyFailure(number, error))));
   }
 
   /** A load does not hold back trimming, so the ring can wrap over a segment that is being read. */
-  private Throwable explainFailure(long number, Throwable error) {
+  private Throwable classifyFailure(long number, Throwable error) {
     return ring.getSegmentNumber(getWritePosition.getAsLong()) - number >= ring.segmentCount()
         ? new IOException("segmentNumber=" + number + " was trimmed while it was being read")
         : error;

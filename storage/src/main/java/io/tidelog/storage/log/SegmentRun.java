@@ -2,7 +2,7 @@ package io.tidelog.storage.log;
 
 import org.jspecify.annotations.Nullable;
 
-/** The offsets that one tail has in one segment of the data ring. */
+/** The offsets that one tail has in one segment of the data ring. Guarded by the log's lock. */
 final class SegmentRun {
   /** The stored form. */
   record Snapshot(

@@ -1,20 +1,19 @@
 package io.tidelog.storage.log;
 
-import static io.tidelog.common.Invariants.checkState;
-
 import io.netty.buffer.ByteBuf;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.storage.api.RecordBatches;
 import io.tidelog.storage.api.TailSlice;
+import io.tidelog.storage.wal.CorruptWalException;
 import java.util.List;
 
-/** A {@link TailSlice} over segments in memory. */
+/** A {@link TailSlice} over segments in memory. Immutable. */
 final class SegmentSlice implements TailSlice {
   private final TailKey key;
   private final List<AbortedTransaction> abortedTransactions;
   private final ByteBuf[] buffers;
   private final int[] bufferIndexes;
-  private final int[] sizes;
+  private final int[] batchSizesBytes;
   private final long sizeBytes;
 
   /** Selects the batches of consecutive {@code lists} that overlap [startOffset, endOffset). */
@@ -32,7 +31,7 @@ final class SegmentSlice implements TailSlice {
             .sum();
     buffers = new ByteBuf[batchCount];
     bufferIndexes = new int[batchCount];
-    sizes = new int[batchCount];
+    batchSizesBytes = new int[batchCount];
     int target = 0;
     long totalBytes = 0;
     for (BatchList list : lists) {
@@ -41,17 +40,16 @@ final class SegmentSlice implements TailSlice {
           batch++, target++) {
         buffers[target] = list.getBuffer();
         bufferIndexes[target] = list.getBufferIndex(batch);
-        sizes[target] = list.getSizeBytes(batch);
-        totalBytes += sizes[target];
+        batchSizesBytes[target] = list.getSizeBytes(batch);
+        totalBytes += batchSizesBytes[target];
       }
     }
     sizeBytes = totalBytes;
-    checkState(
-        batchCount > 0 && getStartOffset() <= startOffset && getEndOffset() == endOffset,
-        "The segments of %s do not cover startOffset=%d to endOffset=%d",
-        key,
-        startOffset,
-        endOffset);
+    if (batchCount == 0 || getStartOffset() > startOffset || getEndOffset() != endOffset) {
+      throw new CorruptWalException(
+          "The segments of %s do not cover startOffset=%d to endOffset=%d",
+          key, startOffset, endOffset);
+    }
   }
 
   @Override
@@ -87,7 +85,7 @@ final class SegmentSlice implements TailSlice {
 
   @Override
   public int getBatchSizeBytes(int batchIndex) {
-    return sizes[batchIndex];
+    return batchSizesBytes[batchIndex];
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Answers reads and timestamp searches from the tails of one WAL. */
+/** Answers reads and timestamp searches from the tails of one WAL. Guarded by the log's lock. */
 final class TailReader {
   private static final int MAX_RESPONSE_BYTES = 8 << 20;
 
@@ -27,7 +27,7 @@ final class TailReader {
   CompletableFuture<PeerResponse> readTail(PeerRequest.ReadTail request) {
     WalTail tail = findTail(request.key(), request.offset(), request.endOffset());
     if (tail == null) {
-      return PeerResponse.refuse(
+      return PeerResponse.refuseRequest(
           "%s does not have offset=%d in walEpoch=%d",
           request.key(), request.offset(), request.walEpoch());
     }
@@ -49,7 +49,7 @@ final class TailReader {
   CompletableFuture<PeerResponse> searchTail(PeerRequest.SearchTail request) {
     WalTail tail = findTail(request.key(), request.startOffset(), request.endOffset());
     if (tail == null) {
-      return PeerResponse.refuse(
+      return PeerResponse.refuseRequest(
           "%s does not have startOffset=%d in walEpoch=%d",
           request.key(), request.startOffset(), request.walEpoch());
     }

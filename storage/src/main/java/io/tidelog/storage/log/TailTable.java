@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The tails of one WAL, in a deterministic order. */
+/** The tails of one WAL, in a deterministic order. Guarded by the log's lock. */
 final class TailTable {
   private final Map<Long, List<WalTail>> tailsByPartitionId = new LinkedHashMap<>();
 
@@ -86,6 +86,12 @@ final class TailTable {
   }
 
   long sumOverTails(ToLongFunction<WalTail> getValue) {
-    return getAllTails().stream().mapToLong(getValue).sum();
+    long sum = 0;
+    for (List<WalTail> tails : tailsByPartitionId.values()) {
+      for (int index = 0; index < tails.size(); index++) {
+        sum += getValue.applyAsLong(tails.get(index));
+      }
+    }
+    return sum;
   }
 }

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** The write side of a broker's own WAL: appends, their confirmation, checkpoints and trimming. */
+/**
+ * The write side of a broker's own WAL: appends, their confirmation, checkpoints and trimming.
+ * Guarded by the log's lock.
+ */
 final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitContents> {
   /** Receives the appender's events, each in a task of its own. */
   interface Listener {
@@ -56,8 +59,9 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     return dataRing.segmentSizeBytes() - Frames.HEADER_SIZE_BYTES - DataEntries.HEADER_SIZE_BYTES;
   }
 
-  /** Implements {@link LeaderPartition#append}. */
-  void append(WalTail tail, ByteBuf source, int sourceIndex, int sizeBytes, AppendResult result) {
+  /** Implements {@link LeaderPartition#appendBatch}. */
+  void appendBatch(
+      WalTail tail, ByteBuf source, int sourceIndex, int sizeBytes, AppendResult result) {
     if (sizeBytes > getMaxBatchSizeBytes(ring)) {
       throw new IllegalArgumentException(
           "Batch of sizeBytes=%d exceeds the WAL's limit of %d"

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One leader epoch of one partition in one WAL: its state, and where its batches are. */
+/**
+ * One leader epoch of one partition in one WAL: its state, and where its batches are. Guarded by
+ * the log's lock.
+ */
 final class WalTail {
   /** The life cycle of a tail. */
   enum Phase {

@@ -7,7 +7,6 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.Scheduler;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -16,6 +15,8 @@ import java.util.function.Function;
  *
  * <p>Writes use only the first handle. The device lock is released in between, so another process
  * of this host may have recovered the WAL, and the reservation does not tell the two apart.
+ *
+ * <p>Operations may start on any thread. Only the scheduler changes the state.
  */
 public final class ReopeningVolume implements BlockVolume {
   private final VolumeHost host;
@@ -23,7 +24,6 @@ public final class ReopeningVolume implements BlockVolume {
   private final Scheduler scheduler;
   private final BlockVolume firstHandle;
   private volatile BlockVolume handle;
-  private final AtomicInteger handleGeneration = new AtomicInteger();
   private boolean invalid;
   private boolean opening;
   private boolean closed;
@@ -81,14 +81,15 @@ public final class ReopeningVolume implements BlockVolume {
 
   private <T> CompletableFuture<T> callHandle(
       Function<BlockVolume, CompletableFuture<T>> operation) {
-    int generation = handleGeneration.get();
-    CompletableFuture<T> result = operation.apply(handle);
-    scheduler.onCompletion(result, _ -> {}, error -> reopenIfInvalid(generation, error));
+    BlockVolume usedHandle = handle;
+    CompletableFuture<T> result = operation.apply(usedHandle);
+    scheduler.onCompletion(result, _ -> {}, error -> reopenIfInvalid(usedHandle, error));
     return result;
   }
 
-  private void reopenIfInvalid(int generation, Throwable error) {
-    if (generation != handleGeneration.get() || opening || closed) {
+  @SuppressWarnings("ReferenceEquality") // Each open returns a new handle.
+  private void reopenIfInvalid(BlockVolume failedHandle, Throwable error) {
+    if (failedHandle != handle || opening || closed) {
       return;
     }
     invalid |=
@@ -103,7 +104,6 @@ public final class ReopeningVolume implements BlockVolume {
 
   private void replaceHandle(BlockVolume opened) {
     handle = opened;
-    handleGeneration.incrementAndGet();
     invalid = false;
     opening = false;
     if (closed) {

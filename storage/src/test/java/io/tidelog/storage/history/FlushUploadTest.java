@@ -82,12 +82,12 @@ class FlushUploadTest {
             10,
             0,
             fixture.scheduler.await(
-                successor.history().read(model.partitionId, 10, 20, 1 << 20, 0))));
+                successor.history().readBatches(model.partitionId, 10, 20, 1 << 20, 0))));
     assertThrows(
         CompletionException.class,
         () ->
             fixture.scheduler.await(
-                successor.history().read(model.partitionId, 0, 20, 1 << 20, 0)));
+                successor.history().readBatches(model.partitionId, 0, 20, 1 << 20, 0)));
 
     fixture.uploadFlush(writer);
     fixture.verifyPartition(model);

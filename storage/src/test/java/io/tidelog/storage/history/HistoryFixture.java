@@ -162,7 +162,7 @@ final class HistoryFixture {
       Member member, PartitionModel model, long offset, int maxBytes) {
     return member
         .history()
-        .read(
+        .readBatches(
             model.partitionId,
             offset,
             getUploadedOffset(model),

@@ -54,7 +54,7 @@ public final class ColdReader {
     batchReader = new BatchReader(context, indexReader, extents);
   }
 
-  /** Implements {@link io.tidelog.storage.api.History#read}. */
+  /** Implements {@link io.tidelog.storage.api.History#readBatches}. */
   public CompletableFuture<ReadResult> readBatches(
       OffsetRange range, int maxBytes, long uploadedOffset) {
     var result = new CompletableFuture<ReadResult>();
