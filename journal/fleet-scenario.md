@@ -15,7 +15,7 @@
 
 | Step | Rate | Result |
 |---|---|---|
-| 12 brokers, one machine | 3 MB/s | A recoverer crashed on a stale sealed tail, and so did each next one: 8 brokers halted in 7 s. The bug was already fixed. That one WAL can halt its recoverers in turn remains |
+| 12 brokers, one machine | 3 MB/s | A recoverer crashed on a stale sealed tail, and so did each next one: 8 brokers halted in 7 s. The bug was already fixed. A recovered WAL [no longer halts its recoverer](simulation.md#containing-a-corrupt-wal) |
 | 120 brokers, one machine at load 65 | 3 MB/s | Java and light records verified. The replay's lookup timed out, and one librdkafka producer had sends outstanding 40 s after the end (cause not found) |
 | 12 brokers, 30 machines | 300 MB/s | All records verified, but the replay fell below the retention. Takeovers took 9.0 s and 25.9 s |
 | 120 brokers, 252 machines | 2,000 MB/s | Takeovers took 2.1 s and 4.1 s. Consumers of hot partitions fell below the retention, and the replay missed its phase (load-generator.md). We lost the stock clients' result files |

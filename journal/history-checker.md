@@ -54,7 +54,7 @@ All on a shared 32-core machine with a load average of 25 to 130. "Fixes" lists 
 | 1 | 12 | On 2 cores | 2, 3 | Bug 4 |
 | 5 | 501 | No full controller disk; librdkafka 2.14.1 | 2, 3 | Passed |
 | 2 | 500 | | 1 to 4 | Passed |
-| 8 | 251 | `--rate 6000`, 16 MiB WALs, other reservation semantics | 1 to 4 | Failed: such a WAL refuses batches above 512 KiB. librdkafka lost those sends, started a new epoch and duplicated records that it was retrying. The limit is now in the setting's description |
+| 8 | 251 | `--rate 6000`, 16 MiB WALs, other reservation semantics | 1 to 4 | Failed: such a WAL refuses batches above 512 KiB. librdkafka lost those sends, started a new epoch and duplicated records that it was retrying. Such a capacity is now refused, and so is a `max.message.bytes` above the WAL's limit (`BatchSizeLimitTest`) |
 | 8 | 305 | The same with the usual 64 MiB | 1 to 4 | Passed |
 | 10 | 401 | Only faults of brokers and volume writes; librdkafka 2.14.1 | 1 to 4 | Passed |
 | 11 | 602 | | 1 to 4 | Passed |

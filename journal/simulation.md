@@ -27,7 +27,7 @@ The rate is from the run that found the bug.
 |---|---|---|---|
 | **Acknowledged writes were lost.** Where a detach drops the reservation, the controller detached the recoverer before the old writer, whose confirming write then succeeded | 8 in 15,000 | Detach the writer's host first | `TakeoverTest.keepsAPausedWriterFencedUntilItsHostIsDetached`; `WITHOUT_DETACH_ORDER` |
 | A standby kept a sealed tail that had been removed, and stopped when it recovered that WAL. A real cluster showed it at the same time | With the next, 16 in 2,000 | Brokers without a role get no tails | `TakeoverTest.recoversAWalWhoseSealedTail...` |
-| A broker that lost two WALs in one update reconciled the second with the new view before closing it, and stopped | | Drop all lost WALs first | None. The fix above also hides it: with this fix reverted, 2,000 seeds pass |
+| A broker that lost two WALs in one update reconciled the second with the new view before closing it, and stopped | | Drop all lost WALs first | `WriterWalTest.closesTwoWals...`. The fix above hides it from the seeds, so the test delivers the new owner's update to the old one |
 | A dead process's delayed open invalidated the recoverer's handle, which was never replaced. With no other standby the partitions stayed offline | Up to 3 in 2,000 | `ReopeningVolume` | `TakeoverTest.reopensAVolume...` |
 | A segment that was trimmed and overwritten during its read was reported as corruption | 14 in 15,000 | A retriable error | `TailReadTest` |
 | DescribeProducers showed no sequence after a retirement had undone five batches | 7 in 300 | Keep the last sequence | The fixed seeds |
@@ -52,6 +52,42 @@ own, which 30 of 1,500 seeds violate without the first check.
 
 The first network reordered every message, so half of all appends were sequence errors and few batches were pipelined.
 Now 95% of messages keep their order.
+
+## Containing a corrupt WAL
+
+An invariant violated by a recovered WAL halted each recoverer in turn: once, 8 of 12 brokers in 7 s. Checking for a missing
+tail when the WAL became ready had removed only the cause that was known.
+
+| Option | Result |
+|---|---|
+| Validate every field after recovery | Rejected. It covers only the invariants that someone lists, and not a later view |
+| The controller stops assigning a WAL whose recoverers die | Rejected. It still costs several brokers, and cannot tell a bad WAL from unrelated crashes |
+| An exception boundary around the recovered WAL | Chosen. It is sound only if the code behind it changes no other state, so the recoverer's code was first separated from the writer's |
+
+The existing fuzzer could not show the halts: it ends a case at the first wrong record, before most of them. A second one
+damages only the state ring and has no oracle for the damaged partitions. The old code halted in 4 of its 20,000 cases:
+2 divisions by an empty offset range in the heartbeat's statistics, and 2 reads of an offset that no segment had. The new
+code halts in none. An `OutOfMemoryError` still ends the process.
+
+## A stalled volume that is not retired
+
+The controller does not retire the last usable WAL for being slow, so on a lone broker Produce waited without limit.
+Failing only the waiting tickets would be wrong: coordinators take a failed ticket to mean that the partition is closed, and
+would reload without a batch that is confirmed later. Instead Produce honours its own `timeoutMs`, and after 20 s more the
+write counts as failed, which is an existing path and also replaces the volume. The cost: after such a stall, a broker
+without a controller does not resume until the controller returns.
+
+## A reservation that a foreign detach drops
+
+This stays an assumption. A write is checked only against the current reservation and carries no key, so once the
+recoverer's reservation is gone, nothing distinguishes the old writer's confirming write from a legitimate one.
+
+| Option | Why not |
+|---|---|
+| Confirm with an Acquire or a Report, which shows that the preempt removed the writer's registration | Closes it, but adds a reservation command to every group commit. Under load the confirming write is free, because it is the next frame |
+| The same, only after a gap between writes | A lease: it depends on a clock |
+| Detach the old writer before committing the end | Closes it, but adds the cloud's 1 to 4 s, and its hangs, to every takeover |
+| An All Registrants reservation, with every standby registered | It lasts until the last registrant is detached, which narrows the case without closing it, and it lets every standby write |
 
 ## Models
 
