@@ -86,7 +86,7 @@ final class FakeLog implements Log {
                   case "getPartitionId" -> 0L;
                   case "getStatus" -> LeaderPartition.Status.ACTIVE;
                   case "getKeyedRecords" -> loadedRecords;
-                  case "append" -> {
+                  case "appendBatch" -> {
                     ((AppendResult) arguments[3])
                         .set(AppendResult.Status.APPENDED, 0, pendingTicket);
                     yield null;
