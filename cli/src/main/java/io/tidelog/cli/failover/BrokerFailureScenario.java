@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.bench.BenchResult;
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
@@ -52,6 +53,21 @@ final class BrokerFailureScenario implements Scenario {
     this.options = options;
     this.fault = fault;
     victimId = options.brokerCount - 1;
+  }
+
+  /**
+   * The draining brokers are new processes in each run. The optimizing compilers of 20 would take 5
+   * to 9 cores from the others during the event, which separate machines rule out.
+   */
+  @Override
+  public Map<String, String> getSettings() {
+    Map<String, String> settings = new HashMap<>(Scenario.super.getSettings());
+    for (int brokerId : listDrainingIds()) {
+      settings.put(
+          new NodeId(Role.BROKER, brokerId) + "/" + ProcessSettings.JVM_OPTIONS.key(),
+          "-XX:TieredStopAtLevel=1");
+    }
+    return settings;
   }
 
   @Override
