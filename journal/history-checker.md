@@ -62,14 +62,39 @@ All on a shared 32-core machine with a load average of 25 to 130. "Fixes" lists 
 | 12 | 1,002 | | All | Passed |
 | 1 | 232 | At `06a3828`, after later changes to group commits and transactions | All | Passed |
 | 12 | 1,000 | At `2c2d54c` | All | Passed |
-
-Two things were seen and not explained in full. A librdkafka 2.14.1 group with 6 s sessions stalled for up to 36 s, 30 s
-of them after the faults had ended; the likely cause is that each of the test's frequent coordinator moves restarts the
-session timer of a member that has already rejoined under a new id. A transactional librdkafka producer was fenced a few
-times without a successor; a clock jump or a delayed `InitProducerId` can do that, and its transactions stayed atomic.
+| 10 | 207 | Only faults of brokers; librdkafka 2.14.1 with debug logs | All | Passed |
+| 12 | 301 | With the three checks under "Gaps in the checker" | All | Passed |
 
 In rounds with 8 to 10 faults at a time the cluster is mostly unavailable, so those faults meet few writes. Rounds with
 1 to 4 are the ones that reach races.
+
+## Two observations that were not bugs
+
+Both recurred in the run of 207 faults, with librdkafka's `debug=cgrp,eos`.
+
+**A librdkafka group stalled for up to 36 s.** In that run it stalled for 26 s, 11 s longer than Java's tail reader. When
+its own session timer expires, librdkafka discards its member id and joins under a new one. The rebalance then waits for
+the old ids' 6 s sessions, and each coordinator that loads the group starts those again and has forgotten the new
+members. The coordinator moved at 85.8, 89.0 and 92.0 s; the members reached the last at 92.09 s and the join completed at
+98.09 s. A second stall had the same 6.0 s. The coordinator is Kafka's own code; only the frequent moves are ours.
+
+**A transactional librdkafka producer was fenced without a successor.** A broker whose clock was 2 hours ahead loaded the
+open transaction, found its 60 s expired, and aborted it, which raises the epoch. librdkafka reports the next
+`INVALID_PRODUCER_EPOCH` as fencing. The broker logged the abort 0.6 s before the client's error. The guess of a delayed
+`InitProducerId` was not needed.
+
+## Gaps in the checker
+
+Comparing the promises with the checks found three that a faulty broker could have passed. Each now has a failing history
+in `HistoryCheckerTest`, and none found a bug.
+
+| Promise | Why it passed | Now |
+|---|---|---|
+| A move drops no request | Every client timed out after 2 s and resent within the 5 s | One more producer, with a 10 s timeout and no retries |
+| A transaction's offsets are atomic with its records | With an unknown outcome, either offset was accepted | The offset must agree with the records' visibility |
+| Deleted records stay deleted | Only DeleteRecords gave a lower bound | So does every reported earliest offset |
+
+Outages of minutes, `acks=1` and ACLs without a controller had no test, and passed their new ones.
 
 ## One change of the test
 
@@ -78,3 +103,33 @@ A broker whose clock was 3 days behind rejected records with `INVALID_TIMESTAMP`
 Removing that default would let one device with a wrong clock block a partition's retention, which is the likelier
 fault. So the checker's topics turn the limit off; every check and every clock jump stayed. The listener's author
 reviewed the change.
+
+## Review of other changes to tests
+
+Reviewed by a model that wrote none of them. None had hidden a wrong answer of the broker; five had lost strictness.
+
+| Change | Experiment | Verdict |
+|---|---|---|
+| `9921727`: keyed records compared by offset only | Compared with key, value and transaction state: 1,500 seeds pass | Restored |
+| `b08bbc1`: a listed transaction no longer had to be an aborted one | Both checks together: 1,500 seeds pass | Restored |
+| `0896049`: two entries for one producer were merged | Made a violation: 1,500 seeds pass | Restored |
+| `9921727`: the WAL fuzzer tolerated every logged exception | 1,250 cases logged only reports of corruption | Narrowed to those |
+| `5d31999`: the test of a stale sealed tail lost an assertion | **It passed with the fix removed,** since the WAL keeps the tail until a snapshot rotation | It now waits for one, and fails without the fix |
+| `9921727`: 95% of messages keep their order | With every message reordered, 1,500 seeds pass | Kept |
+| `9921727`: the fake's "volume has been deleted" is expected | Without that, 1,500 seeds pass. The text comes only from the fake | Kept |
+| `9921727`: no sequence check on internal topics | With it, 1 of 20 seeds fails on DescribeProducers' last sequence. The broker checks no sequences there | Kept |
+| `c06f1c7`, `af304fe`, `ff0dfb3` | Read: they retry a read from a retired broker, and add checks | Kept |
+| `fd3021d`: `flush()` before a commit | See below | A race in the client. Java 2.8 no longer flushes |
+| `464ec07`: the coordinator is pinned | The earlier form passed once. No assertion changed, and these raw clients do not retry a legal `NOT_COORDINATOR` | Kept |
+| `b36a6ff`: the differential test uploads nothing | With uploads every 200 ms, 33 fetches in 4,066 requests differed: 31 were empty, and 2 a prefix of Kafka's records | Kept, as a documented difference. `FetchProtocolTest` now requires the hot bytes from repeated cold fetches |
+
+Under a valid checksum, the fuzzer counts any other violation as wrong content. One such case in 250 was an unreadable
+log without a report: a segment number of -54 is taken for a trimmed segment and retried forever.
+
+**The Java 4.4 race** was forced by stopping the sender for 500 ms after `hasIncomplete()` had returned false. Apache Kafka
+4.4.0 and Tidelog gave the same results:
+
+| The send in that window | Without `flush()` | With it |
+|---|---|---|
+| The transaction's first | Fatal `InvalidTxnStateException`; nothing is visible | Committed |
+| A later one | **The commit succeeds without that record,** whose future had not completed 5 s later | Committed |

@@ -89,16 +89,11 @@ final class ObjectStoreFaultTest {
     HISTORY.produceRecords(partition, 0, 100, timeMs);
     HISTORY.evictFromHotCache(partition);
     setFaultProbabilities(1, ObjectFault.TIMEOUT);
-    long missCount = HISTORY.sumMetric("tidelog_history_cache_lookups_total", "result=\"miss\"");
+    long missCount = countCacheMisses();
     List<ConsumerRecord<String, String>> records = new ArrayList<>();
 
     try (var consumer = HISTORY.createConsumer(partition, 0)) {
-      HistoryCluster.pollUntil(
-          consumer,
-          records,
-          () ->
-              HISTORY.sumMetric("tidelog_history_cache_lookups_total", "result=\"miss\"")
-                  > missCount);
+      HistoryCluster.pollUntil(consumer, records, () -> countCacheMisses() > missCount);
       HISTORY.moveToOtherBroker(partition);
       HISTORY.produceRecords(partition, 100, 200, timeMs);
       assertEquals(List.of(), records);
@@ -137,6 +132,10 @@ final class ObjectStoreFaultTest {
                     .sum()
                 == 100);
     assertRecords(0, 100, HISTORY.readRecords(partition, 0));
+  }
+
+  private static long countCacheMisses() {
+    return HISTORY.sumMetric("tidelog_history_cache_lookups_total", "result=\"miss\"");
   }
 
   private static void setFaultProbabilities(double probability, ObjectFault... faults) {

@@ -235,10 +235,7 @@ public final class Workload {
     List<TopicPartition> cleanedPartitions = cleanupTopics.getAllPartitions();
     context.expectProgress("keyed", cleanedPartitions);
     var keyedClient = new JavaProducer(context.createConfig("keyed", Map.of()), RecordFormat.KEYED);
-    writers.startActor(
-        "keyed-writer",
-        new RecordWriter(
-            context, "keyed", keyedClient, cleanedPartitions, 2 * tenthRate, createRandom()));
+    startRecordWriter("keyed", keyedClient, cleanedPartitions, 2 * tenthRate);
   }
 
   /**
@@ -258,15 +255,7 @@ public final class Workload {
                     false,
                     "request.timeout.ms",
                     LONG_REQUEST_TIMEOUT_MS)));
-    writers.startActor(
-        name + "-writer",
-        new RecordWriter(
-            context,
-            name,
-            client,
-            context.getPlainPartitions(),
-            recordsPerSecond / 10,
-            createRandom()));
+    startRecordWriter(name, client, context.getPlainPartitions(), recordsPerSecond / 10);
   }
 
   private void startTransactionWriters() throws InterruptedException {
@@ -298,15 +287,14 @@ public final class Workload {
 
   private void startWriter(String name, ProducerClient client, int recordsPerSecond) {
     context.expectProgress(name, context.getNonTransactionalPartitions());
+    startRecordWriter(name, client, context.getNonTransactionalPartitions(), recordsPerSecond);
+  }
+
+  private void startRecordWriter(
+      String name, ProducerClient client, List<TopicPartition> partitions, int recordsPerSecond) {
     writers.startActor(
         name + "-writer",
-        new RecordWriter(
-            context,
-            name,
-            client,
-            context.getNonTransactionalPartitions(),
-            recordsPerSecond,
-            createRandom()));
+        new RecordWriter(context, name, client, partitions, recordsPerSecond, createRandom()));
   }
 
   private void startDeletions() {
