@@ -18,7 +18,6 @@ import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcConnection;
 import io.tidelog.rpc.RpcServer;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -96,12 +95,10 @@ final class ControllerService implements ReplicatedState, AutoCloseable {
   }
 
   @Override
-  public byte[] encodeSnapshot() throws IOException {
-    var snapshot = new ByteArrayOutputStream();
+  public byte[] encodeSnapshot() {
     synchronized (lock) {
-      state.writeSnapshot(snapshot);
+      return state.encodeSnapshot();
     }
-    return snapshot.toByteArray();
   }
 
   @Override

@@ -23,7 +23,6 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.rpc.Transport;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,11 +121,10 @@ class ControllerNodeTest {
   void continuesFromASnapshotInOneControllersDirectory(int controllerCount) throws IOException {
     var state = new ClusterState();
     state.apply(1L << 40, new BrokerCommand.AllocateProducerIds(1_000));
-    var snapshot = new ByteArrayOutputStream();
-    state.writeSnapshot(snapshot);
+
     int restoredId = controllerCount - 1;
     RaftDirectory.createFromSnapshot(
-        directory.resolve("controller-" + restoredId), state.getVersion(), snapshot.toByteArray());
+        directory.resolve("controller-" + restoredId), state.getVersion(), state.encodeSnapshot());
 
     addresses = QuorumFixtures.createAddresses(controllerCount);
     IntStream.range(0, controllerCount).forEach(this::startNode);

@@ -15,13 +15,11 @@ import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.metadata.state.FleetTable;
 import io.tidelog.storage.history.HistoryContext;
-import io.tidelog.storage.history.HistoryMetrics;
 import io.tidelog.storage.history.inspect.BucketVerifier;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** What a cluster must reach once no fault is active. */
 final class FinalChecks {
@@ -61,13 +59,12 @@ final class FinalChecks {
             cluster.getClientProcess(),
             new ReadOnlyController(state),
             () -> view,
-            HistoryMetrics.register(new PrometheusRegistry()),
-            new AtomicLong());
+            new PrometheusRegistry());
     cluster.getObjects().setLatencyMs(0, 1);
     BucketVerifier.Report report =
         cluster
             .getScheduler()
-            .await(new BucketVerifier(context, cluster.getObjects(), true).verify());
+            .await(new BucketVerifier(context, cluster.getObjects(), true).verifyBucket());
     checkInvariant(report.problemCount() == 0, "bucket", "%s", report);
   }
 

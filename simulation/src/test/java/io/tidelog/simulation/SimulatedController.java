@@ -16,7 +16,6 @@ import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.state.ClusterState;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -188,10 +187,9 @@ final class SimulatedController {
 
   private static ClusterState copyState(ClusterState original) {
     try {
-      var snapshot = new ByteArrayOutputStream();
-      original.writeSnapshot(snapshot);
+
       var copy = new ClusterState();
-      copy.loadSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
+      copy.loadSnapshot(new ByteArrayInputStream(original.encodeSnapshot()));
       return copy;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -5,7 +5,6 @@ import io.tidelog.cloud.volume.MemoryVolumeStorage;
 import io.tidelog.cloud.volume.service.VolumeState;
 import io.tidelog.common.codec.RecordCodec;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -37,8 +36,7 @@ record StoredCluster(
 
   static StoredCluster copyCluster(SimulatedCluster cluster, Map<Long, byte[]> commandsByVersion)
       throws IOException {
-    var snapshot = new ByteArrayOutputStream();
-    cluster.getState().writeSnapshot(snapshot);
+
     MemoryVolumeStorage storage = cluster.getVolumes().getStorage();
     Map<String, Map<Long, byte[]>> blocks = new TreeMap<>();
     for (VolumeState volume : storage.getStates()) {
@@ -53,7 +51,7 @@ record StoredCluster(
         cluster.getScheduler().getTimeNs() / 1_000_000,
         cluster.getConfiguration().walCapacityBytes(),
         commandsByVersion,
-        snapshot.toByteArray(),
+        cluster.getState().encodeSnapshot(),
         storage.getStates(),
         blocks,
         objects);

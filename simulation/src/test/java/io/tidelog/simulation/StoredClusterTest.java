@@ -27,7 +27,6 @@ import io.tidelog.storage.api.ReadResult;
 import io.tidelog.storage.history.format.ObjectFooter;
 import io.tidelog.storage.history.format.ObjectKeys;
 import io.tidelog.storage.history.inspect.ObjectInspection;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -94,7 +93,7 @@ class StoredClusterTest {
               CommandResult result = replayed.apply(version, COMMAND_CODEC.decode(command));
               assertEquals(CommandResult.Status.OK, result.status(), result::toString);
             });
-    assertArrayEquals(encodeSnapshot(stored.loadCluster().getState()), encodeSnapshot(replayed));
+    assertArrayEquals(stored.loadCluster().getState().encodeSnapshot(), replayed.encodeSnapshot());
   }
 
   @ParameterizedTest
@@ -311,11 +310,5 @@ class StoredClusterTest {
     return result.getStatus() == AppendResult.Status.DUPLICATE
         ? " duplicateOf=" + result.getBaseOffset()
         : "";
-  }
-
-  private static byte[] encodeSnapshot(ClusterState state) throws IOException {
-    var snapshot = new ByteArrayOutputStream();
-    state.writeSnapshot(snapshot);
-    return snapshot.toByteArray();
   }
 }

@@ -1,7 +1,7 @@
 package io.tidelog.cli.history;
 
 import io.tidelog.cli.admin.OperationException;
-import io.tidelog.storage.history.AsyncLoops;
+import io.tidelog.common.Completions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,7 +22,7 @@ public final class HistoryCommands {
       return future.join();
     } catch (CompletionException e) {
       throw new OperationException(
-          "The request failed: " + AsyncLoops.unwrapFailure(e).getMessage());
+          "The request failed: " + Completions.unwrapFailure(e).getMessage());
     }
   }
 

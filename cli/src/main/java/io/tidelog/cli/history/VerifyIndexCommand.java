@@ -11,11 +11,9 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.Transport;
 import io.tidelog.storage.history.HistoryContext;
-import io.tidelog.storage.history.HistoryMetrics;
 import io.tidelog.storage.history.inspect.BucketVerifier;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,10 +45,10 @@ final class VerifyIndexCommand implements Runnable {
               ForkJoinPool.commonPool(),
               admin.getClient(),
               () -> view,
-              HistoryMetrics.register(new PrometheusRegistry()),
-              new AtomicLong());
+              new PrometheusRegistry());
       printReport(
-          HistoryCommands.awaitResult(new BucketVerifier(context, store, readsData).verify()));
+          HistoryCommands.awaitResult(
+              new BucketVerifier(context, store, readsData).verifyBucket()));
     } finally {
       Transport.closeGroup(group);
     }

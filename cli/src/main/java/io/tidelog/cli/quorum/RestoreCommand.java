@@ -3,6 +3,7 @@ package io.tidelog.cli.quorum;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.command.TargetOptions;
 import io.tidelog.cloud.object.S3ObjectStore;
+import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.raft.RaftDirectory;
@@ -13,9 +14,7 @@ import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.ClusterState;
-import io.tidelog.storage.history.AsyncLoops;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -75,7 +74,7 @@ final class RestoreCommand implements Runnable {
     } catch (CompletionException | IOException e) {
 
       throw new OperationException(
-          "Cannot read the backup: " + AsyncLoops.unwrapFailure(e).getMessage());
+          "Cannot read the backup: " + Completions.unwrapFailure(e).getMessage());
     }
   }
 
@@ -135,9 +134,8 @@ final class RestoreCommand implements Runnable {
 
   private static void writeDirectory(Path directory, ClusterState state) {
     try {
-      var snapshot = new ByteArrayOutputStream();
-      state.writeSnapshot(snapshot);
-      RaftDirectory.createFromSnapshot(directory, state.getVersion(), snapshot.toByteArray());
+
+      RaftDirectory.createFromSnapshot(directory, state.getVersion(), state.encodeSnapshot());
     } catch (IOException e) {
       throw new OperationException("Cannot restore into " + directory + ": " + e.getMessage());
     }

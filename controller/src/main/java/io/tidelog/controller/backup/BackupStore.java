@@ -2,6 +2,7 @@ package io.tidelog.controller.backup;
 
 import io.netty.buffer.ByteBufInputStream;
 import io.tidelog.cloud.object.ByteArrayBody;
+import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -17,7 +18,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The controller's snapshots in the bucket, as {@code controller-backups/CLUSTER/VERSION}. An
@@ -68,7 +68,19 @@ public final class BackupStore {
 
   /** Returns the backups of every cluster in the bucket, each cluster's in version order. */
   public CompletableFuture<List<Entry>> listBackups() {
-    return listPages(null, new ArrayList<>());
+    List<Entry> entries = new ArrayList<>();
+    return ObjectListings.visitObjects(
+            store,
+            PREFIX,
+            Runnable::run,
+            object -> {
+              Matcher key = KEY.matcher(object.key());
+              if (key.matches()) {
+                entries.add(
+                    new Entry(key.group(1), Long.parseLong(key.group(2), 16), object.sizeBytes()));
+              }
+            })
+        .thenApply(_ -> entries);
   }
 
   /** Fails with UncheckedIOException if the object is damaged. */
@@ -86,25 +98,6 @@ public final class BackupStore {
               }
             },
             executor);
-  }
-
-  private CompletableFuture<List<Entry>> listPages(@Nullable String token, List<Entry> entries) {
-    return store
-        .listObjects(PREFIX, token)
-        .thenCompose(
-            page -> {
-              for (ObjectStore.ObjectSummary object : page.objects()) {
-                Matcher key = KEY.matcher(object.key());
-                if (key.matches()) {
-                  entries.add(
-                      new Entry(
-                          key.group(1), Long.parseLong(key.group(2), 16), object.sizeBytes()));
-                }
-              }
-              return page.continuationToken() == null
-                  ? CompletableFuture.completedFuture(entries)
-                  : listPages(page.continuationToken(), entries);
-            });
   }
 
   private static byte[] compressBackup(Backup backup) {

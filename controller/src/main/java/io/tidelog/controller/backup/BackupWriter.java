@@ -6,9 +6,6 @@ import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
 import io.tidelog.metadata.protocol.HistoryQuery.FoundJob;
 import io.tidelog.metadata.state.ClusterState;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -96,7 +93,8 @@ public final class BackupWriter implements AutoCloseable {
     }
     Set<ObjectId> deadObjectIds = state.getDeadObjectIds();
     scheduler.onCompletion(
-        store.replaceBackup(clusterId, version, new BackupStore.Backup(timeMs, encodeSnapshot())),
+        store.replaceBackup(
+            clusterId, version, new BackupStore.Backup(timeMs, state.encodeSnapshot())),
         _ -> {
           deletableObjectIds = deadObjectIds;
           deletionWithheld = false;
@@ -110,15 +108,5 @@ public final class BackupWriter implements AutoCloseable {
               "Cannot back up version={}, so no object is deleted: {}", version, error.toString());
           scheduler.scheduleMs(RETRY_DELAY_MS, this::writeBackupIfDue);
         });
-  }
-
-  private byte[] encodeSnapshot() {
-    var snapshot = new ByteArrayOutputStream();
-    try {
-      state.writeSnapshot(snapshot);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return snapshot.toByteArray();
   }
 }

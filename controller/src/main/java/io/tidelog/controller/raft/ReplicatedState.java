@@ -10,7 +10,7 @@ public interface ReplicatedState {
   CommandResult applyCommand(long index, Command command);
 
   /** Returns the state after the last applied command. */
-  byte[] encodeSnapshot() throws IOException;
+  byte[] encodeSnapshot();
 
   /** Replaces the state. */
   void loadSnapshot(InputStream snapshot) throws IOException;

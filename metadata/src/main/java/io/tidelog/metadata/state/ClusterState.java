@@ -17,7 +17,6 @@ import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.Set;
 
@@ -98,9 +97,9 @@ public final class ClusterState {
     return new UpdateBuilder(tables, brokerId, knownVersion).buildUpdate();
   }
 
-  /** Writes all state. The stream should be buffered, and stays open. */
-  public void writeSnapshot(OutputStream stream) throws IOException {
-    Snapshots.writeTables(tables, stream);
+  /** Returns all state. */
+  public byte[] encodeSnapshot() {
+    return Snapshots.encodeTables(tables);
   }
 
   /** Replaces all state, or changes nothing if the snapshot cannot be read. */

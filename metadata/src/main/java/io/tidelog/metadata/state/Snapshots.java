@@ -4,11 +4,11 @@ import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.HistoryState;
 import io.tidelog.metadata.model.Topic;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
@@ -35,9 +35,9 @@ final class Snapshots {
 
   private Snapshots() {}
 
-  static void writeTables(Tables tables, OutputStream stream) throws IOException {
-    var output = new DataOutputStream(stream);
-    output.writeInt(FORMAT_VERSION);
+  static byte[] encodeTables(Tables tables) {
+    var output = new ByteArrayOutputStream();
+    writeInt(output, FORMAT_VERSION);
     writeRecord(
         output,
         HEADER_CODEC.encode(
@@ -50,7 +50,7 @@ final class Snapshots {
       writeRecord(output, ROWS_CODEC.encode(new TopicRows(tables.getRows(topic))));
     }
     writeRecord(output, HISTORY_CODEC.encode(tables.history.createSnapshot()));
-    output.flush();
+    return output.toByteArray();
   }
 
   static Tables readTables(InputStream stream) throws IOException {
@@ -74,9 +74,13 @@ final class Snapshots {
     return tables;
   }
 
-  private static void writeRecord(DataOutputStream output, byte[] bytes) throws IOException {
-    output.writeInt(bytes.length);
-    output.write(bytes);
+  private static void writeRecord(ByteArrayOutputStream output, byte[] bytes) {
+    writeInt(output, bytes.length);
+    output.writeBytes(bytes);
+  }
+
+  private static void writeInt(ByteArrayOutputStream output, int value) {
+    output.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
   }
 
   private static byte[] readRecord(DataInputStream input) throws IOException {

@@ -17,7 +17,6 @@ import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +56,7 @@ class ClusterStateTest {
     long handoffCount = 0;
     for (int index = 0; index < COMMAND_COUNT; index++) {
       if (index % 100 == 0) {
-        replica.loadSnapshot(new ByteArrayInputStream(encodeSnapshot(state)));
+        replica.loadSnapshot(new ByteArrayInputStream(state.encodeSnapshot()));
       }
       Command command = generator.generateCommand();
       List<Object> before = describeState();
@@ -70,7 +69,7 @@ class ClusterStateTest {
           result,
           replica.apply(result.version(), COMMAND_CODEC.decode(COMMAND_CODEC.encode(command))));
       if (index % 100 == 99) {
-        assertArrayEquals(encodeSnapshot(state), encodeSnapshot(replica));
+        assertArrayEquals(state.encodeSnapshot(), replica.encodeSnapshot());
       }
       verifyInvariants();
       int brokerId = random.nextInt(views.length);
@@ -90,7 +89,7 @@ class ClusterStateTest {
     long knownVersion = state.getVersion();
     fixture.createTopic("telemetry", 3);
     var replica = new ClusterState();
-    replica.loadSnapshot(new ByteArrayInputStream(encodeSnapshot(state)));
+    replica.loadSnapshot(new ByteArrayInputStream(state.encodeSnapshot()));
 
     assertEquals(
         List.of(false, true),
@@ -100,7 +99,7 @@ class ClusterStateTest {
   @Test
   void keepsStateIfSnapshotIsTruncated() throws IOException {
     fixture.startBroker(0);
-    byte[] snapshot = encodeSnapshot(state);
+    byte[] snapshot = state.encodeSnapshot();
     fixture.createTopic("telemetry", 3);
 
     assertThrows(
@@ -198,11 +197,5 @@ class ClusterStateTest {
         .filter(condition)
         .map(Partition::partitionId)
         .collect(Collectors.toSet());
-  }
-
-  private static byte[] encodeSnapshot(ClusterState state) throws IOException {
-    var output = new ByteArrayOutputStream();
-    state.writeSnapshot(output);
-    return output.toByteArray();
   }
 }

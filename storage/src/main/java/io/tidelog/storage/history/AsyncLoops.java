@@ -3,7 +3,6 @@ package io.tidelog.storage.history;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,13 +40,6 @@ public final class AsyncLoops {
 
   public static <T> List<List<T>> splitIntoBatches(List<T> items, int batchSize) {
     return items.stream().gather(Gatherers.windowFixed(batchSize)).toList();
-  }
-
-  /** Returns the failure that a dependent stage wraps. */
-  public static Throwable unwrapFailure(Throwable failure) {
-    return failure instanceof CompletionException && failure.getCause() != null
-        ? failure.getCause()
-        : failure;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the finished future.

@@ -1,5 +1,6 @@
 package io.tidelog.storage.history;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.history.ObjectId;
@@ -26,6 +27,27 @@ public record HistoryContext(
     Supplier<ClusterView> view,
     HistoryMetrics metrics,
     AtomicLong sequences) {
+
+  /**
+   * Creates a context whose metrics are added to {@code registry}, and whose first object has
+   * sequence 0.
+   */
+  public HistoryContext(
+      Settings settings,
+      Scheduler scheduler,
+      Executor executor,
+      ControllerClient controller,
+      Supplier<ClusterView> view,
+      PrometheusRegistry registry) {
+    this(
+        settings,
+        scheduler,
+        executor,
+        controller,
+        view,
+        HistoryMetrics.registerMetrics(registry),
+        new AtomicLong());
+  }
 
   public ObjectId allocateObjectId(long writerEpoch) {
     return new ObjectId(writerEpoch, sequences.getAndIncrement());

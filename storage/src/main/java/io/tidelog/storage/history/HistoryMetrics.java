@@ -19,7 +19,7 @@ public record HistoryMetrics(
     Counter jobs,
     Counter deletedObjects) {
 
-  public static HistoryMetrics register(PrometheusRegistry registry) {
+  static HistoryMetrics registerMetrics(PrometheusRegistry registry) {
     return new HistoryMetrics(
         registerCounter(registry, "object_requests", "Object store requests", "purpose", "method"),
         registerCounter(

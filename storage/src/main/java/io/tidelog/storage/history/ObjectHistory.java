@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -56,15 +55,7 @@ public final class ObjectHistory implements History, AutoCloseable {
       Supplier<ClusterView> view,
       LongSupplier brokerEpoch,
       PrometheusRegistry registry) {
-    var context =
-        new HistoryContext(
-            settings,
-            scheduler,
-            executor,
-            controller,
-            view,
-            HistoryMetrics.register(registry),
-            new AtomicLong());
+    var context = new HistoryContext(settings, scheduler, executor, controller, view, registry);
     var history = new ObjectHistory(context, stores, brokerEpoch);
     history.maintenance.start();
     return history;

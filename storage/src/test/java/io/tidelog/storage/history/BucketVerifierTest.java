@@ -8,7 +8,6 @@ import io.tidelog.storage.history.format.ObjectFooter;
 import io.tidelog.storage.history.inspect.BucketVerifier;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,10 +28,9 @@ class BucketVerifierTest {
             fixture.scheduler,
             fixture.controller,
             fixture.controller::getView,
-            HistoryMetrics.register(new PrometheusRegistry()),
-            new AtomicLong());
+            new PrometheusRegistry());
 
-    var verification = new BucketVerifier(context, fixture.store, true).verify();
+    var verification = new BucketVerifier(context, fixture.store, true).verifyBucket();
     fixture.scheduler.runUntil(verification::isDone, 3_600_000);
 
     assertEquals(List.of(), verification.join().problems());

@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -247,9 +246,8 @@ final class HistoryFixture {
             verifierScheduler,
             frozen,
             controller::getView,
-            HistoryMetrics.register(new PrometheusRegistry()),
-            new AtomicLong());
-    var report = new BucketVerifier(context, copy, true).verify();
+            new PrometheusRegistry());
+    var report = new BucketVerifier(context, copy, true).verifyBucket();
     verifierScheduler.runUntil(report::isDone, 100_000_000);
     return report.join();
   }

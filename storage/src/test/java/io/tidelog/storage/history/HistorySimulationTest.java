@@ -11,7 +11,7 @@ import io.tidelog.metadata.history.Shards;
 import io.tidelog.storage.api.RecordBatches;
 import io.tidelog.storage.history.HistoryFixture.Member;
 import io.tidelog.storage.history.inspect.BucketVerifier;
-import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.io.ReadFailures;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -176,7 +176,7 @@ class HistorySimulationTest {
   private void verifyFailure(PartitionModel model, long offset, Throwable failure) {
     boolean injected =
         failure instanceof CorruptDataException
-            || (failure instanceof ObjectStoreException && !BlockReader.isMissing(failure));
+            || (failure instanceof ObjectStoreException && !ReadFailures.isMissing(failure));
     if (!injected && fixture.getPartition(model).logStartOffset() <= offset) {
       throw new AssertionError("Lookup failed at offset=" + offset, failure);
     }

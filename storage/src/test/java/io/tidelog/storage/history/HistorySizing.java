@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,7 +99,7 @@ public final class HistorySizing {
   private final SplittableRandom random = new SplittableRandom(1);
   private final FakeController controller = new FakeController(scheduler, random);
   private final SizedStore store = new SizedStore(scheduler);
-  private final HistoryMetrics metrics = HistoryMetrics.register(new PrometheusRegistry());
+
   private final List<SimulatedPartition> partitions = new ArrayList<>();
   private final List<MaintenanceRunner> runners = new ArrayList<>();
   private final ByteBuf blankPayload =
@@ -169,7 +168,7 @@ public final class HistorySizing {
     runners.forEach(MaintenanceRunner::close);
     scheduler.runFor(600_000);
     CompletableFuture<BucketVerifier.Report> verification =
-        new BucketVerifier(createContext(), store, false).verify();
+        new BucketVerifier(createContext(), store, false).verifyBucket();
     scheduler.runUntil(verification::isDone, 10_000 * HOUR_MS);
     BucketVerifier.Report report = verification.join();
     assertEquals(List.of(), report.problems());
@@ -271,7 +270,7 @@ public final class HistorySizing {
 
   private HistoryContext createContext() {
     return new HistoryContext(
-        settings, scheduler, scheduler, controller, controller::getView, metrics, new AtomicLong());
+        settings, scheduler, scheduler, controller, controller::getView, new PrometheusRegistry());
   }
 
   private void startBroker(int brokerId, List<SimulatedPartition> owned) {

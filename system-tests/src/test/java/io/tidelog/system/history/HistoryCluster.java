@@ -20,6 +20,7 @@ import io.tidelog.storage.history.format.ObjectKeys;
 import io.tidelog.storage.history.inspect.BucketListing;
 import io.tidelog.storage.history.inspect.ObjectInspection;
 import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.io.ReadFailures;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
@@ -243,7 +244,7 @@ final class HistoryCluster implements AfterAllCallback {
                   footers.put(key, footer);
                 }
               } catch (CompletionException e) {
-                assertTrue(BlockReader.isMissing(e), e::toString);
+                assertTrue(ReadFailures.isMissing(e), e::toString);
               }
             });
     return footers;

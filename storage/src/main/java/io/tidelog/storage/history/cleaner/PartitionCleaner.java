@@ -15,6 +15,7 @@ import io.tidelog.storage.history.HistorySettings;
 import io.tidelog.storage.history.format.BlockPayload;
 import io.tidelog.storage.history.format.PendingExtent;
 import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.io.ReadFailures;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ public final class PartitionCleaner {
                     : rewriteExtents(offsets, mappedOffset, policy, timeMs))
         .exceptionallyCompose(
             failure -> {
-              if (!BlockReader.isMissingOrCorrupt(failure)) {
+              if (!ReadFailures.isMissingOrCorrupt(failure)) {
                 return CompletableFuture.failedFuture(failure);
               }
               LOG.error(

@@ -1,18 +1,16 @@
 package io.tidelog.storage.history.inspect;
 
+import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.Completions;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.Shards;
-import io.tidelog.storage.history.AsyncLoops;
 import io.tidelog.storage.history.format.ObjectKeys;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Lists the objects of one cluster's log. */
 public final class BucketListing {
@@ -34,22 +32,15 @@ public final class BucketListing {
 
   private static CompletableFuture<Void> listPrefix(
       ObjectStore store, String prefix, Executor executor, Map<ObjectId, Long> sizes) {
-    var continuationToken = new AtomicReference<@Nullable String>();
-    return AsyncLoops.repeatWhile(
+    return ObjectListings.visitObjects(
+        store,
+        prefix,
         executor,
-        () ->
-            store
-                .listObjects(prefix, continuationToken.get())
-                .thenApply(
-                    page -> {
-                      for (ObjectStore.ObjectSummary object : page.objects()) {
-                        ObjectId objectId = ObjectKeys.parseKey(object.key());
-                        if (objectId != null) {
-                          sizes.put(objectId, object.sizeBytes());
-                        }
-                      }
-                      continuationToken.set(page.continuationToken());
-                      return page.continuationToken() != null;
-                    }));
+        object -> {
+          ObjectId objectId = ObjectKeys.parseKey(object.key());
+          if (objectId != null) {
+            sizes.put(objectId, object.sizeBytes());
+          }
+        });
   }
 }

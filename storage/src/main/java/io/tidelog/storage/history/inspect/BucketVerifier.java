@@ -55,7 +55,7 @@ public final class BucketVerifier {
     indexVerifier = new IndexVerifier(context, reader, findings, readsData);
   }
 
-  public CompletableFuture<Report> verify() {
+  public CompletableFuture<Report> verifyBucket() {
     return RecordedObjects.loadObjects(context.controller(), reader)
         .thenCompose(this::verifySnapshot);
   }

@@ -6,7 +6,7 @@ import io.tidelog.metadata.history.IndexEntry;
 import io.tidelog.metadata.history.LedgerEntry;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.storage.history.HistoryContext;
-import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.io.ReadFailures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,7 +63,7 @@ final class Findings {
 
   /** A missing object is not a problem yet, since the cluster may have replaced it. */
   synchronized void addDamage(String subject, ObjectId objectId, Throwable failure) {
-    if (BlockReader.isMissing(failure)) {
+    if (ReadFailures.isMissing(failure)) {
       missingIds.add(objectId);
     } else {
       addProblem(

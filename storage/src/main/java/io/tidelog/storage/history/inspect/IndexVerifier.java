@@ -11,6 +11,7 @@ import io.tidelog.metadata.history.PartitionHistory;
 import io.tidelog.storage.history.AsyncLoops;
 import io.tidelog.storage.history.HistoryContext;
 import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.io.ReadFailures;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,7 +70,7 @@ final class IndexVerifier {
    * Ignores damage: verifyPartition then reads the pages one by one, and reports the damaged ones.
    */
   private CompletableFuture<Void> prefetchPages(List<BlockLocation> locations) {
-    return BlockReader.handleDamage(
+    return ReadFailures.handleDamage(
         reader
             .readPages(locations)
             .thenAccept(
@@ -96,7 +97,7 @@ final class IndexVerifier {
         prefetched != null
             ? CompletableFuture.completedFuture(prefetched)
             : reader.readPages(List.of(location)).thenApply(List::getFirst);
-    return BlockReader.handleDamage(
+    return ReadFailures.handleDamage(
         page.thenApply(IndexCodec::decodeEntries)
             .thenCompose(
                 entries -> {
@@ -133,7 +134,7 @@ final class IndexVerifier {
     if (!readsData) {
       return CompletableFuture.completedFuture(null);
     }
-    return BlockReader.handleDamage(
+    return ReadFailures.handleDamage(
         reader
             .readBlocks(List.of(extent.location()))
             .thenAccept(

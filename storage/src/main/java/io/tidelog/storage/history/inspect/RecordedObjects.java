@@ -9,6 +9,7 @@ import io.tidelog.metadata.history.ShardHeader;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.io.ReadFailures;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,7 +67,7 @@ record RecordedObjects(
             ledgers.stream()
                 .map(
                     location ->
-                        BlockReader.handleDamage(
+                        ReadFailures.handleDamage(
                             reader
                                 .readLedger(location)
                                 .thenAccept(ledger -> ledger.forEach(objects::addUsage)),

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.common.Completions;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.CorruptDataException;
@@ -23,7 +22,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,31 +46,6 @@ public final class BlockReader {
     this.context = context;
     this.store = store;
     this.purpose = purpose;
-  }
-
-  /** Returns whether a failure means that the object does not exist, or is too short. */
-  public static boolean isMissing(Throwable failure) {
-    return Completions.unwrapFailure(failure) instanceof ObjectStoreException refusal
-        && (refusal.getKind() == ObjectStoreException.Kind.NOT_FOUND
-            || refusal.getKind() == ObjectStoreException.Kind.INVALID_RANGE);
-  }
-
-  /** Returns whether a failure is caused by the object, rather than by the request. */
-  public static boolean isMissingOrCorrupt(Throwable failure) {
-    return isMissing(failure) || Completions.unwrapFailure(failure) instanceof CorruptDataException;
-  }
-
-  /** Passes a missing or corrupt block to {@code onDamage}. Any other failure fails the result. */
-  public static CompletableFuture<Void> handleDamage(
-      CompletableFuture<Void> operation, Consumer<Throwable> onDamage) {
-    return operation.exceptionallyCompose(
-        failure -> {
-          if (!isMissingOrCorrupt(failure)) {
-            return CompletableFuture.failedFuture(failure);
-          }
-          onDamage.accept(Completions.unwrapFailure(failure));
-          return CompletableFuture.completedFuture(null);
-        });
   }
 
   /** Copies a payload to the heap and releases it. */
@@ -191,7 +164,7 @@ public final class BlockReader {
     return readRange(range)
         .exceptionallyCompose(
             failure ->
-                attemptCount == MAX_ATTEMPT_COUNT || isMissing(failure)
+                attemptCount == MAX_ATTEMPT_COUNT || ReadFailures.isMissing(failure)
                     ? CompletableFuture.failedFuture(failure)
                     : context
                         .awaitDelay(RETRY_DELAY_MS << attemptCount)

@@ -14,7 +14,7 @@ import io.tidelog.storage.history.format.ObjectBuilder;
 import io.tidelog.storage.history.format.ObjectContent;
 import io.tidelog.storage.history.format.ObjectFooter;
 import io.tidelog.storage.history.format.PendingExtent;
-import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.io.ReadFailures;
 import io.tidelog.storage.history.upload.ObjectPacker;
 import io.tidelog.storage.history.upload.ObjectPacker.Item;
 import java.util.ArrayList;
@@ -116,7 +116,7 @@ final class CompactionJob {
 
   /** Leaves the parts where they are if one is unreadable, so that it does not block compaction. */
   private CompletableFuture<Void> writeOutput(List<Merge> merges, ObjectFooter.Kind kind) {
-    return BlockReader.handleDamage(
+    return ReadFailures.handleDamage(
         context
             .extentLoader()
             .readExtents(merges.stream().flatMap(merge -> merge.parts().stream()).toList())

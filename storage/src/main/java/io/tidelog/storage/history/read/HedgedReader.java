@@ -7,6 +7,7 @@ import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.storage.history.HistoryContext;
 import io.tidelog.storage.history.HistoryMetrics;
 import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.io.ReadFailures;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -99,14 +100,14 @@ final class HedgedReader {
         return;
       }
       timer.cancel();
-      if (++failedCount == MAX_ATTEMPT_COUNT || BlockReader.isMissing(failure)) {
+      if (++failedCount == MAX_ATTEMPT_COUNT || ReadFailures.isMissing(failure)) {
         finished = true;
         onFailure.accept(failure);
       } else if (startedCount < MAX_ATTEMPT_COUNT) {
         timer =
             scheduler.scheduleMs(
                 failedCount
-                    * (throttled || BlockReader.isMissingOrCorrupt(failure)
+                    * (throttled || ReadFailures.isMissingOrCorrupt(failure)
                         ? LONG_RETRY_DELAY_MS
                         : RETRY_DELAY_MS),
                 this::startAttempt);

@@ -15,6 +15,7 @@ import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.storage.history.HistoryMetrics;
 import io.tidelog.storage.history.io.BlockReader;
+import io.tidelog.storage.history.io.ReadFailures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -154,7 +155,7 @@ final class IndexReader {
         .apply(index)
         .exceptionallyCompose(
             failure -> {
-              if (!BlockReader.isMissing(failure)) {
+              if (!ReadFailures.isMissing(failure)) {
                 return CompletableFuture.failedFuture(failure);
               }
               return loadCompleteIndex(range, uploadedOffset)
