@@ -34,6 +34,14 @@ public final class LocalCluster {
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(10);
 
+  /**
+   * A JVM that starts keeps over two cores busy, so `scale` launches only some at a time. All at
+   * once, they starve the nodes that serve clients. See journal/resizing.md.
+   */
+  private static final int CORES_PER_LAUNCH = 5;
+
+  private static final int MIN_LAUNCH_COUNT = 2;
+
   private final ClusterDirectory directory;
   private final Consumer<String> progress;
 
@@ -158,7 +166,7 @@ public final class LocalCluster {
   /** Starts each node that is not running, and waits until all are ready. */
   public void start() {
     directory.setStopped(false);
-    startNodes(getDefinition().listNodes());
+    startNodes(getDefinition().listNodes(), Integer.MAX_VALUE);
   }
 
   /**
@@ -186,7 +194,7 @@ public final class LocalCluster {
       directory.updateDefinition(definition -> definition.withBrokers(List.of(id)));
     }
     getNode(role, id).terminate();
-    startNodes(List.of(node));
+    startNodes(List.of(node), 1);
   }
 
   public void scale(int brokerCount) {
@@ -213,7 +221,9 @@ public final class LocalCluster {
             .limit(brokerCount)
             .toList();
     directory.updateDefinition(definition -> definition.withBrokers(targetIds));
-    startNodes(targetIds.stream().map(id -> new NodeId(Role.BROKER, id)).toList());
+    startNodes(
+        targetIds.stream().map(id -> new NodeId(Role.BROKER, id)).toList(),
+        Math.max(MIN_LAUNCH_COUNT, Runtime.getRuntime().availableProcessors() / CORES_PER_LAUNCH));
     if (currentIds.size() > brokerCount) {
       drain(currentIds.subList(brokerCount, currentIds.size()), drainTimeout);
     }
@@ -246,14 +256,14 @@ public final class LocalCluster {
     nodes.forEach(LocalNode::kill);
   }
 
-  private void startNodes(List<NodeId> ids) {
+  private void startNodes(List<NodeId> ids, int maxLaunchCount) {
     List<NodeId> stoppedIds =
         openNodes(ids).stream().filter(node -> !node.isRunning()).map(LocalNode::getId).toList();
     PortCheck.requireFreePorts(
         new NodeConfigurator(directory, getDefinition()),
         stoppedIds,
         getNodes(Role.BROKER).stream().noneMatch(LocalNode::isRunning));
-    openNodes(stoppedIds).forEach(LocalNode::start);
+    launchNodes(openNodes(stoppedIds), maxLaunchCount);
     Set<NodeId> launchedIds = new HashSet<>(stoppedIds);
     List<LocalNode> pendingNodes = new ArrayList<>(openNodes(ids));
     var reporter = new ProgressReporter(progress);
@@ -268,7 +278,9 @@ public final class LocalCluster {
                 }
                 node.requireRunning();
               }
-              pendingNodes.removeIf(LocalNode::isReady);
+              while (!pendingNodes.isEmpty() && pendingNodes.getFirst().isReady()) {
+                pendingNodes.removeFirst();
+              }
               reporter.reportLine(
                   ids.size() - pendingNodes.size() + " of " + ids.size() + " nodes are ready");
               return pendingNodes.isEmpty();
@@ -280,6 +292,21 @@ public final class LocalCluster {
                   pendingNodes,
                   LocalNode.READY_TIMEOUT.toSeconds(),
                   pendingNodes.getFirst().getLogFile()));
+    }
+  }
+
+  /** Launches each node once fewer than {@code maxLaunchCount} are still initializing. */
+  private static void launchNodes(List<LocalNode> nodes, int maxLaunchCount) {
+    List<LocalNode> initializingNodes = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      if (initializingNodes.size() == maxLaunchCount) {
+        Polling.waitUntil(
+            "one of " + initializingNodes + " opens its HTTP port",
+            LocalNode.READY_TIMEOUT,
+            () -> initializingNodes.removeIf(other -> !other.isInitializing()));
+      }
+      node.start();
+      initializingNodes.add(node);
     }
   }
 

@@ -12,6 +12,7 @@ import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -147,6 +148,16 @@ public final class LocalNode {
   public void requestTermination() {
     pidFile.findProcess().ifPresent(ProcessHandle::destroy);
     resume();
+  }
+
+  /** Returns whether the process runs but has not opened its HTTP port, which it does last. */
+  boolean isInitializing() {
+    Address address = getAddress(ProcessSettings.HTTP_PORT);
+    try (var _ = new Socket(address.host(), address.port())) {
+      return false;
+    } catch (IOException e) {
+      return isRunning();
+    }
   }
 
   void requestKill() {
