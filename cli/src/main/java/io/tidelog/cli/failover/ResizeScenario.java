@@ -62,6 +62,9 @@ record ResizeScenario(ScenarioOptions options) implements Scenario {
     figures.addFigure(name + ": balanced, s", (window.getFirst().timeNs() - startTimeNs) / 1e9);
     figures.addFigure(name + ": deviation of partitions, %", 100 * partitionDeviation);
     figures.addFigure(name + ": deviation of bytes in, %", 100 * byteDeviation);
+    figures.addFigure(
+        name + ": deviation of batches, %",
+        100 * computeDeviation(window, BrokerStatus::batchesPerSecond));
   }
 
   private static Sample sampleBrokers(Testbed testbed) {

@@ -17,7 +17,10 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows the attempts in progress, aborts those that are stuck, and remembers recent failures. */
+/**
+ * Follows the attempts in progress, aborts those that are stuck, and remembers recent failures.
+ * Confined to the supervisor's scheduler.
+ */
 final class AttemptMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(AttemptMonitor.class);
 
@@ -28,10 +31,10 @@ final class AttemptMonitor {
   private static final long TARGET_BACKOFF_MS = 2_000;
 
   /**
-   * How long a takeover or a drain avoids it, unless it accepts another handoff. One attempt takes
-   * 3 s.
+   * How long takeovers and drains avoid that target, unless it accepts another handoff. One attempt
+   * takes 3 s.
    */
-  private static final long TAKEOVER_BACKOFF_MS = 30_000;
+  private static final long FAILURE_EXPIRY_MS = 30_000;
 
   /** How long a takeover's attempts keep planned moves from competing for their targets. */
   private static final long TAKEOVER_PRIORITY_MS = 3_000;
@@ -41,11 +44,11 @@ final class AttemptMonitor {
 
   private record AbortKey(long sourceWalEpoch) {}
 
-  private record Pending(long partitionId, Attempt attempt) {}
+  private record PendingAttempt(long partitionId, Attempt attempt) {}
 
   /** The attempts from one WAL, until it has none. */
   private static final class Batch {
-    final List<Pending> attempts = new ArrayList<>();
+    final List<PendingAttempt> attempts = new ArrayList<>();
     long holderEpoch;
     long startTimeMs;
     long progressTimeMs;
@@ -55,9 +58,9 @@ final class AttemptMonitor {
   private final LeaderContext context;
   private final EventLog events;
   private final Map<Long, Batch> batchesBySourceWalEpoch = new TreeMap<>();
-  private final Map<Long, Long> takeoverBackoffEndMs = new HashMap<>();
-  private final Map<Long, Long> targetBackoffEndMs = new HashMap<>();
-  private final Map<Long, Long> sourceBackoffEndMs = new HashMap<>();
+  private final Map<Long, Long> failureExpiryMsByWalEpoch = new HashMap<>();
+  private final Map<Long, Long> backoffEndMsByTarget = new HashMap<>();
+  private final Map<Long, Long> backoffEndMsBySource = new HashMap<>();
 
   AttemptMonitor(LeaderContext context, EventLog events) {
     this.context = context;
@@ -91,11 +94,11 @@ final class AttemptMonitor {
   }
 
   boolean isTargetBackedOff(long walEpoch) {
-    return targetBackoffEndMs.containsKey(walEpoch);
+    return backoffEndMsByTarget.containsKey(walEpoch);
   }
 
   boolean hasTargetFailedRecently(long walEpoch) {
-    return takeoverBackoffEndMs.containsKey(walEpoch);
+    return failureExpiryMsByWalEpoch.containsKey(walEpoch);
   }
 
   /** Returns whether the partitions of a WAL without a writer have just begun to move. */
@@ -111,14 +114,14 @@ final class AttemptMonitor {
   }
 
   boolean isSourceBackedOff(long walEpoch) {
-    return sourceBackoffEndMs.containsKey(walEpoch);
+    return backoffEndMsBySource.containsKey(walEpoch);
   }
 
   void reconcile() {
     long nowMs = context.getTimeMs();
-    targetBackoffEndMs.values().removeIf(endMs -> endMs <= nowMs);
-    takeoverBackoffEndMs.values().removeIf(endMs -> endMs <= nowMs);
-    sourceBackoffEndMs.values().removeIf(endMs -> endMs <= nowMs);
+    backoffEndMsByTarget.values().removeIf(endMs -> endMs <= nowMs);
+    failureExpiryMsByWalEpoch.values().removeIf(endMs -> endMs <= nowMs);
+    backoffEndMsBySource.values().removeIf(endMs -> endMs <= nowMs);
     batchesBySourceWalEpoch.forEach((walEpoch, batch) -> reconcileBatch(walEpoch, batch, nowMs));
     batchesBySourceWalEpoch.values().removeIf(batch -> batch.attempts.isEmpty());
   }
@@ -133,7 +136,7 @@ final class AttemptMonitor {
       }
       batch.holderEpoch =
           requireNonNull(context.getFleet().findWal(partition.walEpoch())).holderEpoch();
-      batch.attempts.add(new Pending(partitionId, partition.attempt()));
+      batch.attempts.add(new PendingAttempt(partitionId, partition.attempt()));
     }
   }
 
@@ -141,8 +144,8 @@ final class AttemptMonitor {
     Wal source = context.getFleet().findWal(sourceWalEpoch);
     boolean holderChanged = source == null || source.holderEpoch() != batch.holderEpoch;
     int abortedCount = 0;
-    List<Pending> remaining = new ArrayList<>();
-    for (Pending pending : batch.attempts) {
+    List<PendingAttempt> remaining = new ArrayList<>();
+    for (PendingAttempt pending : batch.attempts) {
       Partition partition = context.getPartitions().findPartition(pending.partitionId());
       if (partition == null) {
         continue;
@@ -151,23 +154,24 @@ final class AttemptMonitor {
         remaining.add(pending);
       } else if (partition.leaderEpoch() >= pending.attempt().leaderEpoch()) {
         batch.committedCount++;
-        takeoverBackoffEndMs.remove(pending.attempt().targetWalEpoch());
+        failureExpiryMsByWalEpoch.remove(pending.attempt().targetWalEpoch());
         batch.progressTimeMs = nowMs;
         context.metrics.committedHandoffs.inc();
       } else {
         abortedCount++;
         if (!holderChanged) {
-          targetBackoffEndMs.put(pending.attempt().targetWalEpoch(), nowMs + TARGET_BACKOFF_MS);
-          takeoverBackoffEndMs.put(pending.attempt().targetWalEpoch(), nowMs + TAKEOVER_BACKOFF_MS);
+          backoffEndMsByTarget.put(pending.attempt().targetWalEpoch(), nowMs + TARGET_BACKOFF_MS);
+          failureExpiryMsByWalEpoch.put(
+              pending.attempt().targetWalEpoch(), nowMs + FAILURE_EXPIRY_MS);
         }
       }
     }
     batch.attempts.clear();
     batch.attempts.addAll(remaining);
     if (abortedCount > 0) {
-      LOG.info("{} attempts from walEpoch={} were aborted", abortedCount, sourceWalEpoch);
+      LOG.info("Aborted attemptCount={} from walEpoch={}", abortedCount, sourceWalEpoch);
       context.metrics.abortedHandoffs.inc(abortedCount);
-      sourceBackoffEndMs.put(sourceWalEpoch, nowMs + SOURCE_BACKOFF_MS);
+      backoffEndMsBySource.put(sourceWalEpoch, nowMs + SOURCE_BACKOFF_MS);
     }
     if (source == null) {
       return;
@@ -179,6 +183,7 @@ final class AttemptMonitor {
             batch.startTimeMs,
             source.holderBrokerId(),
             batch.committedCount);
+        delayNextBatch(sourceWalEpoch, batch, nowMs);
       }
     } else if (source.awaitsRecovery()) {
       batch.progressTimeMs = nowMs; // RecoveryManager times this phase.
@@ -192,5 +197,12 @@ final class AttemptMonitor {
                           new Handoff(pending.partitionId(), pending.attempt().leaderEpoch(), 0))
                   .toList()));
     }
+  }
+
+  /** Gives the source half a batch's duration to answer the requests that have been waiting. */
+  private void delayNextBatch(long sourceWalEpoch, Batch batch, long nowMs) {
+    long delayMs = Math.min(SOURCE_BACKOFF_MS, (nowMs - batch.startTimeMs) / 2);
+    backoffEndMsBySource.merge(sourceWalEpoch, nowMs + delayMs, Math::max);
+    context.scheduleMs(delayMs, context::requestReconciliation);
   }
 }

@@ -8,7 +8,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Computes the broker count that the load needs, and calls the provisioner while the fleet has
- * another size. The count rises at once, and falls to the highest need of the last delay.
+ * another size. The count rises at once, and falls to the highest demand of the last delay.
+ * Confined to the supervisor's scheduler.
  */
 final class Autoscaler {
   private static final Logger LOG = LoggerFactory.getLogger(Autoscaler.class);
@@ -19,18 +20,17 @@ final class Autoscaler {
   /** The fleet shrinks only to a size that also carries this much more load. */
   private static final double SCALE_DOWN_HEADROOM = 1.1;
 
-  private record Need(long timeMs, int brokerCount) {}
+  private record Demand(long timeMs, int brokerCount) {}
 
   private final LeaderContext context;
   private final LoadTracker loads;
   private final Provisioner provisioner;
-  private final Load brokerCapacity;
   private final int minBrokerCount;
   private final int maxBrokerCount;
   private final long downDelayMs;
 
   /** A sliding-window maximum: the counts decrease from the first entry to the last. */
-  private final Deque<Need> recentNeeds = new ArrayDeque<>();
+  private final Deque<Demand> recentDemands = new ArrayDeque<>();
 
   private int desiredBrokerCount;
   private long nextCallTimeMs;
@@ -40,18 +40,12 @@ final class Autoscaler {
     this.loads = loads;
     this.provisioner = provisioner;
     Settings settings = context.settings;
-    brokerCapacity =
-        new Load(
-            settings.get(SupervisorSettings.AUTOSCALE_BYTES_IN).doubleValue(),
-            settings.get(SupervisorSettings.AUTOSCALE_BYTES_OUT).doubleValue(),
-            settings.get(SupervisorSettings.AUTOSCALE_BATCHES).doubleValue(),
-            settings.get(SupervisorSettings.AUTOSCALE_PARTITIONS));
     minBrokerCount = settings.get(SupervisorSettings.AUTOSCALE_MIN_BROKERS);
     maxBrokerCount = settings.get(SupervisorSettings.AUTOSCALE_MAX_BROKERS);
     downDelayMs = settings.get(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
     // A new leader knows no load yet, so it assumes that the current fleet was needed.
     desiredBrokerCount = clampBrokerCount(context.getFleet().getActiveBrokers().size());
-    recentNeeds.add(new Need(context.getTimeMs(), desiredBrokerCount));
+    recentDemands.add(new Demand(context.getTimeMs(), desiredBrokerCount));
     nextCallTimeMs = context.getTimeMs() + CALL_INTERVAL_MS;
   }
 
@@ -61,16 +55,16 @@ final class Autoscaler {
 
   void reconcile() {
     long nowMs = context.getTimeMs();
-    double need = loads.getTotalLoad().divide(brokerCapacity).computeMaxMagnitude();
-    int needWithHeadroom = clampBrokerCount(need * SCALE_DOWN_HEADROOM);
-    recentNeeds.removeIf(
+    double demand = loads.getTotalLoad().divide(loads.getBrokerCapacity()).computeMaxMagnitude();
+    int demandWithHeadroom = clampBrokerCount(demand * SCALE_DOWN_HEADROOM);
+    recentDemands.removeIf(
         earlier ->
-            earlier.brokerCount() <= needWithHeadroom || nowMs - earlier.timeMs() > downDelayMs);
-    recentNeeds.add(new Need(nowMs, needWithHeadroom));
+            earlier.brokerCount() <= demandWithHeadroom || nowMs - earlier.timeMs() > downDelayMs);
+    recentDemands.add(new Demand(nowMs, demandWithHeadroom));
     desiredBrokerCount =
         Math.max(
-            clampBrokerCount(need),
-            Math.min(desiredBrokerCount, recentNeeds.getFirst().brokerCount()));
+            clampBrokerCount(demand),
+            Math.min(desiredBrokerCount, recentDemands.getFirst().brokerCount()));
     if (nowMs >= nextCallTimeMs
         && desiredBrokerCount != context.getFleet().getActiveBrokers().size()) {
       nextCallTimeMs = Long.MAX_VALUE;

@@ -26,7 +26,7 @@ import java.util.SplittableRandom;
  * and fills one target at a time, so it needs few moves and few pairs of brokers. Later passes
  * accept any move with a clear gain. The work is split into short steps, so that a large plan does
  * not delay a takeover. Ownership may change between steps; a move that has become stale is dropped
- * when it is dispatched.
+ * when it is dispatched. Confined to the supervisor's scheduler.
  */
 final class BalancePlanner {
   private static final int HOT_PASS_INDEX = -1;
@@ -34,7 +34,7 @@ final class BalancePlanner {
   private static final int STEP_PARTITION_COUNT = 2_000;
 
   /** The normalized difference between source and target that must remain after a move. */
-  private static final double MIN_MARGIN = 0.02;
+  private static final double MIN_MARGIN = 0.01;
 
   /**
    * The multiple of an even share of an internal topic's partitions that a broker keeps. A move of
@@ -46,8 +46,13 @@ final class BalancePlanner {
   /** The normalized rate from which a partition is hot. */
   private static final double HOT_RATE = 0.1;
 
-  /** The most that a broker's hot partitions should carry, since its other ones are not idle. */
-  private static final double MAX_HOT_LOAD = 0.8;
+  /** The most that a broker's hot partitions should carry, since its others also have traffic. */
+  private static final double MAX_HOT_LOAD = 0.6;
+
+  /** A partition is sparse if it is below both this batch rate and this normalized rate. */
+  private static final double MAX_SPARSE_BATCHES_PER_SECOND = 1;
+
+  private static final double MAX_SPARSE_RATE = 0.01;
 
   private static final class Item {
     final long partitionId;
@@ -154,8 +159,10 @@ final class BalancePlanner {
     boolean draining = drainingWalEpochs.contains(bin.walEpoch);
     int firstIndex = items.size();
     Map<Integer, Integer> remainingKeptCounts = new HashMap<>(keptCountByTopicNumber);
+    Load meanSparseLoad = computeMeanSparseLoad(bin);
     for (Long partitionId : partitions.getOwnedIds(bin.walEpoch)) {
-      Load load = loads.getPartitionLoad(partitionId).divide(unit);
+      Load estimate = loads.getPartitionLoad(partitionId);
+      Load load = (isSparse(estimate) ? meanSparseLoad : estimate).divide(unit);
       bin.load = bin.load.add(load);
       bin.hotLoad += getHotRate(load);
       Integer remainingKeptCount =
@@ -176,6 +183,24 @@ final class BalancePlanner {
   }
 
   /**
+   * The estimate of a partition with few batches is mostly noise, so the plan uses the mean of such
+   * partitions. Otherwise it would put those whose estimates are too low beside a hot partition.
+   */
+  private Load computeMeanSparseLoad(Bin bin) {
+    Load total =
+        context.getPartitions().getOwnedIds(bin.walEpoch).stream()
+            .map(loads::getPartitionLoad)
+            .filter(this::isSparse)
+            .reduce(Load.ZERO, Load::add);
+    return total.multiply(1 / Math.max(1, total.partitions()));
+  }
+
+  private boolean isSparse(Load estimate) {
+    return estimate.batches() < MAX_SPARSE_BATCHES_PER_SECOND
+        && estimate.divide(unit).computeMaxRate() < MAX_SPARSE_RATE;
+  }
+
+  /**
    * Ignores the other partitions, which later passes move out of the way. Counting them, no single
    * move of a hot partition would gain, and two of them could stay together.
    */
@@ -190,7 +215,7 @@ final class BalancePlanner {
   }
 
   private static double getHotRate(Load load) {
-    double rate = load.withPartitions(0).computeMaxMagnitude();
+    double rate = load.computeMaxRate();
     return rate >= HOT_RATE ? rate : 0;
   }
 
@@ -198,7 +223,7 @@ final class BalancePlanner {
     boolean draining = drainingWalEpochs.contains(item.bin.walEpoch);
     double halfSquare = item.load.computeProduct(item.load) / 2;
     if (!draining && item.bin != item.origin) {
-      return; // A separated hot partition stays, and the others make room for it.
+      return; // A separated hot partition stays, and other partitions leave its target.
     }
     if (draining || item.bin.load.subtract(mean).computeProduct(item.load) > halfSquare) {
       if (mean.subtract(fillingTarget.load).computeProduct(item.load) <= halfSquare) {
@@ -210,10 +235,16 @@ final class BalancePlanner {
     }
   }
 
+  /** Prefers a target that the source has already, because each pair needs its own transfer. */
   private void improvePlacement(Item item) {
-    Bin target = Bin.chooseBestFit(targets, item.load);
-    if (hasClearGain(item, target)) {
-      moveItem(item, target);
+    for (List<Bin> candidates : List.of(item.origin.receivers, targets)) {
+      if (!candidates.isEmpty()) {
+        Bin target = Bin.chooseBestFit(candidates, item.load);
+        if (hasClearGain(item, target)) {
+          moveItem(item, target);
+          return;
+        }
+      }
     }
   }
 
@@ -233,6 +264,9 @@ final class BalancePlanner {
     item.bin.hotLoad -= getHotRate(item.load);
     target.hotLoad += getHotRate(item.load);
     item.bin = target;
+    if (!item.origin.receivers.contains(target)) {
+      item.origin.receivers.add(target);
+    }
     passChanged = true;
   }
 }

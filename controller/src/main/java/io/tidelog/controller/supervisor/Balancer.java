@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when to plan moves: at once for a drain, soon after the set of targets changes, and
- * otherwise only for an imbalance that persists and that a plan clearly reduces.
+ * otherwise only for an imbalance that persists and that a plan clearly reduces. Confined to the
+ * supervisor's scheduler.
  */
 final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -23,8 +24,11 @@ final class Balancer {
   private static final long PERSISTENCE_MS = 5_000;
   private static final long REJECTED_PLAN_DELAY_MS = 15_000;
 
-  /** How long a plan waits for brokers that are joining, so that partitions move only once. */
-  private static final long JOIN_DELAY_MS = 10_000;
+  /** The longest that a plan waits for joining brokers, so that partitions move only once. */
+  private static final long MAX_JOIN_DELAY_MS = 30_000;
+
+  /** The wait ends earlier if the targets have not changed for this time. */
+  private static final long JOIN_TIMEOUT_MS = 5_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -40,6 +44,7 @@ final class Balancer {
   /** When the targets first differed from those of the last plan. */
   private long targetChangeTimeMs = NEVER;
 
+  private long lastTargetChangeTimeMs;
   private long imbalanceDeadlineMs = NEVER;
 
   Balancer(
@@ -48,10 +53,10 @@ final class Balancer {
       LoadTracker loads,
       AttemptMonitor attempts,
       MoveQueue queue) {
-    this.attempts = attempts;
     this.context = context;
     this.detector = detector;
     this.loads = loads;
+    this.attempts = attempts;
     this.queue = queue;
     enabled = context.settings.get(SupervisorSettings.BALANCER_ENABLED);
   }
@@ -65,6 +70,7 @@ final class Balancer {
     List<Long> targets = chooseTargets();
     if (!targets.equals(knownTargets)) {
       knownTargets = targets;
+      lastTargetChangeTimeMs = nowMs;
       targetChangeTimeMs = Math.min(targetChangeTimeMs, nowMs);
     }
     if (targets.isEmpty() || !queue.isIdle()) {
@@ -127,7 +133,8 @@ final class Balancer {
     }
     if (targetChangeTimeMs != NEVER) {
       return targets.size() == context.getFleet().getActiveBrokers().size()
-          || nowMs - targetChangeTimeMs >= JOIN_DELAY_MS;
+          || nowMs - lastTargetChangeTimeMs >= JOIN_TIMEOUT_MS
+          || nowMs - targetChangeTimeMs >= MAX_JOIN_DELAY_MS;
     }
     imbalanceDeadlineMs =
         imbalanceDeadlineMs == NEVER ? nowMs + PERSISTENCE_MS : imbalanceDeadlineMs;
@@ -144,14 +151,14 @@ final class Balancer {
                     > TOLERANCE);
   }
 
-  private void runPlanner(BalancePlanner planner, boolean drains) {
+  private void runPlanner(BalancePlanner planner, boolean draining) {
     if (!planner.runStep()) {
       // The delay lets the event loop poll its sockets between steps.
-      context.scheduleMs(1, () -> runPlanner(planner, drains));
+      context.scheduleMs(1, () -> runPlanner(planner, draining));
       return;
     }
     planning = false;
-    if (drains || planner.computeMaxLoadChange() >= MIN_LOAD_CHANGE) {
+    if (draining || planner.computeMaxLoadChange() >= MIN_LOAD_CHANGE) {
       LOG.info(
           "Planned moveCount={} over targetCount={}",
           planner.getMoves().size(),

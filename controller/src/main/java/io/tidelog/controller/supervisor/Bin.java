@@ -1,5 +1,6 @@
 package io.tidelog.controller.supervisor;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** A WAL and its normalized load during the planning of moves. */
@@ -9,6 +10,9 @@ final class Bin {
 
   /** The sum of the normalized rates of its hot partitions. */
   double hotLoad;
+
+  /** The bins to which the plan moves partitions of this WAL. */
+  final List<Bin> receivers = new ArrayList<>();
 
   Bin(long walEpoch, Load load) {
     this.walEpoch = walEpoch;

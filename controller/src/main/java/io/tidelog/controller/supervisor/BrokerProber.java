@@ -9,5 +9,5 @@ public interface BrokerProber {
    * Completes with whether {@code standby} reached the registration {@code suspect}. Fails if the
    * standby itself does not answer.
    */
-  CompletableFuture<Boolean> probe(Broker standby, Broker suspect);
+  CompletableFuture<Boolean> probeBroker(Broker standby, Broker suspect);
 }

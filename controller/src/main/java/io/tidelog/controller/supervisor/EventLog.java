@@ -17,7 +17,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** Times takeovers, evacuations and drains, and keeps the most recent events. */
+/**
+ * Times takeovers, evacuations and drains, and keeps the most recent events. Confined to the
+ * supervisor's scheduler.
+ */
 final class EventLog {
   private static final Logger LOG = LoggerFactory.getLogger(EventLog.class);
   private static final int MAX_EVENT_COUNT = 300;

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Fences a broker whose connection closed or whose heartbeats stopped, once another broker cannot
  * reach it either, or after the session timeout regardless. A wrong decision costs only time.
+ * Confined to the supervisor's scheduler.
  */
 final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -93,14 +94,21 @@ final class FailureDetector {
         // This process was paused, so the missing heartbeats say nothing about the broker.
         session.lastContactMs = Math.min(nowMs, session.lastContactMs + gapMs);
       }
-      long silenceMs = nowMs - session.lastContactMs;
+      long heartbeatAgeMs = nowMs - session.lastContactMs;
       if (!broker.isRunning()) {
-        if (silenceMs > RETENTION_MS) {
+        if (heartbeatAgeMs > RETENTION_MS) {
           context.submitCommand(
               new SupervisorCommand.RemoveBroker(broker.brokerId(), broker.brokerEpoch()));
         }
-      } else if (silenceMs > sessionTimeoutMs) {
-        fenceBroker(broker, "no heartbeat for " + silenceMs + " ms");
+      } else if (heartbeatAgeMs > sessionTimeoutMs) {
+        fenceBroker(
+            broker,
+            "heartbeatAgeMs="
+                + heartbeatAgeMs
+                + " exceeds "
+                + SupervisorSettings.SESSION_TIMEOUT_MS.key()
+                + "="
+                + sessionTimeoutMs);
       } else if (isSuspected(session) && nowMs >= session.nextProbeMs) {
         probeBroker(broker, session);
       }
@@ -131,7 +139,7 @@ final class FailureDetector {
     for (int index = 0; index < Math.min(PROBER_COUNT, candidates.size()); index++) {
       Broker standby = candidates.get(session.probeCount++ % candidates.size());
       context.onCompletion(
-          prober.probe(standby, suspect),
+          prober.probeBroker(standby, suspect),
           reached -> {
             if (!reached && session.contactCount == contactCount) {
               fenceBroker(suspect, "brokerId=" + standby.brokerId() + " cannot reach it either");

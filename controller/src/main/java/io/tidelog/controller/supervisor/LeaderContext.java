@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What the parts of one {@link Supervisor} share: the state, the clock and command submission.
- * After {@link #close} no task or callback that was registered here runs.
+ * After {@link #close} no task or callback that was registered here runs. Confined to the
+ * supervisor's scheduler.
  */
 final class LeaderContext {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderContext.class);

@@ -5,9 +5,6 @@ record Load(double bytesIn, double bytesOut, double batches, double partitions) 
   static final Load ZERO = new Load(0, 0, 0, 0);
   static final Load IDLE_PARTITION = new Load(0, 0, 0, 1);
 
-  /** The three rates are usually correlated, so together they weigh as much as the count. */
-  private static final double RATE_WEIGHT = 1.0 / 3;
-
   Load add(Load other) {
     return new Load(
         bytesIn + other.bytesIn,
@@ -50,11 +47,17 @@ record Load(double bytesIn, double bytesOut, double batches, double partitions) 
     return new Load(bytesIn, bytesOut, batches, partitionCount);
   }
 
-  /** Returns the weighted inner product of two normalized loads. */
+  /** Returns the inner product of two normalized loads. */
   double computeProduct(Load other) {
-    return RATE_WEIGHT
-            * (bytesIn * other.bytesIn + bytesOut * other.bytesOut + batches * other.batches)
+    return bytesIn * other.bytesIn
+        + bytesOut * other.bytesOut
+        + batches * other.batches
         + partitions * other.partitions;
+  }
+
+  /** Returns the largest of the three rates of a normalized load. */
+  double computeMaxRate() {
+    return Math.max(bytesIn, Math.max(bytesOut, batches));
   }
 
   double computeMaxMagnitude() {

@@ -1,5 +1,6 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterStatus;
@@ -11,16 +12,22 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** Smooths the load that brokers report. An estimate follows its partition to a new owner. */
+/**
+ * Smooths the load that brokers report. An estimate follows its partition to a new owner. Confined
+ * to the supervisor's scheduler.
+ */
 final class LoadTracker {
-  /** The weight of a new sample; brokers report once a second. */
-  private static final double SMOOTHING_FACTOR = 0.1;
+  /** The time constant of the moving average; brokers report once a second. */
+  private static final int SMOOTHING_SAMPLE_COUNT = 10;
 
   /** A report covers the last complete window of 2 s, so a new owner's first ones are too low. */
   private static final int PARTIAL_REPORT_COUNT = 4;
 
   /** Traffic below this mean per broker is mostly noise, and weighs proportionally less. */
   private static final Load MIN_UNIT = new Load(200_000, 600_000, 200, 1);
+
+  /** The weight of a rate that is far from a broker's capacity, compared with the nearest rate. */
+  private static final double MIN_WEIGHT = 0.2;
 
   private static final class Estimate {
     Load load = Load.IDLE_PARTITION;
@@ -33,12 +40,20 @@ final class LoadTracker {
   private record Report(long unuploadedBytes, long walUsedBytes, Load load) {}
 
   private final LeaderContext context;
+  private final Load brokerCapacity;
   private final Long2ObjectHashMap<Estimate> estimates = new Long2ObjectHashMap<>();
   private final Map<Long, Load> loadsByWalEpoch = new HashMap<>();
   private final Map<Long, Report> reportsByBrokerEpoch = new HashMap<>();
 
   LoadTracker(LeaderContext context) {
     this.context = context;
+    Settings settings = context.settings;
+    brokerCapacity =
+        new Load(
+            settings.get(SupervisorSettings.AUTOSCALE_BYTES_IN).doubleValue(),
+            settings.get(SupervisorSettings.AUTOSCALE_BYTES_OUT).doubleValue(),
+            settings.get(SupervisorSettings.AUTOSCALE_BATCHES).doubleValue(),
+            settings.get(SupervisorSettings.AUTOSCALE_PARTITIONS));
   }
 
   void recordReport(Broker broker, BrokerLoad report) {
@@ -84,9 +99,30 @@ final class LoadTracker {
         .reduce(Load.ZERO, Load::add);
   }
 
-  /** Returns the divisor that normalizes loads, so that the mean of that many brokers is 1. */
+  /** Returns the load that one broker should carry. */
+  Load getBrokerCapacity() {
+    return brokerCapacity;
+  }
+
+  /**
+   * Returns the divisor that normalizes loads. Over {@code brokerCount} brokers, the mean of the
+   * partition count and of the rate with the highest utilization is then 1. The other rates weigh
+   * less, because not all can be even: a hot partition has many bytes but few, large batches.
+   */
   Load computeUnit(int brokerCount) {
-    return getTotalLoad().multiply(1.0 / brokerCount).raiseTo(MIN_UNIT);
+    Load mean = getTotalLoad().multiply(1.0 / brokerCount).raiseTo(MIN_UNIT);
+    Load utilization = mean.divide(brokerCapacity);
+    double maxUtilization = utilization.computeMaxRate();
+    return mean.divide(
+        new Load(
+            computeWeight(utilization.bytesIn() / maxUtilization),
+            computeWeight(utilization.bytesOut() / maxUtilization),
+            computeWeight(utilization.batches() / maxUtilization),
+            1));
+  }
+
+  private static double computeWeight(double relativeUtilization) {
+    return Math.max(MIN_WEIGHT, relativeUtilization * relativeUtilization);
   }
 
   ClusterStatus.BrokerStatus addReportedLoad(ClusterStatus.BrokerStatus status) {
@@ -130,14 +166,13 @@ final class LoadTracker {
       if (estimate.ownerReportCount < PARTIAL_REPORT_COUNT) {
         estimate.ownerReportCount++;
       } else {
-        estimate.sampleCount = Math.min(estimate.sampleCount + 1, 1000);
-        double weight = Math.max(SMOOTHING_FACTOR, 1.0 / estimate.sampleCount);
+        estimate.sampleCount = Math.min(estimate.sampleCount + 1, SMOOTHING_SAMPLE_COUNT);
         estimate.load =
             estimate.load.add(
                 samples
                     .getOrDefault(partitionId, Load.IDLE_PARTITION)
                     .subtract(estimate.load)
-                    .multiply(weight));
+                    .multiply(1.0 / estimate.sampleCount));
       }
       total = total.add(estimate.load);
     }

@@ -20,10 +20,16 @@ import java.util.stream.Collectors;
 
 /**
  * Begins planned moves in rounds. Each broker sends and receives a bounded number at a time. Manual
- * reassignments go first.
+ * reassignments go first. Confined to the supervisor's scheduler.
  */
 final class MoveQueue {
   private static final int MAX_COMMAND_MOVE_COUNT = 10_000;
+
+  /**
+   * The number of transfers that a source runs at once. With more targets, its pauses would follow
+   * each other without a gap, and each pipelined request of a client would wait for another one.
+   */
+  private static final int MAX_ROUND_TARGET_COUNT = 3;
 
   private final LeaderContext context;
   private final FailureDetector detector;
@@ -116,6 +122,7 @@ final class MoveQueue {
     /** Examines a bounded number of moves, and rotates those whose target is busy to the end. */
     private void takeSourceMoves(Deque<Move> queue, boolean planned) {
       int maxMoveCount = moves.size() + movesPerBroker;
+      Set<Long> targets = new HashSet<>();
       for (int count = Math.min(queue.size(), 4 * movesPerBroker);
           count > 0 && moves.size() < maxMoveCount;
           count--) {
@@ -125,7 +132,10 @@ final class MoveQueue {
           int incomingCount =
               incomingCounts.computeIfAbsent(
                   target, walEpoch -> context.getPartitions().getIncomingIds(walEpoch).size());
-          if (incomingCount < movesPerBroker && !attempts.isTargetBackedOff(target)) {
+          if (incomingCount < movesPerBroker
+              && !attempts.isTargetBackedOff(target)
+              && (targets.size() < MAX_ROUND_TARGET_COUNT || targets.contains(target))) {
+            targets.add(target);
             incomingCounts.put(target, incomingCount + 1);
             moves.add(move);
           } else {

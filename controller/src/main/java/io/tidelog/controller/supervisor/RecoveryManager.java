@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives each REVOKED WAL a recoverer, and replaces one that makes no progress. */
+/**
+ * Gives each REVOKED WAL a recoverer, and replaces one that makes no progress. Confined to the
+ * supervisor's scheduler.
+ */
 final class RecoveryManager {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryManager.class);
 

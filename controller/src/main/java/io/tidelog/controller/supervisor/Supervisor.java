@@ -120,7 +120,7 @@ public final class Supervisor implements AutoCloseable {
       }
       case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
       case BrokerCommand.CommitHandoffs _, BrokerCommand.AbortHandoffs _, TopicCommand _ -> {}
-      default -> fleetChanged = true;
+      case BrokerCommand _, OperatorCommand _, SupervisorCommand _ -> fleetChanged = true;
     }
     context.requestReconciliation();
   }

@@ -128,12 +128,16 @@ public final class SupervisorSettings {
             AUTOSCALE_PARTITIONS,
             AUTOSCALE_DOWN_DELAY_MS)
         .forEach(settings::get);
-    if (settings.get(AUTOSCALE_MIN_BROKERS) > settings.get(AUTOSCALE_MAX_BROKERS)) {
+    int minBrokerCount = settings.get(AUTOSCALE_MIN_BROKERS);
+    int maxBrokerCount = settings.get(AUTOSCALE_MAX_BROKERS);
+    if (minBrokerCount > maxBrokerCount) {
       throw new ConfigurationException(
-          "Setting "
-              + AUTOSCALE_MIN_BROKERS.key()
-              + " must not exceed "
-              + AUTOSCALE_MAX_BROKERS.key());
+          "%s=%d must not exceed %s=%d"
+              .formatted(
+                  AUTOSCALE_MIN_BROKERS.key(),
+                  minBrokerCount,
+                  AUTOSCALE_MAX_BROKERS.key(),
+                  maxBrokerCount));
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 /**
  * Spreads the partitions of RETIRED and REVOKED WALs over all targets at once. They are not
  * writable, so nothing throttles these moves, and the cost depends only on that WAL's partitions.
+ * Confined to the supervisor's scheduler.
  */
 final class TakeoverPlanner {
   private static final int MAX_ATTEMPT_COUNT = 20_000;

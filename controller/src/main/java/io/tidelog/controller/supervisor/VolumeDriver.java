@@ -26,13 +26,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the cloud calls that the committed volume intents require, and commits their outcomes. The
  * management API is rate-limited, so calls are issued in priority order from a budget that doubles
- * on each tick and restarts when a call is throttled.
+ * on each tick and restarts when a call is throttled. Confined to the supervisor's scheduler.
  */
 final class VolumeDriver {
   private static final Logger LOG = LoggerFactory.getLogger(VolumeDriver.class);
   private static final int MAX_CALLS_PER_TICK = 32;
   private static final long RETRY_DELAY_MS = 1_000;
   private static final long CALL_TIMEOUT_MS = 30_000;
+
+  /**
+   * How long after the creation of a required volume the optional attachments wait. More brokers
+   * may be joining, and their attachments should get the burst that the API allows.
+   */
+  private static final long OPTIONAL_ATTACH_DELAY_MS = 2_000;
 
   private enum Priority {
     /** A WAL whose volume no running broker can open. */
@@ -58,6 +64,7 @@ final class VolumeDriver {
 
   private int callsPerTick = MAX_CALLS_PER_TICK;
   private int remainingCallCount = MAX_CALLS_PER_TICK;
+  private long optionalAttachTimeMs = Long.MIN_VALUE;
 
   VolumeDriver(LeaderContext context, VolumeManager manager) {
     this.context = context;
@@ -78,19 +85,27 @@ final class VolumeDriver {
     context.getFleet().getVolumes().forEach(volume -> addRequiredCalls(volume, calls));
     calls.sort(Comparator.comparing(Call::priority));
     for (Call call : calls) {
-      if (remainingCallCount > 0 && !context.isPending(call.key()) && busyKeys.add(call.key())) {
+      if (remainingCallCount > 0
+          && !isDeferred(call)
+          && !context.isPending(call.key())
+          && busyKeys.add(call.key())) {
         remainingCallCount--;
-        startCall(call.volume(), call.key());
+        startCall(call);
       }
     }
+  }
+
+  private boolean isDeferred(Call call) {
+    return (call.priority() == Priority.SECOND_STANDBY || call.priority() == Priority.SPARE)
+        && call.key().hostId() != null
+        && context.getTimeMs() < optionalAttachTimeMs;
   }
 
   private void addRequiredCalls(Volume volume, List<Call> calls) {
     long volumeNumber = volume.volumeNumber();
     boolean released = volume.phase() == Volume.Phase.RELEASED;
     if (volume.volumeId() == null || (released && volume.attachments().isEmpty())) {
-      // A released volume is created too: an earlier call may have succeeded, and only it has the
-      // id.
+      // A released volume without an id is created too: only that call returns the id to delete.
       calls.add(new Call(getPriority(volume, 0), volume, new CallKey(volumeNumber, null)));
       return;
     }
@@ -119,10 +134,10 @@ final class VolumeDriver {
   }
 
   private Priority getPriority(Volume volume, int standbyRank) {
-    List<Broker> brokers = context.getFleet().getActiveBrokers();
     if (volume.phase() == Volume.Phase.RELEASED) {
       return Priority.CLEANUP;
     }
+    List<Broker> brokers = context.getFleet().getActiveBrokers();
     if (volume.phase() == Volume.Phase.IN_USE
         && brokers.stream().noneMatch(broker -> volume.isAttached(broker.hostId()))) {
       return Priority.RECOVERY;
@@ -138,17 +153,25 @@ final class VolumeDriver {
     return standbyRank == 0 ? Priority.REQUIRED : Priority.SECOND_STANDBY;
   }
 
-  private void startCall(Volume volume, CallKey key) {
+  private void startCall(Call call) {
+    Volume volume = call.volume();
+    CallKey key = call.key();
     long volumeNumber = volume.volumeNumber();
     String volumeId = volume.volumeId();
     String hostId = key.hostId();
     if (volumeId == null) {
       String clientToken = context.getFleet().getClusterId() + "-" + volumeNumber;
+      CompletableFuture<String> creation =
+          manager.createVolume(clientToken, volume.capacityBytes());
+      if (call.priority() == Priority.REQUIRED) {
+        context.onCompletion(
+            creation,
+            _ -> optionalAttachTimeMs = context.getTimeMs() + OPTIONAL_ATTACH_DELAY_MS,
+            _ -> {});
+      }
       awaitCall(
           key,
-          manager
-              .createVolume(clientToken, volume.capacityBytes())
-              .thenApply(id -> new SupervisorCommand.RecordVolumeId(volumeNumber, id)),
+          creation.thenApply(id -> new SupervisorCommand.RecordVolumeId(volumeNumber, id)),
           CALL_TIMEOUT_MS,
           _ -> null);
     } else if (hostId == null) {

@@ -18,9 +18,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which volumes and attachments should exist. {@link VolumeDriver} calls the cloud. */
+/**
+ * Decides which volumes and attachments should exist. {@link VolumeDriver} calls the cloud.
+ * Confined to the supervisor's scheduler.
+ */
 final class VolumePlanner {
-  /** Leaves room below the cloud's limit of 27 for the host's own, spare and released volumes. */
+  /**
+   * Leaves capacity below the cloud's limit of 27 for the host's own, spare and released volumes.
+   */
   private static final int MAX_STANDBY_ATTACHMENT_COUNT = 20;
 
   /** The quarter of the fleet with the lowest ids outlives a scale-in, and hosts the standbys. */
@@ -163,7 +168,7 @@ final class VolumePlanner {
             broker -> broker.phase() == Broker.Phase.FENCED && broker.hostId().equals(hostId));
   }
 
-  /** Returns the least used long-lived host, or else any other host that has room. */
+  /** Returns the least used long-lived host, or else any other host below the attachment limit. */
   private @Nullable String chooseStandbyHost(Volume volume) {
     Map<String, Integer> attachmentCounts = new HashMap<>();
     Stream.concat(

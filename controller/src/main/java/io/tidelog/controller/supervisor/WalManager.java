@@ -10,7 +10,10 @@ import io.tidelog.metadata.state.PartitionTable;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Assigns WALs to brokers, retires and removes finished ones, and completes drains. */
+/**
+ * Assigns WALs to brokers, retires and removes finished ones, and completes drains. Confined to the
+ * supervisor's scheduler.
+ */
 final class WalManager {
   private static final long OPEN_TIMEOUT_MS = 15_000;
 

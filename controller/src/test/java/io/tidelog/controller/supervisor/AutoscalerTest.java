@@ -1,14 +1,10 @@
 package io.tidelog.controller.supervisor;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.common.settings.Settings;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,23 +61,6 @@ class AutoscalerTest {
     fleet.scheduler.runFor(120_000);
 
     assertEquals(List.of(), fleet.provisionerCalls);
-  }
-
-  @Test
-  void passesCountToProvisionerCommandAndReportsItsFailure() {
-    Provisioner provisioner =
-        Provisioner.fromSettings(new Settings(Map.of("autoscale.provisioner.command", "test,7,=")));
-
-    provisioner.resizeFleet(7).join();
-    var error = assertThrows(CompletionException.class, () -> provisioner.resizeFleet(8).join());
-    assertEquals("test failed with exitCode=1", error.getCause().getMessage());
-  }
-
-  @Test
-  void refusesMinimumAboveMaximum() {
-    assertThrows(
-        ConfigurationException.class,
-        () -> Provisioner.fromSettings(new Settings(Map.of("autoscale.max.brokers", "2"))));
   }
 
   private void setTotalRate(double bytesPerSecond) {

@@ -4,15 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Planned moves. Each reported rate has 30% of noise, and durations are simulated time. */
+/** Planned moves. Reported rates have noise, and durations are simulated time. */
 class BalancerTest {
   @Test
   void evensOutSkewedLoadAndThenMakesNoMove() {
@@ -77,14 +79,14 @@ class BalancerTest {
   void movesCoordinatorsOnlyFromBrokerWithSurplus() {
     var fleet = new SimulatedFleet(1, 3, Map.of());
     List<Long> evenIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 50, 0, 1, 2);
-    List<Long> crowdedIds = fleet.createTopic(Topic.TRANSACTION_STATE, 50, 0);
+    List<Long> surplusIds = fleet.createTopic(Topic.TRANSACTION_STATE, 50, 0);
     fleet.createTopic(150, 0);
     List<Integer> ownerIds = evenIds.stream().map(fleet::getOwnerId).toList();
 
     fleet.scheduler.runFor(60_000);
     assertTrue(fleet.getPartitionCount(0) < 92);
     assertEquals(ownerIds, evenIds.stream().map(fleet::getOwnerId).toList());
-    assertTrue(crowdedIds.stream().anyMatch(id -> fleet.getOwnerId(id) != 0));
+    assertTrue(surplusIds.stream().anyMatch(id -> fleet.getOwnerId(id) != 0));
   }
 
   @Test
@@ -145,6 +147,45 @@ class BalancerTest {
   }
 
   @Test
+  void balancesBytesOfSparseAndBatchedTrafficInOnePlanWhileBrokersJoinInTurn() {
+    var fleet = new SimulatedFleet(1, 30, Map.of("volume.attach.hangs.per.thousand", "0"));
+    IntStream.range(0, 1500).forEach(index -> fleet.createTopic(index < 1000 ? 27 : 26));
+    fleet.bytesPerSecondByPartitionId = id -> 226e3 / PartitionIds.getTopicNumber(id);
+    fleet.loadSampler = id -> sampleLingeringProducers(fleet, id);
+    fleet.scheduler.runFor(20_000);
+    fleet.committedMoveCount = 0;
+
+    for (int brokerId = 30; brokerId < 120; brokerId++) {
+      fleet.startBroker(brokerId);
+      fleet.scheduler.runFor(200);
+    }
+    fleet.scheduler.runFor(22_000);
+    assertTrue(fleet.computeImbalance() < 0.08, () -> "imbalance=" + fleet.computeImbalance());
+    assertTrue(fleet.committedMoveCount < 34_000, () -> "moveCount=" + fleet.committedMoveCount);
+  }
+
+  @Test
+  void movesPartitionsOfOneSourceToThreeTargetsAtOnce() {
+    var fleet = new SimulatedFleet(1, 9, Map.of());
+    fleet.createTopic(720);
+    long walEpoch = fleet.getWal(8).walEpoch();
+    fleet.drainBrokers(List.of(8));
+
+    long maxTargetCount = 0;
+    while (fleet.getPartitionCount(8) > 0) {
+      fleet.scheduler.runFor(1);
+      maxTargetCount =
+          Math.max(
+              maxTargetCount,
+              fleet.getAttemptedPartitions(walEpoch).stream()
+                  .map(partition -> partition.attempt().targetWalEpoch())
+                  .distinct()
+                  .count());
+    }
+    assertEquals(3, maxTargetCount);
+  }
+
+  @Test
   void takesOverBrokerWhileRebalancing400000Partitions() {
     var fleet = new SimulatedFleet(1, 10, Map.of());
     IntStream.range(0, 40).forEach(_ -> fleet.createTopic(10_000, 0, 1, 2, 3, 4, 5, 6, 7));
@@ -155,6 +196,20 @@ class BalancerTest {
     assertTrue(fleet.runUntil(fleet::isAvailable) <= 100);
     fleet.runUntil(() -> fleet.getPartitionCount(8) > 42_000);
     assertTrue(isBalanced(fleet, 9));
+  }
+
+  /** Returns one second of Poisson arrivals of 1 KiB records, in at most 20 batches. */
+  private static PartitionLoad sampleLingeringProducers(SimulatedFleet fleet, long partitionId) {
+    double meanIntervalSeconds = 1024 / fleet.getBytesPerSecond(partitionId);
+    var batchIndexes = new BitSet();
+    long sizeBytes = 0;
+    for (double timeSeconds = fleet.random.nextExponential() * meanIntervalSeconds;
+        timeSeconds < 1;
+        timeSeconds += fleet.random.nextExponential() * meanIntervalSeconds) {
+      batchIndexes.set((int) (timeSeconds * 20));
+      sizeBytes += 1024;
+    }
+    return new PartitionLoad(partitionId, sizeBytes, sizeBytes, batchIndexes.cardinality());
   }
 
   private static boolean isBalanced(SimulatedFleet fleet, int brokerCount) {

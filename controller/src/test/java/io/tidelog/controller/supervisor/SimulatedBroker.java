@@ -110,9 +110,7 @@ final class SimulatedBroker {
     List<PartitionLoad> loads = new ArrayList<>();
     for (Wal wal : wals) {
       for (long partitionId : fleet.state.getPartitions().getOwnedIds(wal.walEpoch())) {
-        double rate = fleet.getBytesPerSecond(partitionId) * fleet.random.nextDouble(0.7, 1.3);
-        loads.add(
-            new PartitionLoad(partitionId, (long) rate, (long) (3 * rate), (long) rate / 1000));
+        loads.add(fleet.loadSampler.apply(partitionId));
       }
     }
     return new BrokerLoad(loads, 0, 0);

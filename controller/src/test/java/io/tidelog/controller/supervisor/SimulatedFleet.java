@@ -11,6 +11,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
@@ -30,6 +31,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -50,6 +52,7 @@ final class SimulatedFleet {
   final List<Integer> provisionerCalls = new ArrayList<>();
   boolean objectStoreAvailable = true;
   LongToDoubleFunction bytesPerSecondByPartitionId = _ -> 0;
+  LongFunction<PartitionLoad> loadSampler = this::sampleLoad;
   long committedMoveCount;
   int fencedCount;
 
@@ -224,6 +227,12 @@ final class SimulatedFleet {
       }
     }
     return attemptedByWalEpoch.getOrDefault(sourceWalEpoch, List.of());
+  }
+
+  /** Returns one-record batches for three consumer groups, with 30% of noise. */
+  private PartitionLoad sampleLoad(long partitionId) {
+    double rate = getBytesPerSecond(partitionId) * random.nextDouble(0.7, 1.3);
+    return new PartitionLoad(partitionId, (long) rate, (long) (3 * rate), (long) rate / 1000);
   }
 
   private double computeImbalance(LongToDoubleFunction getWeight) {
