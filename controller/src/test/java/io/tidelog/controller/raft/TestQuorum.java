@@ -108,14 +108,18 @@ final class TestQuorum implements AutoCloseable {
 
   /** Copies the disk of a stopped member. */
   Path copyDisk(int nodeId) throws IOException {
-    Path source = getDirectory(nodeId);
     Path copy = root.resolve(UUID.randomUUID().toString());
+    copyTree(getDirectory(nodeId), copy);
+    return copy;
+  }
+
+  /** Copies a directory, possibly to another file system. */
+  static void copyTree(Path source, Path target) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
-        Files.copy(file, copy.resolve(source.relativize(file)));
+        Files.copy(file, target.resolve(source.relativize(file).toString()));
       }
     }
-    return copy;
   }
 
   /** Gives a stopped member {@code disk}, or an empty disk if that is null. */
