@@ -34,6 +34,8 @@ The rate is from the run that found the bug.
 | Fuzzing: a WAL that lacked a tail stopped each recoverer in turn | 1 in 44 damaged blocks | The WAL stays offline and is reported | `WalRecoveryFuzzTest` |
 | Fuzzing: **damage to the last frame of a snapshot rotation looked like the ring's end**, and a partition that had never been uploaded came back empty | 1 in 219 | A further frame follows each rotation | `WalRecoveryFuzzTest` |
 | Fuzzing: a negative batch size behind a valid checksum reached the uploader | 1 in 45 | Validate entry sizes | `WalRecoveryFuzzTest` |
+| Fuzzing: a negative segment number behind a valid checksum was taken for a trimmed segment, and retried without a report | 1 in 250 | Reject it | `SegmentRunTest` |
+| Review: a wrong record length or producer count behind a valid checksum could exhaust each recoverer's heap in turn | | Allocate only for bytes that were read | `StateRecordReaderTest`, `ProducerSnapshotTest` |
 
 ## What the simulation missed
 

@@ -1,5 +1,6 @@
 package io.tidelog.storage.log;
 
+import io.tidelog.storage.wal.CorruptWalException;
 import org.jspecify.annotations.Nullable;
 
 /** The offsets that one tail has in one segment of the data ring. Guarded by the log's lock. */
@@ -18,6 +19,10 @@ final class SegmentRun {
   @Nullable BatchList batches;
 
   SegmentRun(long segmentNumber, long startOffset) {
+    // A reader would take a negative segment for a trimmed one, and retry without a report.
+    if (segmentNumber < 0) {
+      throw new CorruptWalException("segmentNumber=%d is negative", segmentNumber);
+    }
     this.segmentNumber = segmentNumber;
     this.startOffset = startOffset;
     this.endOffset = startOffset;

@@ -13,7 +13,6 @@ import io.tidelog.storage.wal.Ring;
 import io.tidelog.storage.wal.RingReader;
 import io.tidelog.storage.wal.WalLayout;
 import io.tidelog.storage.wal.WalMarkers;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -41,11 +40,6 @@ final class WalRecovery {
   private final List<StateRecord.BatchDescriptors> descriptors = new ArrayList<>();
   private final Map<TailKey, WalTail> tails = new LinkedHashMap<>();
 
-  /** The length prefix or the record that the state ring's byte stream is filling. */
-  private ByteBuffer partialField = ByteBuffer.allocate(Integer.BYTES);
-
-  private boolean readingLength = true;
-
   private WalRecovery(BlockVolume volume, WalLayout layout, Executor worker, ClusterView view) {
     this.layout = layout;
     stateReader = new RingReader(volume, layout.stateRing(), worker, READ_PARALLELISM);
@@ -65,7 +59,10 @@ final class WalRecovery {
             markers ->
                 recovery
                     .stateReader
-                    .scanFrames(markers.stateStartPosition(), recovery::readStateFrame)
+                    .scanFrames(
+                        markers.stateStartPosition(),
+                        new StateRecordReader(
+                            recovery.layout.stateRing().getSizeBytes(), recovery::addRecord))
                     .thenCompose(
                         _ ->
                             wal.isWritable()
@@ -84,30 +81,10 @@ final class WalRecovery {
     return descriptors.isEmpty() ? 0 : descriptors.getLast().scanPosition();
   }
 
-  private void readStateFrame(
-      long position, ByteBuf buffer, int payloadIndex, int payloadSizeBytes) {
-    ByteBuf payload = buffer.slice(payloadIndex, payloadSizeBytes);
-    while (payload.isReadable()) {
-      partialField.put(
-          payload
-              .readSlice(Math.min(payload.readableBytes(), partialField.remaining()))
-              .nioBuffer());
-      if (partialField.hasRemaining()) {
-        return;
-      }
-      int nextSizeBytes = readingLength ? partialField.getInt(0) : Integer.BYTES;
-      if (nextSizeBytes <= 0 || nextSizeBytes > layout.stateRing().getSizeBytes()) {
-        throw new CorruptWalException(
-            "State record of sizeBytes=%d in the frame at position=%d", nextSizeBytes, position);
-      }
-      if (!readingLength) {
-        switch (StateRecord.CODEC.decode(partialField.array())) {
-          case StateRecord.TailSnapshot snapshot -> snapshots.put(snapshot.key(), snapshot);
-          case StateRecord.BatchDescriptors record -> descriptors.add(record);
-        }
-      }
-      partialField = ByteBuffer.allocate(nextSizeBytes);
-      readingLength = !readingLength;
+  private void addRecord(StateRecord stateRecord) {
+    switch (stateRecord) {
+      case StateRecord.TailSnapshot snapshot -> snapshots.put(snapshot.key(), snapshot);
+      case StateRecord.BatchDescriptors record -> descriptors.add(record);
     }
   }
 

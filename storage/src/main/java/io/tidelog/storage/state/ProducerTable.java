@@ -4,6 +4,7 @@ import io.tidelog.metadata.history.VarintReader;
 import io.tidelog.metadata.history.VarintWriter;
 import io.tidelog.storage.api.AppendResult;
 import io.tidelog.storage.api.ProducerDescription;
+import io.tidelog.storage.wal.CorruptWalException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,7 @@ final class ProducerTable {
   static final int NO_ENTRY = -1;
 
   private static final int MAX_BATCH_COUNT = 5;
+  private static final int MIN_ENCODED_ENTRY_BYTES = 6;
 
   // The ints of an entry. A batch is a base offset (2 ints) and an offset count; the newest is
   // first.
@@ -57,6 +59,11 @@ final class ProducerTable {
   private long maxExpiredProducerId = -1;
 
   static ProducerTable fromSnapshot(Snapshot snapshot) {
+    if (snapshot.entryCount() > snapshot.entries().length / MIN_ENCODED_ENTRY_BYTES) {
+      throw new CorruptWalException(
+          "entryCount=%d does not fit into sizeBytes=%d",
+          snapshot.entryCount(), snapshot.entries().length);
+    }
     var table = new ProducerTable();
     table.timeSeconds = snapshot.timeSeconds();
     table.maxExpiredProducerId = snapshot.maxExpiredProducerId();
@@ -85,7 +92,7 @@ final class ProducerTable {
   /** Returns the producer's entry, which is valid until the next expiry, or {@link #NO_ENTRY}. */
   int findEntry(long producerId) {
     int[] index = slots == null ? buildSlots() : slots;
-    for (int slot = hashProducerId(producerId); ; slot++) {
+    for (int slot = Hashing.hash(producerId); ; slot++) {
       int entry = index[slot & (index.length - 1)] - 1;
       if (entry == NO_ENTRY || getLong(entry + PRODUCER_ID) == producerId) {
         return entry;
@@ -340,7 +347,7 @@ final class ProducerTable {
   }
 
   private void insertSlot(int[] index, int entry) {
-    int slot = hashProducerId(getLong(entry + PRODUCER_ID));
+    int slot = Hashing.hash(getLong(entry + PRODUCER_ID));
     while (index[slot & (index.length - 1)] != 0) {
       slot++;
     }
@@ -358,10 +365,6 @@ final class ProducerTable {
   private void setLong(int index, long value) {
     entries[index] = (int) (value >>> Integer.SIZE);
     entries[index + 1] = (int) value;
-  }
-
-  private static int hashProducerId(long producerId) {
-    return Hashing.hash(producerId);
   }
 
   /** Sequences wrap from 2^31 - 1 to 0. */

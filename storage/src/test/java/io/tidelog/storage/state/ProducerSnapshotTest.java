@@ -1,12 +1,15 @@
 package io.tidelog.storage.state;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.storage.api.AppendResult;
+import io.tidelog.storage.wal.CorruptWalException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,6 +53,13 @@ class ProducerSnapshotTest {
     assertEquals(table.describeProducers(0, _ -> -1), copy.describeProducers(0, _ -> -1));
     batches.forEach(batch -> assertEquals(checkRetry(table, batch), checkRetry(copy, batch)));
     assertTrue(snapshot.entries().length < table.getSizeBytes() / 3);
+  }
+
+  @Test
+  void rejectsAnEntryCountBeforeAllocatingForIt() {
+    var snapshot = new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12]);
+
+    assertThrows(CorruptWalException.class, () -> ProducerTable.fromSnapshot(snapshot));
   }
 
   private static String checkRetry(ProducerTable table, Batch batch) {
