@@ -252,7 +252,7 @@ public final class BenchOptions {
   }
 
   /** Throws a ConfigurationException that names the first invalid option. */
-  public void validate() {
+  public void validateOptions() {
     checkRange("--rate", mbPerSecond, 1e-4, 1e6);
     checkRange("--record-rate", recordsPerSecond, 0.1, 1e9);
     mbPerSecondFromSecond.forEach(

@@ -38,7 +38,7 @@ public final class Benchmark {
       BenchOptions options,
       Map<String, Supplier<List<Long>>> pidsByName,
       Listener listener) {
-    options.validate();
+    options.validateOptions();
     String runId =
         Objects.requireNonNullElse(options.runId, UUID.randomUUID().toString().substring(0, 8));
     try (var cluster =
@@ -82,7 +82,7 @@ public final class Benchmark {
 
   /** Creates the topics of {@code --topic-prefix} unless they exist, ahead of a run. */
   public static void createTopics(String bootstrap, BenchOptions options, Listener listener) {
-    options.validate();
+    options.validateOptions();
     try (var cluster =
         new ClusterClient(
             options.loadClientConfig(bootstrap), Duration.ofSeconds(options.timeoutSeconds))) {

@@ -61,7 +61,8 @@ final class LoadRun {
     layout = workload.layout();
     isReplay = options.replayStart != null;
     warmupSeconds = isReplay ? 0 : options.warmupSeconds;
-    metrics = RunMetrics.create(layout.getPartitionCount(), options.groupCount, new Violations());
+    metrics =
+        RunMetrics.createMetrics(layout.getPartitionCount(), options.groupCount, new Violations());
     // Without groups, the end offsets are still verified.
     List<Integer> consumedIndexes =
         IntStream.range(0, Math.max(1, options.groupCount))

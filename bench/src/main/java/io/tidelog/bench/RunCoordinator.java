@@ -83,7 +83,7 @@ final class RunCoordinator {
                 values,
                 partIndex * VALUES_PER_MESSAGE,
                 Math.min(values.length, (partIndex + 1) * VALUES_PER_MESSAGE));
-        byte[] message = CODEC.encode(new Message(processIndex, step, partIndex, part));
+        byte[] message = CODEC.encodeValue(new Message(processIndex, step, partIndex, part));
         deadline.retryCall(
             () -> producer.send(new ProducerRecord<>(partition.topic(), 0, null, message)));
       }
@@ -98,7 +98,7 @@ final class RunCoordinator {
       deadline.waitUntil(
           () -> {
             for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(500))) {
-              Message message = CODEC.decode(record.value());
+              Message message = CODEC.decodeValue(record.value());
               if (!message.step().equals(step)) {
                 continue;
               }

@@ -81,7 +81,7 @@ public final class BrokerNode implements Node {
   private boolean listenerStarted;
 
   private BrokerNode(Settings settings, PrometheusRegistry metrics) {
-    brokerId = settings.get(NodeSettings.NODE_ID);
+    brokerId = settings.getValue(NodeSettings.NODE_ID);
     security = new BrokerSecurity(settings, this::getView, metrics);
     var pacer = new Pacer(settings, System.nanoTime());
     networkLoops = new NetworkLoops(settings, pacer);
@@ -97,7 +97,7 @@ public final class BrokerNode implements Node {
             new S3ObjectStore(settings, "cold-read", READ_CONNECTION_COUNT),
             new S3ObjectStore(settings, "maintenance", MAINTENANCE_CONNECTION_COUNT));
     history =
-        ObjectHistory.start(
+        ObjectHistory.startHistory(
             settings,
             new EventLoopScheduler(historyLoop.next(), new Object()),
             historyWorker,
@@ -134,14 +134,14 @@ public final class BrokerNode implements Node {
             security,
             metrics,
             history::recordProduceLatency);
-    String host = settings.get(NodeSettings.ADVERTISED_HOST);
+    String host = settings.getValue(NodeSettings.ADVERTISED_HOST);
     session =
         new ControllerSession(
             new ControllerSession.Identity(
                 brokerId,
                 volumeHost.getHostId(),
                 new Address(host, listener.getPort()),
-                new Address(host, settings.get(NodeSettings.RPC_PORT))),
+                new Address(host, settings.getValue(NodeSettings.RPC_PORT))),
             scheduler,
             new SecureRandom(),
             controller,
@@ -153,11 +153,11 @@ public final class BrokerNode implements Node {
   }
 
   /** Binds the ports and registers with the controllers. Throws ConfigurationException. */
-  public static BrokerNode start(Settings settings, PrometheusRegistry metrics) {
+  public static BrokerNode startNode(Settings settings, PrometheusRegistry metrics) {
     var node = new BrokerNode(settings, metrics);
-    node.rpcServer.start();
-    node.scheduler.execute(node.log::start);
-    node.session.start();
+    node.rpcServer.startListening();
+    node.scheduler.execute(node.log::startTicks);
+    node.session.startSession();
     return node;
   }
 
@@ -175,7 +175,7 @@ public final class BrokerNode implements Node {
       return CompletableFuture.completedFuture(null);
     }
     return controller
-        .submit(new OperatorCommand.DrainBrokers(List.of(brokerId)))
+        .submitCommand(new OperatorCommand.DrainBrokers(List.of(brokerId)))
         .thenCompose(
             result -> {
               if (result.status() == CommandResult.Status.OK) {

@@ -65,7 +65,7 @@ public final class ControlPlane implements AutoCloseable {
             this::writeOffsetsMarker);
     groups =
         new GroupService(
-            settings.get(NodeSettings.NODE_ID),
+            settings.getValue(NodeSettings.NODE_ID),
             groupSettings,
             logAccess,
             transactions.getOffsetCommitVerifier(),
@@ -82,7 +82,9 @@ public final class ControlPlane implements AutoCloseable {
         0,
         2,
         new DescribeQuorumHandler(
-            settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES), rpcClient, logAccess));
+            settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES),
+            rpcClient,
+            logAccess));
     GroupApis.registerHandlers(registry, groups, logAccess);
     new StreamsGroupApis(
             groups,

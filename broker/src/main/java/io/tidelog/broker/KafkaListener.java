@@ -66,7 +66,7 @@ public final class KafkaListener implements AutoCloseable {
       PrometheusRegistry metrics,
       LongConsumer produceLatencyListener) {
     this.log = log;
-    int brokerId = settings.get(NodeSettings.NODE_ID);
+    int brokerId = settings.getValue(NodeSettings.NODE_ID);
     var apiVersions =
         new ApiVersionsHandler(endpoints, apis.getFeatureLevels(), log::getView, brokerId);
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
@@ -79,7 +79,7 @@ public final class KafkaListener implements AutoCloseable {
     var traffic = new TrafficMetrics(log.getLock(), metrics, produceLatencyListener);
     synchronized (log.getLock()) {
       directory =
-          new PartitionDirectory(log, brokerId, settings.get(ListenerSettings.PAUSE_MAX_MS));
+          new PartitionDirectory(log, brokerId, settings.getValue(ListenerSettings.PAUSE_MAX_MS));
       var produceService =
           new ProduceService(
               settings, directory, apis.getTransactionVerifier(), workers, traffic, pacer);

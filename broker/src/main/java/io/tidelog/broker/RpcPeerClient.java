@@ -48,6 +48,6 @@ final class RpcPeerClient implements PeerClient {
     RpcClient client = request instanceof PeerRequest.TransferStates ? handoffClient : readClient;
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(
-            _ -> client.call(broker.rpcAddress(), METHOD, request, timeoutMs), eventLoop);
+            _ -> client.callMethod(broker.rpcAddress(), METHOD, request, timeoutMs), eventLoop);
   }
 }

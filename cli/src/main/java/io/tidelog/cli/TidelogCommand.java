@@ -140,7 +140,7 @@ public final class TidelogCommand {
 
   private static Role convertRole(String text) {
     try {
-      return Role.parse(text);
+      return Role.parseRole(text);
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException(e.getMessage());
     }

@@ -31,17 +31,17 @@ class KubernetesManifestsTest {
 
   @Test
   void addressesNameEveryPodAndItsPort() throws IOException {
-    int rpcPort = settings.get(NodeSettings.RPC_PORT);
+    int rpcPort = settings.getValue(NodeSettings.RPC_PORT);
     assertEquals(
         listAddresses("controller", "", rpcPort).toString(),
-        settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES).toString());
+        settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES).toString());
     assertEquals(
         listAddresses("volume-service", "", rpcPort).toString(),
-        settings.get(VolumeSettings.SERVICE_ADDRESSES).toString());
+        settings.getValue(VolumeSettings.SERVICE_ADDRESSES).toString());
     assertEquals(
-        listAddresses("object-service", "http://", settings.get(ObjectServiceSettings.PORT))
+        listAddresses("object-service", "http://", settings.getValue(ObjectServiceSettings.PORT))
             .toString(),
-        settings.get(ObjectStoreSettings.ENDPOINTS).toString());
+        settings.getValue(ObjectStoreSettings.ENDPOINTS).toString());
   }
 
   @Test
@@ -49,11 +49,12 @@ class KubernetesManifestsTest {
     assertEquals(
         Map.of(
             "rpc",
-            settings.get(NodeSettings.RPC_PORT),
+            settings.getValue(NodeSettings.RPC_PORT),
             "http",
-            settings.get(ProcessSettings.HTTP_PORT)),
+            settings.getValue(ProcessSettings.HTTP_PORT)),
         readPorts("node-patch"));
-    assertEquals(Map.of("kafka", settings.get(ListenerSettings.KAFKA_PORT)), readPorts("broker"));
+    assertEquals(
+        Map.of("kafka", settings.getValue(ListenerSettings.KAFKA_PORT)), readPorts("broker"));
   }
 
   @Test
@@ -64,25 +65,25 @@ class KubernetesManifestsTest {
                 .findValue("env")
                 .valueStream()
                 .collect(Collectors.toMap(variable -> variable.get("name").asText(), _ -> "7")));
-    assertEquals(7, nodeSettings.get(NodeSettings.NODE_ID));
-    assertEquals("7", nodeSettings.get(NodeSettings.ADVERTISED_HOST));
+    assertEquals(7, nodeSettings.getValue(NodeSettings.NODE_ID));
+    assertEquals("7", nodeSettings.getValue(NodeSettings.ADVERTISED_HOST));
   }
 
   @Test
   void aTerminatingBrokerHasTimeToDrain() throws IOException {
     long gracePeriodSeconds =
         readResource("broker", "StatefulSet").findValue("terminationGracePeriodSeconds").asLong();
-    assertTrue(gracePeriodSeconds * 1000 > settings.get(ProcessSettings.SHUTDOWN_TIMEOUT_MS));
+    assertTrue(gracePeriodSeconds * 1000 > settings.getValue(ProcessSettings.SHUTDOWN_TIMEOUT_MS));
   }
 
   @Test
   void theAutoscalerHasTheControllersBounds() throws IOException {
     JsonNode autoscaler = readResource("autoscaler", "HorizontalPodAutoscaler").get("spec");
     assertEquals(
-        settings.get(SupervisorSettings.AUTOSCALE_MIN_BROKERS),
+        settings.getValue(SupervisorSettings.AUTOSCALE_MIN_BROKERS),
         autoscaler.get("minReplicas").asInt());
     assertEquals(
-        settings.get(SupervisorSettings.AUTOSCALE_MAX_BROKERS),
+        settings.getValue(SupervisorSettings.AUTOSCALE_MAX_BROKERS),
         autoscaler.get("maxReplicas").asInt());
   }
 

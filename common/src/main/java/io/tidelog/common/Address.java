@@ -3,7 +3,7 @@ package io.tidelog.common;
 /** A host name or IP address, and a TCP port. */
 public record Address(String host, int port) {
   /** Parses {@code host:port}. */
-  public static Address parse(String text) {
+  public static Address parseAddress(String text) {
     int separatorIndex = text.lastIndexOf(':');
     String portText = text.substring(separatorIndex + 1).strip();
     if (separatorIndex < 1 || !portText.matches("\\d{1,5}") || Integer.parseInt(portText) > 65535) {

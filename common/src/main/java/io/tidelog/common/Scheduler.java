@@ -14,7 +14,7 @@ public interface Scheduler extends Executor {
   /** A scheduled task. */
   interface Timer {
     /** Prevents the task from running. Must be called from a task of the same scheduler. */
-    void cancel();
+    void cancelTask();
   }
 
   /** Returns a monotonic time with an arbitrary origin. */
@@ -25,12 +25,12 @@ public interface Scheduler extends Executor {
 
   /** Runs {@code task} after {@code delayNs}. */
   @CanIgnoreReturnValue
-  Timer schedule(long delayNs, Runnable task);
+  Timer scheduleNs(long delayNs, Runnable task);
 
   /** Runs {@code task} after {@code delayMs}. */
   @CanIgnoreReturnValue
   default Timer scheduleMs(long delayMs, Runnable task) {
-    return schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
+    return scheduleNs(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
   }
 
   /** Runs one of the callbacks as a new task once {@code future} completes, from any thread. */

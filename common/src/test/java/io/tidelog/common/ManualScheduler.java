@@ -29,11 +29,11 @@ public final class ManualScheduler implements Scheduler {
 
   @Override
   public void execute(Runnable task) {
-    schedule(0, task);
+    scheduleNs(0, task);
   }
 
   @Override
-  public Timer schedule(long delayNs, Runnable action) {
+  public Timer scheduleNs(long delayNs, Runnable action) {
     var task = new Task(timeNs + Math.max(0, delayNs), nextSequence++, action);
     tasks.add(task);
     return () -> tasks.remove(task);
@@ -57,7 +57,7 @@ public final class ManualScheduler implements Scheduler {
   }
 
   /** Runs tasks until {@code future} completes, for at most ten simulated minutes. */
-  public <T> T await(CompletableFuture<T> future) {
+  public <T> T awaitResult(CompletableFuture<T> future) {
     runUntil(future::isDone, 600_000);
     return future.join();
   }

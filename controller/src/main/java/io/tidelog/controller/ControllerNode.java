@@ -31,7 +31,7 @@ public final class ControllerNode implements Node {
   private final ResourceStack resources = new ResourceStack();
   private final RaftMember member;
 
-  public static ControllerNode start(Settings settings, PrometheusRegistry registry) {
+  public static ControllerNode startNode(Settings settings, PrometheusRegistry registry) {
     return new ControllerNode(settings, registry);
   }
 
@@ -50,8 +50,8 @@ public final class ControllerNode implements Node {
       resources.addResource(member::close);
       resources.addResource(server::close);
       resources.addResource(service::close);
-      service.start(member, server);
-      server.start();
+      service.startService(member, server);
+      server.startListening();
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -98,8 +98,9 @@ public final class ControllerNode implements Node {
     var metrics = new SupervisorMetrics(registry);
     BrokerProber prober =
         (standby, suspect) ->
-            client.call(standby.rpcAddress(), ControllerProtocol.PROBE, suspect, PROBE_TIMEOUT_MS);
-    int backupIntervalMs = settings.get(ControllerSettings.BACKUP_INTERVAL_MS);
+            client.callMethod(
+                standby.rpcAddress(), ControllerProtocol.PROBE, suspect, PROBE_TIMEOUT_MS);
+    int backupIntervalMs = settings.getValue(ControllerSettings.BACKUP_INTERVAL_MS);
     BackupStore backupStore = backupIntervalMs == 0 ? null : createBackupStore(settings);
     Gauge backupTime =
         Gauge.builder()

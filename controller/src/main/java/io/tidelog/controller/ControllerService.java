@@ -61,7 +61,7 @@ final class ControllerService implements ReplicatedState, AutoCloseable {
   }
 
   /** Adds the handlers of {@link ControllerProtocol}. */
-  void start(RaftMember raftMember, RpcServer server) {
+  void startService(RaftMember raftMember, RpcServer server) {
     server.addHandler(ControllerProtocol.AWAIT_LEADER_TERM, leaderTermPolls::awaitChange);
     server.addHandler(ControllerProtocol.SUBMIT, raftMember::submitCommand);
     server.addHandler(ControllerProtocol.QUERY, request -> answerQuery(raftMember, request));
@@ -86,7 +86,7 @@ final class ControllerService implements ReplicatedState, AutoCloseable {
   @Override
   public CommandResult applyCommand(long index, Command command) {
     synchronized (lock) {
-      CommandResult result = state.apply(index, command);
+      CommandResult result = state.applyCommand(index, command);
       if (leadership != null) {
         leadership.onCommandApplied(command, result);
       }
@@ -171,7 +171,7 @@ final class ControllerService implements ReplicatedState, AutoCloseable {
   /** A query changes nothing, so one that fails is reported to its sender only. */
   private static QueryResponse runQuery(Leadership leader, QueryRequest request) {
     try {
-      Query<?> query = RecordCodec.of(Query.class).decode(request.query());
+      Query<?> query = RecordCodec.of(Query.class).decodeValue(request.query());
       return new QueryResponse(encodeResult(leader, query), null);
     } catch (RuntimeException e) {
       LOG.warn("A query failed", e);
@@ -180,7 +180,7 @@ final class ControllerService implements ReplicatedState, AutoCloseable {
   }
 
   private static <R> byte[] encodeResult(Leadership leader, Query<R> query) {
-    return RecordCodec.of(query.getResultType()).encode(leader.query(query));
+    return RecordCodec.of(query.getResultType()).encodeValue(leader.runQuery(query));
   }
 
   private CompletableFuture<Void> handleHeartbeat(

@@ -32,7 +32,7 @@ public final class Leadership implements AutoCloseable {
     this.backups = backups;
     polls = new UpdatePolls(scheduler, state);
     this.supervisor = supervisor;
-    supervisor.start();
+    supervisor.startSupervision();
   }
 
   public void onCommandApplied(Command command, CommandResult result) {
@@ -49,10 +49,10 @@ public final class Leadership implements AutoCloseable {
   }
 
   /** The result is linearizable only if the caller has confirmed the leadership. */
-  public <R> R query(Query<R> query) {
+  public <R> R runQuery(Query<R> query) {
     return backups != null && query instanceof HistoryQuery.FindJob request
         ? query.getResultType().cast(backups.findJob(request))
-        : supervisor.query(query);
+        : supervisor.runQuery(query);
   }
 
   public CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {

@@ -79,7 +79,7 @@ final class UpdatePolls implements AutoCloseable {
     List<PendingPoll> polls = List.copyOf(pollsByNumber.values());
     pollsByNumber.clear();
     for (PendingPoll poll : polls) {
-      poll.timer().cancel();
+      poll.timer().cancelTask();
       poll.response()
           .completeExceptionally(new IOException("This controller is no longer the leader"));
     }
@@ -97,7 +97,7 @@ final class UpdatePolls implements AutoCloseable {
     boolean due = scheduler.getTimeNs() - startTimeNs >= intervalNs;
     if (!due && !routeCheckScheduled) {
       routeCheckScheduled = true;
-      scheduler.schedule(
+      scheduler.scheduleNs(
           intervalNs / 4,
           () -> {
             routeCheckScheduled = false;
@@ -118,7 +118,7 @@ final class UpdatePolls implements AutoCloseable {
 
   private void answerPoll(long number) {
     PendingPoll poll = requireNonNull(pollsByNumber.remove(number));
-    poll.timer().cancel();
+    poll.timer().cancelTask();
     poll.response()
         .complete(state.getUpdate(poll.request().brokerId(), poll.request().knownVersion()));
   }

@@ -62,14 +62,15 @@ class ControllerNodeTest {
         long version = 0;
         for (int count = 0; count < 20; count++) {
           CommandResult result =
-              awaitResult(client.submit(new BrokerCommand.AllocateProducerIds(1)));
+              awaitResult(client.submitCommand(new BrokerCommand.AllocateProducerIds(1)));
           assertTrue(result.value() >= nextProducerId, result::toString);
           nextProducerId = result.value() + 1;
           version = result.version();
         }
         waitUntil(() -> nodes.values().stream().allMatch(ControllerNode::isReady));
         nodes.remove(nodeId).close();
-        CompletableFuture<ClusterStatus> status = client.query(new ClusterQuery.DescribeCluster());
+        CompletableFuture<ClusterStatus> status =
+            client.runQuery(new ClusterQuery.DescribeCluster());
         startNode(nodeId);
         assertTrue(awaitResult(status).version() >= version);
       }
@@ -81,14 +82,16 @@ class ControllerNodeTest {
     addresses = QuorumFixtures.createAddresses(1);
     startNode(0);
     try (var client = new RpcControllerClient(createSettings(0, Map.of()), group.next())) {
-      long version = awaitResult(client.submit(new BrokerCommand.AllocateProducerIds(1))).version();
+      long version =
+          awaitResult(client.submitCommand(new BrokerCommand.AllocateProducerIds(1))).version();
       CompletableFuture<ClusterUpdate> update =
           client.pollUpdate(new UpdatePoll(0, version, version + 1));
       assertEquals(
           version, awaitResult(client.pollUpdate(new UpdatePoll(0, 0, version))).version());
       assertFalse(update.isDone());
       awaitResult(
-          client.submit(new TopicCommand.UpdateEntries(Map.of("key", new byte[1]), List.of())));
+          client.submitCommand(
+              new TopicCommand.UpdateEntries(Map.of("key", new byte[1]), List.of())));
       assertEquals(Set.of("key"), awaitResult(update).entries().keySet());
     }
   }
@@ -120,7 +123,7 @@ class ControllerNodeTest {
   @ValueSource(ints = {1, 3})
   void continuesFromASnapshotInOneControllersDirectory(int controllerCount) throws IOException {
     var state = new ClusterState();
-    state.apply(1L << 40, new BrokerCommand.AllocateProducerIds(1_000));
+    state.applyCommand(1L << 40, new BrokerCommand.AllocateProducerIds(1_000));
 
     int restoredId = controllerCount - 1;
     RaftDirectory.createFromSnapshot(
@@ -149,7 +152,7 @@ class ControllerNodeTest {
         new RpcControllerClient(
             createSettings(0, Map.of("cluster.secret", "another")), group.next())) {
       CompletableFuture<CommandResult> result =
-          client.submit(new BrokerCommand.AllocateProducerIds(1));
+          client.submitCommand(new BrokerCommand.AllocateProducerIds(1));
       waitUntil(() -> client.getLastError() != null && nodes.get(0).isReady());
       assertTrue(client.getLastError().contains("cluster.secret"), client.getLastError());
       assertFalse(result.isDone());
@@ -163,20 +166,21 @@ class ControllerNodeTest {
         assertThrows(
             ConfigurationException.class,
             () ->
-                ControllerNode.start(
+                ControllerNode.startNode(
                     createSettings(0, Map.of("node.id", "1")), new PrometheusRegistry()));
     assertTrue(error.getMessage().contains("node.id=1"), error.getMessage());
   }
 
   private long allocateProducerId() {
     try (var client = new RpcControllerClient(createSettings(0, Map.of()), group.next())) {
-      return awaitResult(client.submit(new BrokerCommand.AllocateProducerIds(1))).value();
+      return awaitResult(client.submitCommand(new BrokerCommand.AllocateProducerIds(1))).value();
     }
   }
 
   private void startNode(int nodeId) {
     nodes.put(
-        nodeId, ControllerNode.start(createSettings(nodeId, Map.of()), new PrometheusRegistry()));
+        nodeId,
+        ControllerNode.startNode(createSettings(nodeId, Map.of()), new PrometheusRegistry()));
   }
 
   private Settings createSettings(int nodeId, Map<String, String> overrides) {

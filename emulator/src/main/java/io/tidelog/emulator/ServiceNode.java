@@ -24,7 +24,7 @@ public final class ServiceNode implements Node {
 
   /** Starts a node, or closes what was opened and throws ConfigurationException. */
   public static Node startNode(Settings settings, Starter starter) {
-    Path directory = Path.of(settings.get(NodeSettings.DATA_DIRECTORY));
+    Path directory = Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY));
     var node = new ServiceNode();
     try {
       node.lockDirectory(directory);

@@ -44,7 +44,7 @@ public final class EventLoopScheduler implements Scheduler {
   }
 
   @Override
-  public Timer schedule(long delayNs, Runnable action) {
+  public Timer scheduleNs(long delayNs, Runnable action) {
     var task = new Task(action);
     try {
       var future = eventLoop.schedule(task, delayNs, TimeUnit.NANOSECONDS);

@@ -38,7 +38,7 @@ record Frame(ByteBuf head, List<ByteBuf> attachments, long sizeBytes) {
     }
 
     <T> T decodeBody(Class<T> type) {
-      return RecordCodec.of(type).decode(body, attachmentBytes);
+      return RecordCodec.of(type).decodeValue(body, attachmentBytes);
     }
   }
 
@@ -53,7 +53,7 @@ record Frame(ByteBuf head, List<ByteBuf> attachments, long sizeBytes) {
             .writeInt(0);
     var attachments = new ArrayList<ByteBuf>();
     try {
-      RecordCodec.of(type).encode(message, head, attachments);
+      RecordCodec.of(type).encodeValue(message, head, attachments);
       long sizeBytes = head.readableBytes();
       for (ByteBuf attachment : attachments) {
         sizeBytes += attachment.readableBytes();

@@ -48,12 +48,12 @@ public final class RpcClient implements AutoCloseable {
   /** {@code eventLoop} belongs to a group from {@link Transport#createGroup}. */
   public RpcClient(EventLoop eventLoop, Settings settings) {
     this.eventLoop = eventLoop;
-    secret = settings.get(RpcSettings.CLUSTER_SECRET);
+    secret = settings.getValue(RpcSettings.CLUSTER_SECRET);
     tlsContext = RpcSecurity.createClientContext(settings);
   }
 
   /** Sends {@code request}, which is encoded before this method returns. */
-  public <Q, R> CompletableFuture<R> call(
+  public <Q, R> CompletableFuture<R> callMethod(
       Address address, RpcMethod<Q, R> method, Q request, long timeoutMs) {
     long callId = nextCallId.getAndIncrement();
     Frame frame;
@@ -72,7 +72,7 @@ public final class RpcClient implements AutoCloseable {
   }
 
   /** Closes the connection to {@code address}, which fails its calls. The next call reconnects. */
-  public void disconnect(Address address) {
+  public void closeConnection(Address address) {
     tryExecute(
         () -> Optional.ofNullable(connections.get(address)).ifPresent(ClientConnection::close));
   }

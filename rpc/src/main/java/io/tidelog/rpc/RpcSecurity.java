@@ -15,7 +15,7 @@ final class RpcSecurity {
 
   /** Returns null if TLS is off. The context verifies the server's host name. */
   static @Nullable SslContext createClientContext(Settings settings) {
-    String trustFile = settings.get(RpcSettings.TLS_TRUST_FILE);
+    String trustFile = settings.getValue(RpcSettings.TLS_TRUST_FILE);
     try {
       return trustFile.isEmpty()
           ? null
@@ -30,9 +30,9 @@ final class RpcSecurity {
 
   /** Returns null if TLS is off. */
   static @Nullable SslContext createServerContext(Settings settings) {
-    String certificateFile = settings.get(RpcSettings.TLS_CERTIFICATE_FILE);
-    String keyFile = settings.get(RpcSettings.TLS_KEY_FILE);
-    boolean tlsEnabled = !settings.get(RpcSettings.TLS_TRUST_FILE).isEmpty();
+    String certificateFile = settings.getValue(RpcSettings.TLS_CERTIFICATE_FILE);
+    String keyFile = settings.getValue(RpcSettings.TLS_KEY_FILE);
+    boolean tlsEnabled = !settings.getValue(RpcSettings.TLS_TRUST_FILE).isEmpty();
     if (certificateFile.isEmpty() == tlsEnabled || keyFile.isEmpty() == tlsEnabled) {
       throw new ConfigurationException(
           "Set all or none of rpc.tls.trust.file, rpc.tls.certificate.file and rpc.tls.key.file");
@@ -42,10 +42,10 @@ final class RpcSecurity {
   }
 
   static void verifyListenerIsProtected(Settings settings) {
-    String host = settings.get(NodeSettings.BIND_HOST);
+    String host = settings.getValue(NodeSettings.BIND_HOST);
     if (Transport.isBeyondLoopback(host)
-        && settings.get(RpcSettings.CLUSTER_SECRET).isEmpty()
-        && !settings.get(RpcSettings.ALLOW_UNAUTHENTICATED)) {
+        && settings.getValue(RpcSettings.CLUSTER_SECRET).isEmpty()
+        && !settings.getValue(RpcSettings.ALLOW_UNAUTHENTICATED)) {
       throw new ConfigurationException(
           "bind.host="
               + host

@@ -52,16 +52,16 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** Listens on bind.host and rpc.port, or throws ConfigurationException. */
-  public void start() {
-    start(settings.get(NodeSettings.RPC_PORT));
+  public void startListening() {
+    startListening(settings.getValue(NodeSettings.RPC_PORT));
   }
 
   /** Listens on bind.host and {@code port}, where 0 selects a free one, and returns the address. */
   @CanIgnoreReturnValue
-  public Address start(int port) {
+  public Address startListening(int port) {
     RpcSecurity.verifyListenerIsProtected(settings);
     SslContext tlsContext = RpcSecurity.createServerContext(settings);
-    String secret = settings.get(RpcSettings.CLUSTER_SECRET);
+    String secret = settings.getValue(RpcSettings.CLUSTER_SECRET);
     var initializer =
         new ChannelInitializer<>() {
           @Override
@@ -74,7 +74,7 @@ public final class RpcServer implements AutoCloseable {
             channels.add(channel);
           }
         };
-    String host = settings.get(NodeSettings.BIND_HOST);
+    String host = settings.getValue(NodeSettings.BIND_HOST);
     Channel listener =
         Transport.bindListener(
             new ServerBootstrap().group(group).childHandler(initializer),

@@ -19,8 +19,8 @@ public final class TlsContexts {
    */
   public static @Nullable SslContext loadServerContext(
       Settings settings, Setting<String> certificateSetting, Setting<String> keySetting) {
-    String certificateFile = settings.get(certificateSetting);
-    String keyFile = settings.get(keySetting);
+    String certificateFile = settings.getValue(certificateSetting);
+    String keyFile = settings.getValue(keySetting);
     try {
       return certificateFile.isEmpty() && keyFile.isEmpty()
           ? null

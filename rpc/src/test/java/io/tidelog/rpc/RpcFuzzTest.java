@@ -112,7 +112,7 @@ class RpcFuzzTest {
     try {
       var _ =
           RecordCodec.of(Message.class)
-              .decode(Arrays.copyOfRange(input, headerSizeBytes, input.length));
+              .decodeValue(Arrays.copyOfRange(input, headerSizeBytes, input.length));
     } catch (CodecException e) {
       assertNotNull(e.getMessage());
     }

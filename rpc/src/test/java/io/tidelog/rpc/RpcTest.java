@@ -45,7 +45,7 @@ class RpcTest {
   private final CompletableFuture<RpcConnection> blockedConnection = new CompletableFuture<>();
   private final CompletableFuture<Void> blockResponse = new CompletableFuture<>();
   private final RpcServer server = createServer();
-  private final Address address = server.start(0);
+  private final Address address = server.startListening(0);
   private final RpcClient client = new RpcClient(group.next(), SETTINGS);
 
   private RpcServer createServer() {
@@ -82,7 +82,7 @@ class RpcTest {
       new Random(sizeBytes).nextBytes(content);
       ByteBuf data = Unpooled.directBuffer(sizeBytes).writeBytes(content);
       Payload response =
-          client.call(address, ECHO, new Payload(sizeBytes, data), TIMEOUT_MS).join();
+          client.callMethod(address, ECHO, new Payload(sizeBytes, data), TIMEOUT_MS).join();
       assertEquals(new Payload(sizeBytes, Unpooled.wrappedBuffer(content)), response);
       assertEquals(0, data.refCnt());
       response.data().release();
@@ -91,8 +91,8 @@ class RpcTest {
 
   @Test
   void answersCallsOutOfOrder() {
-    var blockedCall = client.call(address, BLOCK, "first", RpcClient.NO_TIMEOUT);
-    assertEquals("hello", client.call(address, GREET, null, TIMEOUT_MS).join());
+    var blockedCall = client.callMethod(address, BLOCK, "first", RpcClient.NO_TIMEOUT);
+    assertEquals("hello", client.callMethod(address, GREET, null, TIMEOUT_MS).join());
     assertFalse(blockedCall.isDone());
     blockResponse.complete(null);
     assertNull(blockedCall.join());
@@ -100,32 +100,33 @@ class RpcTest {
 
   @Test
   void ignoresResponseAfterTimeout() {
-    client.call(address, GREET, null, TIMEOUT_MS).join();
-    assertFails(Kind.TIMEOUT, client.call(address, BLOCK, "late", 20));
+    client.callMethod(address, GREET, null, TIMEOUT_MS).join();
+    assertFails(Kind.TIMEOUT, client.callMethod(address, BLOCK, "late", 20));
     blockResponse.complete(null);
-    assertEquals("hello", client.call(address, GREET, null, TIMEOUT_MS).join());
+    assertEquals("hello", client.callMethod(address, GREET, null, TIMEOUT_MS).join());
   }
 
   @Test
   void failsCallsOnCloseAndReconnects() {
-    var blockedCall = client.call(address, BLOCK, "first", RpcClient.NO_TIMEOUT);
+    var blockedCall = client.callMethod(address, BLOCK, "first", RpcClient.NO_TIMEOUT);
     blockedConnection.join();
     server.close();
     assertFails(Kind.DISCONNECTED, blockedCall);
     ByteBuf data = Unpooled.buffer().writeInt(1);
     assertFails(
-        Kind.UNREACHABLE, client.call(address, ECHO, new Payload(0, data), RpcClient.NO_TIMEOUT));
+        Kind.UNREACHABLE,
+        client.callMethod(address, ECHO, new Payload(0, data), RpcClient.NO_TIMEOUT));
     assertEquals(0, data.refCnt());
-    createServer().start(address.port());
-    assertEquals("hello", client.call(address, GREET, null, TIMEOUT_MS).join());
+    createServer().startListening(address.port());
+    assertEquals("hello", client.callMethod(address, GREET, null, TIMEOUT_MS).join());
   }
 
   @Test
   void notifiesHandlerOfClosedConnection() {
-    var blockedCall = client.call(address, BLOCK, "first", TIMEOUT_MS);
+    var blockedCall = client.callMethod(address, BLOCK, "first", TIMEOUT_MS);
     var closed = new CompletableFuture<Boolean>();
     blockedConnection.join().addCloseListener(() -> closed.complete(true));
-    client.disconnect(address);
+    client.closeConnection(address);
     assertTrue(closed.join());
     assertFails(Kind.DISCONNECTED, blockedCall);
   }
@@ -134,18 +135,20 @@ class RpcTest {
   void reportsFailedAndUnknownMethods() {
     blockResponse.completeExceptionally(new IllegalStateException("handler failure"));
     assertTrue(
-        assertFails(Kind.REMOTE_ERROR, client.call(address, BLOCK, "", TIMEOUT_MS))
+        assertFails(Kind.REMOTE_ERROR, client.callMethod(address, BLOCK, "", TIMEOUT_MS))
             .getMessage()
             .contains("handler failure"));
     assertFails(
         Kind.REMOTE_ERROR,
-        client.call(address, new RpcMethod<>("unknown", Void.class, Void.class), null, TIMEOUT_MS));
+        client.callMethod(
+            address, new RpcMethod<>("unknown", Void.class, Void.class), null, TIMEOUT_MS));
   }
 
   @Test
   void refusesOversizedRequest() {
     ByteBuf data = Unpooled.buffer().writeZero(Frame.MAX_SIZE_BYTES);
-    assertFails(Kind.LIMIT_EXCEEDED, client.call(address, ECHO, new Payload(0, data), TIMEOUT_MS));
+    assertFails(
+        Kind.LIMIT_EXCEEDED, client.callMethod(address, ECHO, new Payload(0, data), TIMEOUT_MS));
     assertEquals(0, data.refCnt());
   }
 
@@ -154,7 +157,7 @@ class RpcTest {
     for (String secret : List.of("", "other-secret")) {
       var otherClient = new RpcClient(group.next(), new Settings(Map.of("cluster.secret", secret)));
       assertTrue(
-          assertFails(Kind.HANDSHAKE_FAILED, otherClient.call(address, BLOCK, "", TIMEOUT_MS))
+          assertFails(Kind.HANDSHAKE_FAILED, otherClient.callMethod(address, BLOCK, "", TIMEOUT_MS))
               .getMessage()
               .contains("cluster.secret"));
     }
@@ -174,7 +177,7 @@ class RpcTest {
   void refusesExposedListenerWithoutSecret() {
     var exposedServer = new RpcServer(group, new Settings(Map.of("bind.host", "0.0.0.0")));
     assertTrue(
-        assertThrows(ConfigurationException.class, () -> exposedServer.start(0))
+        assertThrows(ConfigurationException.class, () -> exposedServer.startListening(0))
             .getMessage()
             .contains("cluster.secret"));
   }
@@ -182,7 +185,8 @@ class RpcTest {
   @Test
   void namesThePortInUse() {
     assertTrue(
-        assertThrows(ConfigurationException.class, () -> createServer().start(address.port()))
+        assertThrows(
+                ConfigurationException.class, () -> createServer().startListening(address.port()))
             .getMessage()
             .contains("rpc.port=" + address.port()));
   }

@@ -85,7 +85,8 @@ class RpcTlsTest {
       Settings serverSettings, Settings clientSettings) {
     var server = new RpcServer(GROUP, serverSettings);
     server.addHandler(ECHO, request -> CompletableFuture.completedFuture(request));
-    return new RpcClient(GROUP.next(), clientSettings).call(server.start(0), ECHO, "text", 30_000);
+    return new RpcClient(GROUP.next(), clientSettings)
+        .callMethod(server.startListening(0), ECHO, "text", 30_000);
   }
 
   @Test
@@ -119,6 +120,7 @@ class RpcTlsTest {
     assertThrows(
         ConfigurationException.class,
         () ->
-            new RpcServer(GROUP, new Settings(Map.of("rpc.tls.trust.file", "trust.pem"))).start(0));
+            new RpcServer(GROUP, new Settings(Map.of("rpc.tls.trust.file", "trust.pem")))
+                .startListening(0));
   }
 }

@@ -44,7 +44,7 @@ class BackupTest {
     SimulatedCluster cluster = runUntilAnObjectIsDeleted();
     var allocation = new BrokerCommand.AllocateProducerIds(1_000);
     long producerId =
-        cluster.getScheduler().await(cluster.getOperator().submit(allocation)).value();
+        cluster.getScheduler().awaitResult(cluster.getOperator().submitCommand(allocation)).value();
     FinalChecks.stopNodes(cluster);
     long lastEpoch =
         cluster.getState().getFleet().getWals().stream()
@@ -54,7 +54,8 @@ class BackupTest {
 
     ClusterState restored = FinalChecks.restoreBackup(cluster);
     assertTrue(restored.getVersion() > cluster.getState().getVersion());
-    assertTrue(restored.apply(restored.getVersion() + 1, allocation).value() >= producerId + 1_000);
+    assertTrue(
+        restored.applyCommand(restored.getVersion() + 1, allocation).value() >= producerId + 1_000);
     assertEquals(
         List.of(true, true),
         restored.getFleet().getWals().stream()
@@ -69,7 +70,7 @@ class BackupTest {
     BackupStore.Entry latest =
         cluster
             .getScheduler()
-            .await(new BackupStore(cluster.getObjects(), Runnable::run).listBackups())
+            .awaitResult(new BackupStore(cluster.getObjects(), Runnable::run).listBackups())
             .getLast();
     cluster.getObjects().corruptObject(latest.getKey(), (int) latest.sizeBytes() / 2);
     var error = assertThrows(CompletionException.class, () -> FinalChecks.restoreBackup(cluster));

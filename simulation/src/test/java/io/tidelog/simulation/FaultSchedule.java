@@ -94,7 +94,7 @@ final class FaultSchedule {
   private void scheduleAction(long meanDelayNs, Runnable action) {
     cluster
         .getScheduler()
-        .schedule(
+        .scheduleNs(
             (long) (random.nextExponential() * meanDelayNs),
             () -> {
               if (!stopped) {

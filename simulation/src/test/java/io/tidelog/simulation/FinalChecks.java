@@ -64,19 +64,19 @@ final class FinalChecks {
     BucketVerifier.Report report =
         cluster
             .getScheduler()
-            .await(new BucketVerifier(context, cluster.getObjects(), true).verifyBucket());
+            .awaitResult(new BucketVerifier(context, cluster.getObjects(), true).verifyBucket());
     checkInvariant(report.problemCount() == 0, "bucket", "%s", report);
   }
 
   /** Returns the state that a restore from the bucket would start from. */
   static ClusterState restoreBackup(SimulatedCluster cluster) {
     var store = new BackupStore(cluster.getObjects(), Runnable::run);
-    BackupStore.Entry latest = cluster.getScheduler().await(store.listBackups()).getLast();
+    BackupStore.Entry latest = cluster.getScheduler().awaitResult(store.listBackups()).getLast();
     var state = new ClusterState();
     try {
       state.loadBackup(
           new ByteArrayInputStream(
-              cluster.getScheduler().await(store.readBackup(latest)).snapshot()));
+              cluster.getScheduler().awaitResult(store.readBackup(latest)).snapshot()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -92,13 +92,13 @@ final class FinalChecks {
 
   private record ReadOnlyController(ClusterState state) implements ControllerClient {
     @Override
-    public CompletableFuture<CommandResult> submit(Command command) {
+    public CompletableFuture<CommandResult> submitCommand(Command command) {
       throw new UnsupportedOperationException("A verification submitted " + command);
     }
 
     @Override
-    public <R> CompletableFuture<R> query(Query<R> query) {
-      return CompletableFuture.completedFuture(state.query(query));
+    public <R> CompletableFuture<R> runQuery(Query<R> query) {
+      return CompletableFuture.completedFuture(state.runQuery(query));
     }
   }
 }

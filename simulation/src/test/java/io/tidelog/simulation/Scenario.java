@@ -47,7 +47,7 @@ final class Scenario {
                             == Math.min(2, brokerCount - 1)));
     cluster
         .getScheduler()
-        .await(
+        .awaitResult(
             cluster.createTopic(
                 "events", partitionCount, Map.of(), Collections.nCopies(partitionCount, 0)));
     runUntil(() -> isServedBy(0));

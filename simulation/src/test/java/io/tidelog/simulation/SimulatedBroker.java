@@ -60,7 +60,7 @@ final class SimulatedBroker {
     Executor worker = this::runWorkerTask;
     ObjectStore store = process.bindService(ObjectStore.class, cluster.getObjects());
     ObjectHistory history =
-        ObjectHistory.start(
+        ObjectHistory.startHistory(
             cluster.getSettings(),
             process,
             worker,
@@ -82,8 +82,8 @@ final class SimulatedBroker {
                 this::callPeer,
                 history));
     process.setInvariantCheck(this::checkPartitions);
-    log.start();
-    session.start();
+    log.startTicks();
+    session.startSession();
   }
 
   static String getNodeName(int brokerId) {
@@ -167,7 +167,7 @@ final class SimulatedBroker {
   }
 
   private void runWorkerTask(Runnable task) {
-    process.schedule(nextWorkerDelayNs + cluster.getRandom().nextLong(MAX_WORKER_DELAY_NS), task);
+    process.scheduleNs(nextWorkerDelayNs + cluster.getRandom().nextLong(MAX_WORKER_DELAY_NS), task);
     nextWorkerDelayNs = 0;
   }
 

@@ -156,13 +156,13 @@ final class SimulatedCluster {
   CompletableFuture<CommandResult> createTopic(
       String name, int partitionCount, Map<String, String> configs, List<Integer> brokerIds) {
     var topicId = new UUID(random.nextLong(), random.nextLong());
-    return operator.submit(
+    return operator.submitCommand(
         new TopicCommand.CreateTopics(
             List.of(new TopicCommand.NewTopic(topicId, name, partitionCount, configs, brokerIds))));
   }
 
   void submitCommand(Command command) {
-    var _ = operator.submit(command);
+    var _ = operator.submitCommand(command);
   }
 
   boolean hasAllWalsOpen() {
@@ -173,7 +173,7 @@ final class SimulatedCluster {
   void runUntil(String goal, BooleanSupplier condition) {
     for (long elapsedMs = 0; !condition.getAsBoolean(); elapsedMs += 20) {
       if (elapsedMs > PROGRESS_TIMEOUT_MS) {
-        ClusterStatus status = getState().query(new ClusterQuery.DescribeCluster());
+        ClusterStatus status = getState().runQuery(new ClusterQuery.DescribeCluster());
         throw new Violation(
             "progress",
             "Not reached: %s%nbrokers=%s%nwals=%s%nvolumes=%s",

@@ -89,7 +89,7 @@ final class SimulatedController {
                 state,
                 new BackupStore(
                     leader.bindService(ObjectStore.class, cluster.getObjects()), leader),
-                cluster.getSettings().get(ControllerSettings.BACKUP_INTERVAL_MS),
+                cluster.getSettings().getValue(ControllerSettings.BACKUP_INTERVAL_MS),
                 _ -> {}));
   }
 
@@ -128,7 +128,7 @@ final class SimulatedController {
     var pending = new PendingCommand(copyValue(Command.class, command), new CompletableFuture<>());
     pendingCommands.add(pending);
     SimulatedProcess leader = process;
-    leader.schedule(
+    leader.scheduleNs(
         cluster.getRandom().nextLong(MAX_COMMIT_DELAY_NS),
         () -> {
           if (isLeader(leader)) {
@@ -152,7 +152,7 @@ final class SimulatedController {
   /** Returns the value as its receiver decodes it. */
   static <T> T copyValue(Class<T> type, T value) {
     RecordCodec<T> codec = RecordCodec.of(type);
-    return codec.decode(codec.encode(value));
+    return codec.decodeValue(codec.encodeValue(value));
   }
 
   private boolean isLeader(SimulatedProcess candidate) {
@@ -160,7 +160,7 @@ final class SimulatedController {
   }
 
   private CommandResult applyCommand(Command command) {
-    CommandResult result = state.apply(state.getVersion() + 1, command);
+    CommandResult result = state.applyCommand(state.getVersion() + 1, command);
     if (Trace.isPrinted()) {
       cluster.getTrace().printMessage(command + " -> " + result);
     }

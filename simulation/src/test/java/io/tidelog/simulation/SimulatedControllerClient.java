@@ -25,16 +25,16 @@ final class SimulatedControllerClient implements SessionClient {
   }
 
   @Override
-  public CompletableFuture<CommandResult> submit(Command command) {
+  public CompletableFuture<CommandResult> submitCommand(Command command) {
     return callLeader(_ -> cluster.getController().submitCommand(command));
   }
 
   @Override
-  public <R> CompletableFuture<R> query(Query<R> query) {
+  public <R> CompletableFuture<R> runQuery(Query<R> query) {
     return callLeader(
         leader ->
             CompletableFuture.completedFuture(
-                SimulatedController.copyValue(query.getResultType(), leader.query(query))));
+                SimulatedController.copyValue(query.getResultType(), leader.runQuery(query))));
   }
 
   @Override

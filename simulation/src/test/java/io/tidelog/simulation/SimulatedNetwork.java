@@ -73,7 +73,7 @@ final class SimulatedNetwork {
                   () ->
                       client.execute(
                           () -> {
-                            timer.cancel();
+                            timer.cancelTask();
                             completeFuture(result, value, error);
                           }));
             });
@@ -141,7 +141,7 @@ final class SimulatedNetwork {
       if (random.nextInt(20) > 0) {
         timeNs = lastDeliveryTimesByLink.merge(link, timeNs, Math::max);
       }
-      scheduler.schedule(timeNs - scheduler.getTimeNs(), delivery);
+      scheduler.scheduleNs(timeNs - scheduler.getTimeNs(), delivery);
     } else {
       held.add(delivery);
     }

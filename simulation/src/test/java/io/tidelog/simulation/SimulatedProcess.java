@@ -119,12 +119,12 @@ final class SimulatedProcess implements Scheduler {
   }
 
   @Override
-  public Timer schedule(long delayNs, Runnable action) {
+  public Timer scheduleNs(long delayNs, Runnable action) {
     var task = new Task(action);
-    Timer timer = scheduler.schedule(delayNs, task);
+    Timer timer = scheduler.scheduleNs(delayNs, task);
     return () -> {
       task.cancelled = true;
-      timer.cancel();
+      timer.cancelTask();
     };
   }
 

@@ -45,6 +45,8 @@ final class Simulation {
 
   private static void createTopic(
       SimulatedCluster cluster, String name, int partitionCount, Map<String, String> configs) {
-    cluster.getScheduler().await(cluster.createTopic(name, partitionCount, configs, List.of()));
+    cluster
+        .getScheduler()
+        .awaitResult(cluster.createTopic(name, partitionCount, configs, List.of()));
   }
 }

@@ -59,13 +59,13 @@ record StoredCluster(
 
   static StoredCluster readFile(Path file) throws IOException {
     try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
-      return CODEC.decode(input.readAllBytes());
+      return CODEC.decodeValue(input.readAllBytes());
     }
   }
 
   void writeFile(Path file) throws IOException {
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
-      output.write(CODEC.encode(this));
+      output.write(CODEC.encodeValue(this));
     }
   }
 

@@ -90,7 +90,8 @@ class StoredClusterTest {
         .commandsByVersion()
         .forEach(
             (version, command) -> {
-              CommandResult result = replayed.apply(version, COMMAND_CODEC.decode(command));
+              CommandResult result =
+                  replayed.applyCommand(version, COMMAND_CODEC.decodeValue(command));
               assertEquals(CommandResult.Status.OK, result.status(), result::toString);
             });
     assertArrayEquals(stored.loadCluster().getState().encodeSnapshot(), replayed.encodeSnapshot());
@@ -148,7 +149,7 @@ class StoredClusterTest {
         .addCommandListener(
             command ->
                 commandsByVersion.put(
-                    cluster.getState().getVersion(), COMMAND_CODEC.encode(command)));
+                    cluster.getState().getVersion(), COMMAND_CODEC.encodeValue(command)));
     startBrokers(cluster);
     runWorkload(cluster);
     String content = describeContent(cluster);
@@ -172,7 +173,7 @@ class StoredClusterTest {
     for (String name : List.of("events", Topic.CONSUMER_OFFSETS)) {
       cluster
           .getScheduler()
-          .await(cluster.createTopic(name, 1, Map.of("retention.ms", "-1"), List.of(0)));
+          .awaitResult(cluster.createTopic(name, 1, Map.of("retention.ms", "-1"), List.of(0)));
     }
     var workload = new Workload(cluster, 50, 60);
     cluster.getScheduler().runFor(6_000);
@@ -209,7 +210,7 @@ class StoredClusterTest {
         () ->
             cluster
                 .getState()
-                .query(new ClusterQuery.ListReassignments())
+                .runQuery(new ClusterQuery.ListReassignments())
                 .brokerIdByPartitionId()
                 .isEmpty());
     return describeContent(cluster);
@@ -274,7 +275,7 @@ class StoredClusterTest {
       ReadResult result =
           cluster
               .getScheduler()
-              .await(partition.readCold(offset, partition.getHighWatermark(), 1 << 20));
+              .awaitResult(partition.readCold(offset, partition.getHighWatermark(), 1 << 20));
       abortedTransactions.addAll(result.abortedTransactions());
       for (MutableRecordBatch batch :
           MemoryRecords.readableRecords(result.batches().nioBuffer()).batches()) {

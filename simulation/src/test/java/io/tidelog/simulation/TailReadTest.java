@@ -39,7 +39,7 @@ class TailReadTest {
       scenario.produceBytes(producer, 100_000, 10_000);
     }
     var error =
-        assertThrows(CompletionException.class, () -> cluster.getScheduler().await(response));
+        assertThrows(CompletionException.class, () -> cluster.getScheduler().awaitResult(response));
     assertInstanceOf(IOException.class, error.getCause());
   }
 }

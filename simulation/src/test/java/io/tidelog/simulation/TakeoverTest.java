@@ -124,7 +124,7 @@ class TakeoverTest {
       assertFalse(
           cluster
               .getScheduler()
-              .await(writer.getLog().awaitTicket(writer.getLog().requestTicket())),
+              .awaitResult(writer.getLog().awaitTicket(writer.getLog().requestTicket())),
           "delayMs=" + delayMs);
     }
   }

@@ -125,8 +125,10 @@ class WalContainmentTest {
     cluster.getObjects().setUnavailable(true);
     cluster
         .getScheduler()
-        .await(cluster.createTopic(Topic.CONSUMER_OFFSETS, 1, Map.of(), List.of(0)));
-    cluster.getScheduler().await(cluster.createTopic("own", 1, Map.of(), List.of(RECOVERER_ID)));
+        .awaitResult(cluster.createTopic(Topic.CONSUMER_OFFSETS, 1, Map.of(), List.of(0)));
+    cluster
+        .getScheduler()
+        .awaitResult(cluster.createTopic("own", 1, Map.of(), List.of(RECOVERER_ID)));
     scenario.runUntil(scenario::isEveryPartitionServed);
     return scenario;
   }

@@ -99,7 +99,7 @@ class WalRecoveryFuzzTest {
     SimulatedCluster cluster = scenario.cluster;
     cluster
         .getScheduler()
-        .await(cluster.createTopic(Topic.CONSUMER_OFFSETS, 1, Map.of(), List.of(1)));
+        .awaitResult(cluster.createTopic(Topic.CONSUMER_OFFSETS, 1, Map.of(), List.of(1)));
     var workload = new Workload(cluster, 10, 3_000);
     cluster.getScheduler().runFor(random.nextInt(2_000));
     cluster.getObjects().setUnavailable(true);

@@ -77,7 +77,7 @@ final class Workload {
     }
     cluster
         .getClientProcess()
-        .schedule((long) (random.nextExponential() * meanIntervalNs), this::runStep);
+        .scheduleNs((long) (random.nextExponential() * meanIntervalNs), this::runStep);
     addClients();
     if (clients.isEmpty()) {
       return;

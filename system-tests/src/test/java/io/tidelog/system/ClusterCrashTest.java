@@ -18,7 +18,7 @@ final class ClusterCrashTest {
   @Test
   void upServesEveryAcknowledgedRecordAfterEveryProcessIsKilled() {
     try (TestCluster cluster =
-        TestCluster.start(
+        TestCluster.startCluster(
             BROKER_COUNT,
             3,
             Map.of(
@@ -40,7 +40,7 @@ final class ClusterCrashTest {
                               .sum()
                           > 0);
         }
-        cluster.getCluster().getNodes().parallelStream().forEach(LocalNode::kill);
+        cluster.getCluster().getNodes().parallelStream().forEach(LocalNode::killProcess);
         int countAtCrash = topic.getAcknowledgedCount();
 
         CommandRun.runCommand(0, "up", "--dir", cluster.getDirectory(), "--detach");

@@ -35,13 +35,14 @@ public final class CommandRun implements AutoCloseable {
     }
   }
 
-  public static CommandRun start(ProcessBuilder builder) {
+  public static CommandRun startCommand(ProcessBuilder builder) {
     return new CommandRun(builder);
   }
 
   /** Starts {@code tidelog} from the test's class path; the launcher would rebuild it. */
-  public static CommandRun start(Map<String, String> environment, Object... arguments) {
-    List<String> command = new ArrayList<>(JavaCommand.create(JavaCommand.SHORT_RUN_OPTIONS));
+  public static CommandRun startCommand(Map<String, String> environment, Object... arguments) {
+    List<String> command =
+        new ArrayList<>(JavaCommand.createCommand(JavaCommand.SHORT_RUN_OPTIONS));
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     var builder = new ProcessBuilder(command);
     builder.environment().putAll(environment);
@@ -51,7 +52,7 @@ public final class CommandRun implements AutoCloseable {
   /** Runs {@code tidelog} to its end, and asserts its exit code. */
   @CanIgnoreReturnValue
   public static CommandRun runCommand(int expectedExitCode, Object... arguments) {
-    return start(Map.of(), arguments).assertExitCode(expectedExitCode);
+    return startCommand(Map.of(), arguments).assertExitCode(expectedExitCode);
   }
 
   @CanIgnoreReturnValue

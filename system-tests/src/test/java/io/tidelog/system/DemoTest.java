@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 final class DemoTest {
   @Test
   void killsBrokerVerifiesRecordsAndLeavesNoProcess() {
-    try (TestCluster cluster = TestCluster.reserve()) {
+    try (TestCluster cluster = TestCluster.reserveCluster()) {
       String output = CommandRun.runCommand(0, cluster.createArguments("demo")).getOutput();
 
       assertTrue(

@@ -84,7 +84,7 @@ public final class KafkaClients {
   public static CommandRun startTool(String bootstrap, String className, String arguments) {
     List<String> allArguments =
         List.of(("--bootstrap-server " + bootstrap + " " + arguments).split(" ", -1));
-    return CommandRun.start(
+    return CommandRun.startCommand(
         new ProcessBuilder(
             buildJavaCommand("", "org.apache.kafka.tools." + className, allArguments)));
   }

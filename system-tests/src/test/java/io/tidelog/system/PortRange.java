@@ -31,7 +31,7 @@ public final class PortRange implements AutoCloseable {
     this.lock = lock;
   }
 
-  public static PortRange acquire() {
+  public static PortRange acquireRange() {
     for (int basePort = FIRST_PORT;
         basePort + PORT_COUNT <= FIRST_EPHEMERAL_PORT;
         basePort += PORT_COUNT) {

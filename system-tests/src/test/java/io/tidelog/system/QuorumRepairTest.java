@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class QuorumRepairTest {
   @Test
   void replacesAControllerUnderLoadAndOpensTheGateWithoutADeadOne() throws IOException {
-    try (var cluster = TestCluster.start(1, 3, Map.of())) {
+    try (var cluster = TestCluster.startCluster(1, 3, Map.of())) {
       Path directory = cluster.getDirectory();
       var topic = new VerifiedTopic(cluster.getBootstrap(), "events", 1);
       try (var _ = topic.startLoad(Duration.ofMillis(20))) {
@@ -32,7 +32,7 @@ class QuorumRepairTest {
 
         killController(cluster, 1);
         killController(cluster, 2);
-        getController(cluster, 2).start();
+        getController(cluster, 2).startProcess();
         waitForOutput(
             "Opened the gate of controller 2",
             "quorum",
@@ -51,7 +51,7 @@ class QuorumRepairTest {
   @Test
   void restoresTheUploadedRecordsAfterEveryControllerLostItsDisk() throws IOException {
     var settings = Map.of("flush.interval.ms", "200", "controller.backup.interval.ms", "200");
-    try (var cluster = TestCluster.start(1, 3, settings)) {
+    try (var cluster = TestCluster.startCluster(1, 3, settings)) {
       Path directory = cluster.getDirectory();
       Path dataDirectory = getController(cluster, 1).getDataDirectory();
       Object[] restore = {"quorum", "restore", "--into", dataDirectory, "--dir", directory};
@@ -64,13 +64,13 @@ class QuorumRepairTest {
         killController(cluster, nodeId);
       }
       topic.produceRecords(50);
-      cluster.getBroker(0).kill();
+      cluster.getBroker(0).killProcess();
       runCommand(1, restore).assertErrorContains("not empty");
       for (int nodeId = 0; nodeId < 3; nodeId++) {
         Utils.delete(getController(cluster, nodeId).getDataDirectory().toFile());
       }
       runCommand(0, restore);
-      cluster.getCluster().start();
+      cluster.getCluster().startCluster();
       runCommand(0, "quorum", "status", "--wait", "--dir", directory);
 
       topic.produceRecords(10);
@@ -92,7 +92,7 @@ class QuorumRepairTest {
     TestCluster.waitUntil(
         "a command prints " + expected,
         () -> {
-          try (var run = CommandRun.start(Map.of(), arguments)) {
+          try (var run = CommandRun.startCommand(Map.of(), arguments)) {
             run.getProcess().onExit().join();
             return run.getOutput().contains(expected);
           }
@@ -104,6 +104,6 @@ class QuorumRepairTest {
   }
 
   private static void killController(TestCluster cluster, int nodeId) {
-    getController(cluster, nodeId).kill();
+    getController(cluster, nodeId).killProcess();
   }
 }

@@ -18,7 +18,7 @@ final class ScenarioTest {
   void runsShortDayWithEveryClientAndReportsIt(@TempDir Path output) throws IOException {
     // Installing kcat installs librdkafka.
     Programs.requireProgram("kcat");
-    try (TestCluster cluster = TestCluster.start(2, 3, Map.of())) {
+    try (TestCluster cluster = TestCluster.startCluster(2, 3, Map.of())) {
       String report =
           CommandRun.runCommand(
                   0,

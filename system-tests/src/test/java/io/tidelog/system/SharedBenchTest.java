@@ -10,7 +10,7 @@ final class SharedBenchTest {
   void processesWithDifferentClientsVerifyEachOthersRecords() {
     // Installing kcat installs librdkafka.
     Programs.requireProgram("kcat");
-    try (TestCluster cluster = TestCluster.start(1, Map.of());
+    try (TestCluster cluster = TestCluster.startCluster(1, Map.of());
         CommandRun first = startProcess(cluster, 0, "light");
         CommandRun second = startProcess(cluster, 1, "librdkafka")) {
       for (CommandRun run : new CommandRun[] {first, second}) {
@@ -23,7 +23,7 @@ final class SharedBenchTest {
   }
 
   private static CommandRun startProcess(TestCluster cluster, int processIndex, String client) {
-    return CommandRun.start(
+    return CommandRun.startCommand(
         Map.of(),
         "bench",
         "--dir",

@@ -43,7 +43,7 @@ public final class TestCluster implements AutoCloseable {
           // Short runs never repay the optimizing compiler's CPU time.
           Map.entry("jvm.options", "-XX:TieredStopAtLevel=1"));
 
-  private final PortRange ports = PortRange.acquire();
+  private final PortRange ports = PortRange.acquireRange();
   private final Path directory = createDirectory();
   private final Thread stopHook = new Thread(this::stopNodes);
 
@@ -55,25 +55,25 @@ public final class TestCluster implements AutoCloseable {
    * Reserves ports and a directory for a test that creates the cluster itself, such as with {@code
    * tidelog up}.
    */
-  public static TestCluster reserve() {
+  public static TestCluster reserveCluster() {
     return new TestCluster();
   }
 
   /** Starts a cluster with one controller. {@code settings} override {@link #FAST_SETTINGS}. */
-  public static TestCluster start(int brokerCount, Map<String, String> settings) {
-    return start(brokerCount, 1, settings);
+  public static TestCluster startCluster(int brokerCount, Map<String, String> settings) {
+    return startCluster(brokerCount, 1, settings);
   }
 
-  public static TestCluster start(
+  public static TestCluster startCluster(
       int brokerCount, int controllerCount, Map<String, String> settings) {
     var cluster = new TestCluster();
     try {
-      LocalCluster.create(
+      LocalCluster.createCluster(
               cluster.directory,
               ClusterDefinition.of(
                       cluster.getBasePort(), brokerCount, controllerCount, FAST_SETTINGS)
                   .withSettings(settings))
-          .start();
+          .startCluster();
       return cluster;
     } catch (RuntimeException e) {
       cluster.close();
@@ -100,7 +100,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public LocalCluster getCluster() {
-    return LocalCluster.open(directory);
+    return LocalCluster.openCluster(directory);
   }
 
   public Path getDirectory() {
@@ -150,7 +150,7 @@ public final class TestCluster implements AutoCloseable {
       return;
     }
     LocalCluster cluster = getCluster();
-    cluster.stop();
+    cluster.stopCluster();
     for (LocalNode node : cluster.getNodes()) {
       try {
         if (node.getId().role() != Role.BROKER) {

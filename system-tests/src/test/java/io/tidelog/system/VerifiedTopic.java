@@ -80,7 +80,7 @@ public final class VerifiedTopic {
               try (var producer = KafkaClients.createProducer(bootstrap, Map.of())) {
                 while (!stopped.get()) {
                   sendRecord(producer);
-                  Polling.sleep(interval);
+                  Polling.sleepFor(interval);
                 }
               }
             },

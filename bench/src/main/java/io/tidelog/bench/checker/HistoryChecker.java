@@ -84,7 +84,7 @@ public final class HistoryChecker {
                     .runChecks();
               } else {
                 logs.add(
-                    ObservedLog.create(
+                    ObservedLog.createLog(
                         fullRead,
                         committedRead,
                         sends,

@@ -31,7 +31,7 @@ record ObservedLog(
     NavigableMap<Long, Long> committedValuesByOffset,
     Map<Long, Long> offsetsByValue) {
 
-  static ObservedLog create(
+  static ObservedLog createLog(
       FinalRead fullRead, FinalRead committedRead, List<Send> sends, List<Poll> polls) {
     var deletedValues = new TreeMap<Long, Long>();
     streamObservations(sends, polls)

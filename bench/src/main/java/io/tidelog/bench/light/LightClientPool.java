@@ -83,7 +83,7 @@ public final class LightClientPool implements ClientPool {
     var assignment =
         new Assignment(
             idleWorkload,
-            RunMetrics.create(partitionCount, 0, violations),
+            RunMetrics.createMetrics(partitionCount, 0, violations),
             List.of(),
             1,
             1,

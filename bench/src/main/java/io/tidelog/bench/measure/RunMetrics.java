@@ -9,7 +9,8 @@ public record RunMetrics(
     PauseTracker writePauses,
     PauseTracker consumerPauses,
     PauseTracker commitPauses) {
-  public static RunMetrics create(int partitionCount, int groupCount, Violations violations) {
+  public static RunMetrics createMetrics(
+      int partitionCount, int groupCount, Violations violations) {
     return new RunMetrics(
         violations,
         new RecordDigests(partitionCount),

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class GroupLedgerTest {
-  private final RunMetrics metrics = RunMetrics.create(2, 1, new Violations());
+  private final RunMetrics metrics = RunMetrics.createMetrics(2, 1, new Violations());
   private RecordGenerator generator;
   private GroupLedger ledger;
 

@@ -22,7 +22,7 @@ public final class AdminApis {
       ControllerAccess controller,
       TopicCreator creator,
       Executor executor) {
-    if (settings.get(ControlSettings.AUTO_CREATE_TOPICS)) {
+    if (settings.getValue(ControlSettings.AUTO_CREATE_TOPICS)) {
       registry.setTopicCreator(creator::createIfAbsent);
     }
     registry.registerHandler(
@@ -52,7 +52,8 @@ public final class AdminApis {
         ApiKeys.LIST_PARTITION_REASSIGNMENTS, 0, 0, placement::listReassignments);
     registry.registerHandler(ApiKeys.ELECT_LEADERS, 0, 2, placement::electLeaders);
 
-    var cluster = new ClusterHandlers(settings.get(NodeSettings.NODE_ID), logAccess, controller);
+    var cluster =
+        new ClusterHandlers(settings.getValue(NodeSettings.NODE_ID), logAccess, controller);
     registry.registerHandler(ApiKeys.DESCRIBE_CLUSTER, 0, 2, cluster::describeCluster);
     registry.registerHandler(ApiKeys.DESCRIBE_LOG_DIRS, 1, 5, cluster::describeLogDirs);
   }

@@ -39,7 +39,7 @@ final class BrokerConfigStore implements ConfigStore {
 
   BrokerConfigStore(Settings settings, GroupSettings groupSettings) {
     this.groupSettings = groupSettings;
-    brokerName = settings.get(NodeSettings.NODE_ID).toString();
+    brokerName = settings.getValue(NodeSettings.NODE_ID).toString();
     for (Setting<?> setting :
         List.of(
             NodeSettings.NODE_ID,
@@ -47,7 +47,7 @@ final class BrokerConfigStore implements ConfigStore {
             ControlSettings.DEFAULT_PARTITION_COUNT,
             ControlSettings.MAX_TRANSACTION_TIMEOUT_MS,
             ControlSettings.TRANSACTIONAL_ID_EXPIRATION_MS)) {
-      staticValues.put(setting.key(), settings.get(setting).toString());
+      staticValues.put(setting.key(), settings.getValue(setting).toString());
     }
     staticValues.put("broker.id", brokerName);
     staticValues.put("default.replication.factor", "1");

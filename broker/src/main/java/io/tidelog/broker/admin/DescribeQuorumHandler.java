@@ -59,7 +59,7 @@ public final class DescribeQuorumHandler implements ApiHandler {
 
   private CompletableFuture<Long> queryLeaderTerm(Address address) {
     return rpcClient
-        .call(address, ControllerProtocol.AWAIT_LEADER_TERM, UNKNOWN_TERM, TIMEOUT_MS)
+        .callMethod(address, ControllerProtocol.AWAIT_LEADER_TERM, UNKNOWN_TERM, TIMEOUT_MS)
         .exceptionally(_ -> ControllerProtocol.NOT_LEADER);
   }
 

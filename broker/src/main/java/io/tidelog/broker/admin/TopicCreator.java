@@ -45,7 +45,7 @@ public final class TopicCreator {
     this.logAccess = logAccess;
     this.controller = controller;
     this.random = random;
-    this.defaultPartitionCount = settings.get(ControlSettings.DEFAULT_PARTITION_COUNT);
+    this.defaultPartitionCount = settings.getValue(ControlSettings.DEFAULT_PARTITION_COUNT);
   }
 
   /**

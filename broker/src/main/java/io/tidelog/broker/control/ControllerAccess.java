@@ -55,7 +55,7 @@ public final class ControllerAccess {
   }
 
   public <R> CompletableFuture<R> runQuery(Query<R> query, int timeoutMs) {
-    return applyDeadline(client.query(query), computeDeadlineNs(timeoutMs));
+    return applyDeadline(client.runQuery(query), computeDeadlineNs(timeoutMs));
   }
 
   /** Returns the Kafka error for an outcome of a command or of one of its items. */
@@ -70,7 +70,7 @@ public final class ControllerAccess {
   }
 
   private CompletableFuture<CommandResult> submitBefore(Command command, long deadlineNs) {
-    return applyDeadline(client.submit(command), deadlineNs)
+    return applyDeadline(client.submitCommand(command), deadlineNs)
         .thenCompose(
             result -> {
               if (result.status() == CommandResult.Status.OK) {
@@ -92,7 +92,7 @@ public final class ControllerAccess {
         () -> {
           Scheduler.Timer timer =
               scheduler.scheduleMs(getRemainingMs(deadlineNs), () -> call.cancel(false));
-          scheduler.onCompletion(call, _ -> timer.cancel(), _ -> timer.cancel());
+          scheduler.onCompletion(call, _ -> timer.cancelTask(), _ -> timer.cancelTask());
         });
     return call.handleAsync(
         (value, failure) -> {

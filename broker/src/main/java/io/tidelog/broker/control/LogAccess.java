@@ -51,7 +51,7 @@ public final class LogAccess implements Log.Listener {
 
     void completeIfSatisfied() {
       if (condition.getAsBoolean()) {
-        timer.cancel();
+        timer.cancelTask();
         completeFuture();
       }
     }

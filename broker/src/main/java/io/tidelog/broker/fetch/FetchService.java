@@ -26,7 +26,7 @@ public final class FetchService {
       Settings settings, PartitionDirectory directory, TrafficMetrics metrics, Pacer pacer) {
     this.directory = directory;
     this.metrics = metrics;
-    maxResponseBytes = settings.get(ListenerSettings.FETCH_MAX_BYTES);
+    maxResponseBytes = settings.getValue(ListenerSettings.FETCH_MAX_BYTES);
     this.pacer = pacer;
   }
 

@@ -23,7 +23,7 @@ public final class GroupSettings {
   private final long maxStateBytes;
 
   public GroupSettings(Settings settings) {
-    maxStateBytes = settings.get(ControlSettings.OFFSETS_STATE_MAX_BYTES);
+    maxStateBytes = settings.getValue(ControlSettings.OFFSETS_STATE_MAX_BYTES);
     Map<String, Object> properties = new HashMap<>();
     for (Setting<Integer> setting :
         List.of(
@@ -34,7 +34,7 @@ public final class GroupSettings {
             ControlSettings.CONSUMER_HEARTBEAT_INTERVAL_MS,
             ControlSettings.CONSUMER_SESSION_TIMEOUT_MS,
             ControlSettings.OFFSETS_RETENTION_MINUTES)) {
-      properties.put(setting.key(), settings.get(setting));
+      properties.put(setting.key(), settings.getValue(setting));
     }
     // The bounds for a group's overrides are those of the node's settings.
     properties.put(GroupCoordinatorConfig.CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, 100);

@@ -14,8 +14,9 @@ public record ListenerResources(
     MemoryBudget responseMemory) {
   public static ListenerResources createFromSettings(
       Settings settings, PrometheusRegistry metrics) {
-    var requestMemory = new MemoryBudget(settings.get(ListenerSettings.REQUEST_MEMORY_BYTES));
-    var responseMemory = new MemoryBudget(settings.get(ListenerSettings.RESPONSE_MEMORY_BYTES));
+    var requestMemory = new MemoryBudget(settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES));
+    var responseMemory =
+        new MemoryBudget(settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES));
     GaugeWithCallback.builder()
         .name("tidelog_kafka_buffered_bytes")
         .help("Memory held by waiting requests and unsent responses")
@@ -27,9 +28,9 @@ public record ListenerResources(
             })
         .register(metrics);
     return new ListenerResources(
-        settings.get(ListenerSettings.REQUEST_MAX_BYTES),
-        settings.get(ListenerSettings.REQUEST_MAX_FIELDS),
-        TimeUnit.MILLISECONDS.toNanos(settings.get(ListenerSettings.IDLE_TIMEOUT_MS)),
+        settings.getValue(ListenerSettings.REQUEST_MAX_BYTES),
+        settings.getValue(ListenerSettings.REQUEST_MAX_FIELDS),
+        TimeUnit.MILLISECONDS.toNanos(settings.getValue(ListenerSettings.IDLE_TIMEOUT_MS)),
         requestMemory,
         responseMemory);
   }

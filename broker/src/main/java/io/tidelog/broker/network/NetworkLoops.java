@@ -24,10 +24,10 @@ public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
 
   public NetworkLoops(Settings settings, Pacer pacer) {
     super(
-        settings.get(ListenerSettings.NETWORK_THREADS),
+        settings.getValue(ListenerSettings.NETWORK_THREADS),
         new DefaultThreadFactory("network", true),
         PacedIoHandler.createFactory(pacer));
-    firstLoopChannelCount = settings.get(ListenerSettings.FIRST_THREAD_CONNECTIONS);
+    firstLoopChannelCount = settings.getValue(ListenerSettings.FIRST_THREAD_CONNECTIONS);
     forEach(executor -> loops.add(new Loop((EventLoop) executor, new AtomicInteger())));
   }
 

@@ -27,7 +27,7 @@ public final class Pacer {
   private long sizeBytes;
 
   public Pacer(Settings settings, long nowNs) {
-    maxCycleMs = settings.get(ListenerSettings.PACING_MAX_MS);
+    maxCycleMs = settings.getValue(ListenerSettings.PACING_MAX_MS);
     sampleTimeNs = nowNs;
   }
 

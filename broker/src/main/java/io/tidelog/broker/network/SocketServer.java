@@ -92,14 +92,14 @@ public final class SocketServer implements AutoCloseable {
     this.gate = gate;
     this.endpoints = endpoints;
     resources = ListenerResources.createFromSettings(settings, metrics);
-    maxConnectionCount = settings.get(ListenerSettings.MAX_CONNECTIONS);
+    maxConnectionCount = settings.getValue(ListenerSettings.MAX_CONNECTIONS);
     GaugeWithCallback.builder()
         .name("tidelog_kafka_connections")
         .help("Open client connections")
         .callback(callback -> callback.call(connectionCount.get()))
         .register(metrics);
-    bindHost = settings.get(NodeSettings.BIND_HOST);
-    bootstrapPort = settings.get(ListenerSettings.BOOTSTRAP_PORT);
+    bindHost = settings.getValue(NodeSettings.BIND_HOST);
+    bootstrapPort = settings.getValue(ListenerSettings.BOOTSTRAP_PORT);
     server =
         new ServerBootstrap()
             .group(eventLoops)
@@ -116,7 +116,7 @@ public final class SocketServer implements AutoCloseable {
         Transport.bindListener(
             server.clone().option(ChannelOption.AUTO_READ, false),
             bindHost,
-            settings.get(ListenerSettings.KAFKA_PORT),
+            settings.getValue(ListenerSettings.KAFKA_PORT),
             ListenerSettings.KAFKA_PORT.key());
   }
 

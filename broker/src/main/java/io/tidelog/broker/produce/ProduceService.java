@@ -50,7 +50,7 @@ public final class ProduceService implements Log.Listener {
     this.pacer = pacer;
     log = directory.getLog();
     this.verifier = verifier;
-    int maxDecompressedBytes = settings.get(ListenerSettings.DECOMPRESSED_MAX_BYTES);
+    int maxDecompressedBytes = settings.getValue(ListenerSettings.DECOMPRESSED_MAX_BYTES);
     validators = ThreadLocal.withInitial(() -> new RequestValidator(log, maxDecompressedBytes));
   }
 

@@ -46,7 +46,7 @@ public final class AccessControl {
 
   AccessControl(Settings settings, Supplier<ClusterView> view) {
     enabled =
-        switch (settings.get(SecuritySettings.ACL_MODE)) {
+        switch (settings.getValue(SecuritySettings.ACL_MODE)) {
           case AUTO -> SecuritySettings.isAuthenticationRequired(settings);
           case ON -> true;
           case OFF -> false;
@@ -130,9 +130,10 @@ public final class AccessControl {
   }
 
   private void configureAuthorizer(Settings settings) {
-    List<KafkaPrincipal> superUsers = new ArrayList<>(settings.get(SecuritySettings.SUPER_USERS));
+    List<KafkaPrincipal> superUsers =
+        new ArrayList<>(settings.getValue(SecuritySettings.SUPER_USERS));
     if (SecuritySettings.hasAdminUser(settings)
-        && !settings.get(SecuritySettings.SASL_MECHANISMS).isEmpty()) {
+        && !settings.getValue(SecuritySettings.SASL_MECHANISMS).isEmpty()) {
       superUsers.add(new KafkaPrincipal(KafkaPrincipal.USER_TYPE, Credentials.ADMIN_USER));
     }
     authorizer.configure(
@@ -140,7 +141,7 @@ public final class AccessControl {
             StandardAuthorizer.SUPER_USERS_CONFIG,
             superUsers.stream().map(KafkaPrincipal::toString).collect(Collectors.joining(";")),
             StandardAuthorizer.ALLOW_EVERYONE_IF_NO_ACL_IS_FOUND_CONFIG,
-            settings.get(SecuritySettings.ALLOW_WITHOUT_ACL)));
+            settings.getValue(SecuritySettings.ALLOW_WITHOUT_ACL)));
   }
 
   private long loadAcls(List<AccessControlEntryRecord> records) {

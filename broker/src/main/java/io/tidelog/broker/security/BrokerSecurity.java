@@ -62,7 +62,7 @@ public final class BrokerSecurity implements AutoCloseable {
   public @Nullable ConnectionGate createGate(EncodingHandler apiVersions) {
     var sasl =
         new SaslExchange.Shared(
-            settings.get(SecuritySettings.SASL_MECHANISMS),
+            settings.getValue(SecuritySettings.SASL_MECHANISMS),
             credentials,
             apiVersions,
             handshakeThreads);
@@ -109,17 +109,17 @@ public final class BrokerSecurity implements AutoCloseable {
   }
 
   private static void verifySettings(Settings settings, boolean tlsEnabled) {
-    List<String> mechanisms = settings.get(SecuritySettings.SASL_MECHANISMS);
+    List<String> mechanisms = settings.getValue(SecuritySettings.SASL_MECHANISMS);
     if (SecuritySettings.hasAdminUser(settings) && mechanisms.isEmpty()) {
       throw new ConfigurationException(
           "kafka.admin.password has no effect without kafka.sasl.mechanisms; set both or neither");
     }
-    String host = settings.get(NodeSettings.BIND_HOST);
+    String host = settings.getValue(NodeSettings.BIND_HOST);
     if (!Transport.isBeyondLoopback(host)) {
       return;
     }
     if (!SecuritySettings.isAuthenticationRequired(settings)
-        && !settings.get(SecuritySettings.ALLOW_UNAUTHENTICATED)) {
+        && !settings.getValue(SecuritySettings.ALLOW_UNAUTHENTICATED)) {
       throw new ConfigurationException(
           "bind.host="
               + host

@@ -50,8 +50,8 @@ final class ChannelAuthenticator implements ConnectionGate {
       PrometheusRegistry metrics) {
     this.tls = tls;
     this.sasl = sasl;
-    requiresCertificate = !settings.get(SecuritySettings.TLS_CLIENT_TRUST_FILE).isEmpty();
-    principalMapper = settings.get(SecuritySettings.TLS_PRINCIPAL_RULES);
+    requiresCertificate = !settings.getValue(SecuritySettings.TLS_CLIENT_TRUST_FILE).isEmpty();
+    principalMapper = settings.getValue(SecuritySettings.TLS_PRINCIPAL_RULES);
     if (sasl.mechanisms().isEmpty()) {
       protocol = SecurityProtocol.SSL;
     } else {
@@ -68,9 +68,9 @@ final class ChannelAuthenticator implements ConnectionGate {
 
   /** Returns null if TLS is off. */
   static @Nullable SslContext createTlsContext(Settings settings) {
-    String certificateFile = settings.get(SecuritySettings.TLS_CERTIFICATE_FILE);
-    String keyFile = settings.get(SecuritySettings.TLS_KEY_FILE);
-    String trustFile = settings.get(SecuritySettings.TLS_CLIENT_TRUST_FILE);
+    String certificateFile = settings.getValue(SecuritySettings.TLS_CERTIFICATE_FILE);
+    String keyFile = settings.getValue(SecuritySettings.TLS_KEY_FILE);
+    String trustFile = settings.getValue(SecuritySettings.TLS_CLIENT_TRUST_FILE);
     if (certificateFile.isEmpty() && keyFile.isEmpty() && trustFile.isEmpty()) {
       return null;
     }

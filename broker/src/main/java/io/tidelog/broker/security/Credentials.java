@@ -43,7 +43,7 @@ final class Credentials {
   private final EntryCache<UserScramCredentialRecord, ScramImage> image;
 
   Credentials(Settings settings, Supplier<ClusterView> view) {
-    adminPassword = settings.get(SecuritySettings.ADMIN_PASSWORD);
+    adminPassword = settings.getValue(SecuritySettings.ADMIN_PASSWORD);
     image = new EntryCache<>(view, FORMAT, Credentials::buildImage);
   }
 

@@ -84,12 +84,12 @@ public final class SecuritySettings {
   private SecuritySettings() {}
 
   static boolean isAuthenticationRequired(Settings settings) {
-    return !settings.get(SASL_MECHANISMS).isEmpty()
-        || !settings.get(TLS_CLIENT_TRUST_FILE).isEmpty();
+    return !settings.getValue(SASL_MECHANISMS).isEmpty()
+        || !settings.getValue(TLS_CLIENT_TRUST_FILE).isEmpty();
   }
 
   static boolean hasAdminUser(Settings settings) {
-    return !settings.get(ADMIN_PASSWORD).isEmpty();
+    return !settings.getValue(ADMIN_PASSWORD).isEmpty();
   }
 
   private static String parseMechanism(String name) {

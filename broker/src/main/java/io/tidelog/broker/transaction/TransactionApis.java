@@ -31,7 +31,7 @@ public final class TransactionApis {
       OffsetsMarkerWriter offsetsWriter) {
     this.logAccess = logAccess;
     this.scheduler = scheduler;
-    int brokerId = settings.get(NodeSettings.NODE_ID);
+    int brokerId = settings.getValue(NodeSettings.NODE_ID);
     markerWriter = new MarkerWriter(logAccess, scheduler::getWallTimeMs, offsetsWriter);
     var markerSender =
         new MarkerSender(

@@ -37,7 +37,7 @@ final class TransactionCoordinator {
       ControllerAccess controller,
       MarkerSender markerSender) {
     this.logAccess = logAccess;
-    maxTimeoutMs = settings.get(ControlSettings.MAX_TRANSACTION_TIMEOUT_MS);
+    maxTimeoutMs = settings.getValue(ControlSettings.MAX_TRANSACTION_TIMEOUT_MS);
     producerIds = new ProducerIdPool(controller, scheduler);
     rules = new TransactionRules(producerIds::takeId, scheduler::getWallTimeMs);
     var context =
@@ -47,8 +47,8 @@ final class TransactionCoordinator {
             rules,
             producerIds,
             markerSender,
-            settings.get(ControlSettings.TRANSACTIONAL_ID_EXPIRATION_MS),
-            settings.get(ControlSettings.TRANSACTION_STATE_MAX_BYTES));
+            settings.getValue(ControlSettings.TRANSACTIONAL_ID_EXPIRATION_MS),
+            settings.getValue(ControlSettings.TRANSACTION_STATE_MAX_BYTES));
     shards =
         new ShardTable<>(
             logAccess.getLog(),

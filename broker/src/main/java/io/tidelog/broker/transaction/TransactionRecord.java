@@ -67,11 +67,11 @@ record TransactionRecord(
         "Transaction record version=%d, expected %d",
         value[0],
         FORMAT_VERSION);
-    return CODEC.decode(Arrays.copyOfRange(value, 1, value.length));
+    return CODEC.decodeValue(Arrays.copyOfRange(value, 1, value.length));
   }
 
   byte[] encodeValue() {
-    byte[] body = CODEC.encode(this);
+    byte[] body = CODEC.encodeValue(this);
     return ByteBuffer.allocate(1 + body.length).put(FORMAT_VERSION).put(body).array();
   }
 

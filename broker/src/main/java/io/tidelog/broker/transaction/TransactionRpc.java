@@ -46,6 +46,6 @@ final class TransactionRpc {
     return (broker, request) ->
         broker.brokerId() == brokerId
             ? handler.apply(request)
-            : client.call(broker.rpcAddress(), method, request, TIMEOUT_MS);
+            : client.callMethod(broker.rpcAddress(), method, request, TIMEOUT_MS);
   }
 }

@@ -115,9 +115,9 @@ final class TransactionShard implements ShardTable.Shard {
   public void close() {
     scheduler.execute(
         () -> {
-          timeoutsById.values().forEach(Scheduler.Timer::cancel);
+          timeoutsById.values().forEach(Scheduler.Timer::cancelTask);
           if (expiryTimer != null) {
-            expiryTimer.cancel();
+            expiryTimer.cancelTask();
           }
           List.copyOf(completionWaitersById.keySet()).forEach(this::releaseWaiters);
         });
@@ -150,7 +150,7 @@ final class TransactionShard implements ShardTable.Shard {
               scheduler.scheduleMs(
                   LogAccess.MAX_WAIT_MS,
                   () -> waiter.completeExceptionally(Errors.CONCURRENT_TRANSACTIONS.exception()));
-          scheduler.onCompletion(waiter, _ -> timer.cancel(), _ -> {});
+          scheduler.onCompletion(waiter, _ -> timer.cancelTask(), _ -> {});
         });
     return waiter;
   }
@@ -209,7 +209,7 @@ final class TransactionShard implements ShardTable.Shard {
     }
     Scheduler.Timer timeout = timeoutsById.remove(transactionalId);
     if (timeout != null) {
-      timeout.cancel();
+      timeout.cancelTask();
     }
     context
         .markerSender()

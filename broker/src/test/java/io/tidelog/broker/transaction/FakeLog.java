@@ -88,7 +88,7 @@ final class FakeLog implements Log {
                   case "getKeyedRecords" -> loadedRecords;
                   case "appendBatch" -> {
                     ((AppendResult) arguments[3])
-                        .set(AppendResult.Status.APPENDED, 0, pendingTicket);
+                        .setOutcome(AppendResult.Status.APPENDED, 0, pendingTicket);
                     yield null;
                   }
                   default -> throw new UnsupportedOperationException(method.getName());

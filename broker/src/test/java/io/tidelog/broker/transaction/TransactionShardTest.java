@@ -139,8 +139,8 @@ class TransactionShardTest {
     }
 
     @Override
-    public Timer schedule(long delayNs, Runnable task) {
-      return tasks.schedule(delayNs, task);
+    public Timer scheduleNs(long delayNs, Runnable task) {
+      return tasks.scheduleNs(delayNs, task);
     }
   }
 }

@@ -58,14 +58,14 @@ public final class ClusterAdmin implements AutoCloseable {
     return client;
   }
 
-  public <R> R query(Query<R> query) {
-    return awaitResult(client.query(query));
+  public <R> R runQuery(Query<R> query) {
+    return awaitResult(client.runQuery(query));
   }
 
   /** Returns the result of {@code command}, or throws if the controller refuses it. */
   @CanIgnoreReturnValue
-  public CommandResult submit(Command command) {
-    CommandResult result = awaitResult(client.submit(command));
+  public CommandResult submitCommand(Command command) {
+    CommandResult result = awaitResult(client.submitCommand(command));
     if (result.status() != CommandResult.Status.OK) {
       throw new OperationException("The controller refused the command: " + result.message() + ".");
     }
@@ -73,23 +73,23 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   public ClusterStatus describeCluster() {
-    return query(new ClusterQuery.DescribeCluster());
+    return runQuery(new ClusterQuery.DescribeCluster());
   }
 
   /** Returns the current topics and owners. Later calls transfer only the changes. */
   public synchronized ClusterView fetchView() {
-    view = view.applyUpdate(query(new ClusterQuery.GetUpdate(view.version())));
+    view = view.applyUpdate(runQuery(new ClusterQuery.GetUpdate(view.version())));
     return view;
   }
 
   /** Returns the partitions that have a tail in the WAL. */
   public List<Partition> listWalPartitions(long walEpoch) {
-    return query(new ClusterQuery.ListWalPartitions(walEpoch)).partitions();
+    return runQuery(new ClusterQuery.ListWalPartitions(walEpoch)).partitions();
   }
 
   /** Starts to drain the brokers, and returns at once. */
   public void requestDrain(List<Integer> brokerIds) {
-    submit(new OperatorCommand.DrainBrokers(brokerIds));
+    submitCommand(new OperatorCommand.DrainBrokers(brokerIds));
   }
 
   /**
@@ -171,7 +171,7 @@ public final class ClusterAdmin implements AutoCloseable {
               .formatted(topicName, topic.partitionCount() - 1, partitionIndex));
     }
     long partitionId = PartitionIds.of(topic.topicNumber(), partitionIndex);
-    submit(new TopicCommand.ReassignPartitions(Map.of(partitionId, brokerId)));
+    submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, brokerId)));
     return partitionId;
   }
 

@@ -18,7 +18,7 @@ public final class Polling {
       if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(timeout) > 0) {
         return false;
       }
-      sleep(INTERVAL);
+      sleepFor(INTERVAL);
     }
     return true;
   }
@@ -34,7 +34,7 @@ public final class Polling {
     }
   }
 
-  public static void sleep(Duration duration) {
+  public static void sleepFor(Duration duration) {
     try {
       Thread.sleep(duration);
     } catch (InterruptedException e) {

@@ -71,7 +71,7 @@ public final class AbandonWalCommand implements Runnable {
       if (!forced) {
         requireMissingVolume(settings, wal);
       }
-      admin.submit(new OperatorCommand.AbandonWal(wal.walEpoch()));
+      admin.submitCommand(new OperatorCommand.AbandonWal(wal.walEpoch()));
       Polling.waitUntil(
           "every partition of WAL " + wal.walEpoch() + " has a new owner",
           timeoutOption.getTimeout(),

@@ -22,7 +22,7 @@ public final class ConsoleCommand implements Runnable {
         cluster.getConsoleUrl()
             + "#token="
             + URLEncoder.encode(
-                cluster.getClientSettings().get(HttpSettings.OPERATOR_TOKEN),
+                cluster.getClientSettings().getValue(HttpSettings.OPERATOR_TOKEN),
                 StandardCharsets.UTF_8));
   }
 }

@@ -69,7 +69,7 @@ public final class DemoCommand implements Callable<Integer> {
       System.out.println(
           "Starting 3 brokers, 3 controllers, a volume service and an object service in "
               + directory);
-      cluster.start();
+      cluster.startCluster();
       hasFailed = !new DemoScenario(cluster).runScenario();
     } catch (RuntimeException e) {
       hasFailed = true;
@@ -93,7 +93,7 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private void removeCluster(LocalCluster cluster) {
-    cluster.stop();
+    cluster.stopCluster();
     Path directory = cluster.getDirectory().path();
     if (hasFailed || keptDirectory != null) {
       System.out.println("The cluster is stopped. Its data and logs are in " + directory + ".");

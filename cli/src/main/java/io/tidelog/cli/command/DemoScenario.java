@@ -114,7 +114,7 @@ final class DemoScenario {
   private void killBroker() {
     LocalNode broker = cluster.getNodes(Role.BROKER).getLast();
     System.out.println(">>> kill -9 " + broker.getPid() + " (" + broker + ")");
-    broker.kill();
+    broker.killProcess();
   }
 
   private static List<String> listIdleGroups() {

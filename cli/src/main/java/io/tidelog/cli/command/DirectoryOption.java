@@ -29,6 +29,6 @@ public final class DirectoryOption {
 
   /** Opens the cluster, which reports progress on standard error. */
   LocalCluster openCluster() {
-    return LocalCluster.open(getDirectory().path()).withProgress(System.err::println);
+    return LocalCluster.openCluster(getDirectory().path()).withProgress(System.err::println);
   }
 }

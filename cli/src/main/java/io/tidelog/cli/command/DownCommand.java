@@ -13,7 +13,7 @@ public final class DownCommand implements Runnable {
   public void run() {
     ClusterDirectory directory = directoryOption.getDirectory();
     if (directory.hasCluster()) {
-      directoryOption.openCluster().stop();
+      directoryOption.openCluster().stopCluster();
       System.out.println("Stopped the cluster in " + directory.path() + ".");
     } else {
       System.out.println("There is no cluster in " + directory.path() + ".");

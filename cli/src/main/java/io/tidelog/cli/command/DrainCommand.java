@@ -25,7 +25,7 @@ public final class DrainCommand implements Runnable {
     Duration timeout = timeoutOption.getTimeout();
     LocalCluster cluster = target.findLocalCluster();
     if (cluster != null) {
-      cluster.drain(brokerIds, timeout);
+      cluster.drainBrokers(brokerIds, timeout);
     } else {
       try (var admin = new ClusterAdmin(target.loadSettings())) {
         // Fails for an unknown id.

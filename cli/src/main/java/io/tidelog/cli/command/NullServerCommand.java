@@ -40,7 +40,7 @@ final class NullServerCommand implements Runnable {
               + server.getBootstrap()
               + ". Each line covers one second; Ctrl-C stops the server.");
       while (true) {
-        Polling.sleep(Duration.ofSeconds(1));
+        Polling.sleepFor(Duration.ofSeconds(1));
         statistics.takeSummary().ifPresent(System.out::println);
       }
     }

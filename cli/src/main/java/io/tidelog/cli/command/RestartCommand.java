@@ -45,7 +45,7 @@ public final class RestartCommand implements Runnable {
       target.requireNoSettings();
       restartNodes(
           all ? cluster.getNodes(role).stream().map(node -> node.getId().id()).toList() : ids,
-          id -> cluster.restart(role, id));
+          id -> cluster.restartNode(role, id));
     } else if (role == Role.BROKER) {
       try (var admin = new ClusterAdmin(target.loadSettings())) {
         restartNodes(

@@ -27,7 +27,7 @@ public final class ScaleCommand implements Runnable {
     LocalCluster cluster = target.findLocalCluster();
     if (cluster != null) {
       target.requireNoSettings();
-      cluster.scale(brokerCount, timeoutOption.getTimeout());
+      cluster.scaleBrokers(brokerCount, timeoutOption.getTimeout());
     } else {
       shrinkRemoteCluster();
     }

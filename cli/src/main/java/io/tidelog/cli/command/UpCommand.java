@@ -93,7 +93,7 @@ public final class UpCommand implements Runnable {
     int initialBrokerCount = Objects.requireNonNullElse(brokerCount, DEFAULT_NODE_COUNT);
     ClusterDefinition.validateNodeCount(Role.BROKER, initialBrokerCount);
     if (autoscaleText != null) {
-      AutoscaleRange range = AutoscaleRange.parse(autoscaleText);
+      AutoscaleRange range = AutoscaleRange.parseRange(autoscaleText);
       settings.putAll(range.toSettings());
       initialBrokerCount = range.selectInitialCount(brokerCount, DEFAULT_NODE_COUNT);
     }
@@ -104,14 +104,14 @@ public final class UpCommand implements Runnable {
             .withProgress(System.err::println);
 
     // A failure or a signal stops the cluster, unless it was already running detached.
-    var stopHook = new Thread(cluster::stop, "shutdown");
+    var stopHook = new Thread(cluster::stopCluster, "shutdown");
     boolean wasRunning = cluster.getNodes().stream().anyMatch(LocalNode::isRunning);
     if (!wasRunning) {
       Runtime.getRuntime().addShutdownHook(stopHook);
     }
-    cluster.start();
+    cluster.startCluster();
     if (brokerCount != null && brokerCount != cluster.getNodes(Role.BROKER).size()) {
-      cluster.scale(brokerCount);
+      cluster.scaleBrokers(brokerCount);
     }
     printSummary(cluster, Duration.ofNanos(System.nanoTime() - startNs));
     if (!detach) {
@@ -125,7 +125,7 @@ public final class UpCommand implements Runnable {
 
   private LocalCluster createCluster(
       ClusterDirectory directory, int initialBrokerCount, Map<String, String> settings) {
-    return LocalCluster.create(
+    return LocalCluster.createCluster(
         directory.path(),
         ClusterDefinition.of(
                 Objects.requireNonNullElse(port, DEFAULT_PORT),
@@ -196,7 +196,7 @@ public final class UpCommand implements Runnable {
               directoryOption.formatCommand("restart " + id.role() + " " + id.id()));
         }
       }
-      Polling.sleep(MONITOR_INTERVAL);
+      Polling.sleepFor(MONITOR_INTERVAL);
     }
   }
 

@@ -11,7 +11,7 @@ public enum Role {
   BROKER;
 
   /** Parses the name that {@link #toString} returns. */
-  public static Role parse(String text) {
+  public static Role parseRole(String text) {
     for (Role role : values()) {
       if (role.toString().equals(text)) {
         return role;

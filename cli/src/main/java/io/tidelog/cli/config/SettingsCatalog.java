@@ -110,7 +110,7 @@ public final class SettingsCatalog {
                   .orElse("`tidelog settings` lists all settings."));
     }
     try {
-      new Settings(Map.of(key, value)).get(setting);
+      new Settings(Map.of(key, value)).getValue(setting);
     } catch (ConfigurationException e) {
       throw new ConfigurationException(source + ": " + e.getMessage());
     }

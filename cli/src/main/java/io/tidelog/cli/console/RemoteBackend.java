@@ -44,7 +44,8 @@ public final class RemoteBackend implements ConsoleBackend {
   public Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers) {
     return callBrokers(brokers, BrokerInspection.GET_METRICS).entrySet().stream()
         .collect(
-            Collectors.toMap(Map.Entry::getKey, entry -> MetricSamples.parse(entry.getValue())));
+            Collectors.toMap(
+                Map.Entry::getKey, entry -> MetricSamples.parseSamples(entry.getValue())));
   }
 
   @Override
@@ -74,7 +75,7 @@ public final class RemoteBackend implements ConsoleBackend {
                 .map(
                     broker ->
                         rpcClient
-                            .call(broker.rpcAddress(), method, null, BROKER_TIMEOUT_MS)
+                            .callMethod(broker.rpcAddress(), method, null, BROKER_TIMEOUT_MS)
                             .thenAccept(response -> responses.put(broker.brokerId(), response)))
                 .toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)

@@ -31,7 +31,7 @@ final class Backlog {
       return new Range(offset, offset + 1, (2 * offset + 1) * checksum);
     }
 
-    Range append(Range next) {
+    Range appendRange(Range next) {
       return new Range(startOffset, next.endOffset, digest + next.digest);
     }
   }
@@ -65,7 +65,7 @@ final class Backlog {
                 (metadata, error) -> {
                   if (error == null) {
                     backlog.acknowledged.merge(
-                        partition, Range.ofRecord(metadata.offset(), checksum), Range::append);
+                        partition, Range.ofRecord(metadata.offset(), checksum), Range::appendRange);
                   } else {
                     failure.set(error);
                   }
@@ -100,7 +100,7 @@ final class Backlog {
             read.merge(
                 partition,
                 Range.ofRecord(record.offset(), computeChecksum(record.value())),
-                Range::append);
+                Range::appendRange);
             if (record.offset() + 1 >= expected.endOffset()) {
               unread.remove(partition);
               consumer.pause(List.of(partition));

@@ -93,7 +93,7 @@ final class BrokerFailureScenario implements Scenario {
   @Override
   public void prepareRun(Testbed testbed) {
     int brokerCount = options.brokerCount + options.drainingCount;
-    testbed.cluster.scale(brokerCount);
+    testbed.cluster.scaleBrokers(brokerCount);
     testbed.waitUntilSettled(brokerCount);
     List<Long> victimPartitionIds = assignPartitions(testbed, brokerCount);
     if (options.backlogMb > 0) {
@@ -121,7 +121,7 @@ final class BrokerFailureScenario implements Scenario {
     testbed.setObjectStoreAvailable(!options.objectStoreDown);
     if (options.drainingCount > 0) {
       testbed.admin.requestDrain(listDrainingIds());
-      Polling.sleep(DRAIN_LEAD_TIME);
+      Polling.sleepFor(DRAIN_LEAD_TIME);
     }
     LocalNode victim = testbed.cluster.getNode(Role.BROKER, victimId);
     try (var volumes = new VolumeServiceAdmin(testbed.cluster.getClientSettings())) {
@@ -131,7 +131,7 @@ final class BrokerFailureScenario implements Scenario {
           "failure to all partitions writable, ms",
           Testbed.measureUntil(
               startTimeNs, "every partition has a new owner", () -> isEvacuated(testbed, wal)));
-      Polling.sleep(FAULT_DURATION);
+      Polling.sleepFor(FAULT_DURATION);
       endFault.run();
     }
   }
@@ -146,7 +146,7 @@ final class BrokerFailureScenario implements Scenario {
     }
     testbed.setObjectStoreAvailable(true);
     if (options.drainingCount > 0) {
-      testbed.cluster.drain(listDrainingIds());
+      testbed.cluster.drainBrokers(listDrainingIds());
     }
   }
 
@@ -158,8 +158,8 @@ final class BrokerFailureScenario implements Scenario {
         yield () -> {};
       }
       case FREEZE -> {
-        victim.pause();
-        yield victim::resume;
+        victim.pauseProcess();
+        yield victim::resumeProcess;
       }
       case CUT_OFF -> {
         List<String> hosts = List.of(VICTIM_HOST, VirtualNetwork.CLIENTS);

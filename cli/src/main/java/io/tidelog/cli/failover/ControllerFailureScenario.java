@@ -30,9 +30,9 @@ record ControllerFailureScenario(ScenarioOptions options, boolean freezes) imple
         findLeader(testbed).orElseThrow(() -> new OperationException("No controller leads."));
     long startTimeNs = System.nanoTime();
     if (freezes) {
-      leader.pause();
+      leader.pauseProcess();
     } else {
-      leader.kill();
+      leader.killProcess();
     }
     figures.addFigure(
         "failure to the next committed move, ms",
@@ -42,8 +42,8 @@ record ControllerFailureScenario(ScenarioOptions options, boolean freezes) imple
   @Override
   public void finishRun(Testbed testbed, BenchResult result, Figures figures) {
     List<LocalNode> controllers = testbed.cluster.getNodes(Role.CONTROLLER);
-    controllers.forEach(LocalNode::resume);
-    testbed.cluster.start();
+    controllers.forEach(LocalNode::resumeProcess);
+    testbed.cluster.startCluster();
   }
 
   private static Optional<LocalNode> findLeader(Testbed testbed) {

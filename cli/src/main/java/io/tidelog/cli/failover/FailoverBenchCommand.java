@@ -71,7 +71,7 @@ public final class FailoverBenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     // A client logs each refused batch, which would lengthen its pause.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
-    options.validate();
+    options.validateOptions();
     if (runCount < 1) {
       throw new ConfigurationException("Invalid --runs " + runCount + ": expected at least 1.");
     }
@@ -86,8 +86,8 @@ public final class FailoverBenchCommand implements Callable<Integer> {
     }
     LocalCluster cluster = createCluster(scenario);
     scenario.configureCluster(cluster);
-    Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop, "shutdown"));
-    cluster.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopCluster, "shutdown"));
+    cluster.startCluster();
     try (var testbed = new Testbed(cluster)) {
       testbed.waitUntilSettled(options.brokerCount);
       runner.prepareCluster(testbed);
@@ -125,7 +125,7 @@ public final class FailoverBenchCommand implements Callable<Integer> {
     }
     Map<String, String> settings = new HashMap<>(scenario.getSettings());
     settings.putAll(ClusterDefinition.loadSettings(settingsOptions));
-    return LocalCluster.create(
+    return LocalCluster.createCluster(
         directory, ClusterDefinition.of(basePort, options.brokerCount, CONTROLLER_COUNT, settings));
   }
 }

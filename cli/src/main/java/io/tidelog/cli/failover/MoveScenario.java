@@ -22,7 +22,7 @@ record MoveScenario(ScenarioOptions options) implements Scenario {
     for (int index = 0; index < MOVE_COUNT; index++) {
       Duration delay =
           OFFSET_IN_SECOND.plusSeconds(index).minusNanos(System.nanoTime() - startTimeNs);
-      Polling.sleep(delay.isNegative() ? Duration.ZERO : delay);
+      Polling.sleepFor(delay.isNegative() ? Duration.ZERO : delay);
       figures.addFigure(
           "request to commit of each move, ms",
           testbed.measureMove(

@@ -42,7 +42,7 @@ record ResizeScenario(ScenarioOptions options) implements Scenario {
 
   private static void resizeFleet(Testbed testbed, int brokerCount, String name, Figures figures) {
     long startTimeNs = System.nanoTime();
-    testbed.cluster.scale(brokerCount);
+    testbed.cluster.scaleBrokers(brokerCount);
     figures.addFigure(name + ": `scale` returns, s", (System.nanoTime() - startTimeNs) / 1e9);
     Deque<Sample> window = new ArrayDeque<>();
     double partitionDeviation;
@@ -55,7 +55,7 @@ record ResizeScenario(ScenarioOptions options) implements Scenario {
       partitionDeviation =
           computeDeviation(List.of(window.getFirst()), BrokerStatus::partitionCount);
       byteDeviation = computeDeviation(window, BrokerStatus::bytesInPerSecond);
-      Polling.sleep(Duration.ofSeconds(1));
+      Polling.sleepFor(Duration.ofSeconds(1));
     } while (window.size() < WINDOW_SECONDS
         || (Math.max(partitionDeviation, byteDeviation) > TOLERANCE
             && window.getFirst().timeNs() - startTimeNs < BALANCE_TIMEOUT.toNanos()));

@@ -48,7 +48,7 @@ final class ScenarioOptions {
       description = "The size to which resize grows the fleet. Default: ${DEFAULT-VALUE}")
   int peakBrokerCount = 12;
 
-  void validate() {
+  void validateOptions() {
     if (brokerCount < 2 || victimPartitionCount < 1) {
       throw new ConfigurationException(
           "--brokers must be at least 2, and --victim-partitions at least 1.");

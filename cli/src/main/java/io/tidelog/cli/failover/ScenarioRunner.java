@@ -52,7 +52,7 @@ final class ScenarioRunner implements Scenario.Figures {
             .toList();
     for (int index = 0; index < options.idlePartitionCount; index += owners.size()) {
       int count = Math.min(owners.size(), options.idlePartitionCount - index);
-      target.admin.submit(
+      target.admin.submitCommand(
           new TopicCommand.CreateTopics(
               List.of(
                   new TopicCommand.NewTopic(

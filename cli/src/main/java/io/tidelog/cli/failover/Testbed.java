@@ -49,7 +49,7 @@ final class Testbed implements AutoCloseable {
       if (System.nanoTime() - startTimeNs > TIMEOUT.toNanos()) {
         throw new OperationException("Timed out waiting until " + description + ".");
       }
-      Polling.sleep(POLL_INTERVAL);
+      Polling.sleepFor(POLL_INTERVAL);
     }
     return (System.nanoTime() - startTimeNs) / 1e6;
   }
@@ -87,21 +87,22 @@ final class Testbed implements AutoCloseable {
   /** Moves a partition to the broker after its owner, among the first {@code brokerCount}. */
   double measureMove(long partitionId, int brokerCount, long startTimeNs) {
     int targetId = (getLeaderId(partitionId) + 1) % brokerCount;
-    admin.submit(new TopicCommand.ReassignPartitions(Map.of(partitionId, targetId)));
+    admin.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, targetId)));
     return measureUntil(
         startTimeNs, "the move completes", () -> getLeaderId(partitionId) == targetId);
   }
 
   /** Moves the partitions, and leaves none of them pinned. */
   void assignPartitions(Map<Long, Integer> brokerIdByPartitionId) {
-    admin.submit(new TopicCommand.ReassignPartitions(brokerIdByPartitionId));
+    admin.submitCommand(new TopicCommand.ReassignPartitions(brokerIdByPartitionId));
     Polling.waitUntil(
         "the partitions are assigned",
         TIMEOUT,
-        () -> admin.query(new ClusterQuery.ListReassignments()).brokerIdByPartitionId().isEmpty());
+        () ->
+            admin.runQuery(new ClusterQuery.ListReassignments()).brokerIdByPartitionId().isEmpty());
     Map<Long, Integer> cancellations = new HashMap<>(brokerIdByPartitionId);
     cancellations.replaceAll((_, _) -> -1);
-    admin.submit(new TopicCommand.ReassignPartitions(cancellations));
+    admin.submitCommand(new TopicCommand.ReassignPartitions(cancellations));
   }
 
   /** Waits until the only WALs are one OPEN WAL per broker, each with a standby. */

@@ -91,16 +91,16 @@ final class FaultRunner {
       if (faultTypes.isEmpty()) {
         throw new ConfigurationException("--types matches no fault type.");
       }
-      cluster.getCluster().start();
+      cluster.getCluster().startCluster();
       var _ =
           monitorThread.scheduleWithFixedDelay(
               monitor::restartExitedNodes, 0, 200, TimeUnit.MILLISECONDS);
-      Workload workload = Workload.start(cluster.getBootstrap(), history, options);
+      Workload workload = Workload.startWorkload(cluster.getBootstrap(), history, options);
       BooleanSupplier unfinished =
           () -> faultCount.get() < minFaultCount || history.getTimeNs() < minDuration.toNanos();
       boolean recovered = waitForRecovery(workload);
       try (var ownershipChanges = new OwnershipChanges(cluster)) {
-        ownershipChanges.start(seeds);
+        ownershipChanges.startChanges(seeds);
         runFaultFreePeriod();
         while (recovered && unfinished.getAsBoolean()) {
           processFaults.saveControllerDisks();
@@ -141,7 +141,7 @@ final class FaultRunner {
 
   private void verifyObjects() {
     List<String> command =
-        JavaCommand.create(
+        JavaCommand.createCommand(
             JavaCommand.SHORT_RUN_OPTIONS,
             "history",
             "verify",

@@ -108,7 +108,7 @@ public final class FaultTestCommand implements Callable<Integer> {
                   faultCount,
                   Duration.ofSeconds(durationSeconds),
                   typePattern.asPredicate());
-      cluster.getCluster().stop();
+      cluster.getCluster().stopCluster();
       return HistoryReport.writeReport(history, outputDirectory, output) ? 0 : 1;
     }
   }

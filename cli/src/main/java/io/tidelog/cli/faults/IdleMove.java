@@ -24,7 +24,7 @@ record IdleMove(SandboxCluster cluster, ClientHistory history) {
 
   void moveAllPartitions() {
     try (var admin = new ClusterAdmin(cluster.getCluster().getClientSettings())) {
-      Polling.sleep(SETTLING_DURATION);
+      Polling.sleepFor(SETTLING_DURATION);
       ClusterView view = admin.fetchView();
       List<Partition> partitions =
           view.topicsByNumber().values().stream()
@@ -32,7 +32,7 @@ record IdleMove(SandboxCluster cluster, ClientHistory history) {
               .toList();
       int brokerCount = cluster.getNodes(Role.BROKER).size();
       long startBytes = countReceivedBytes();
-      admin.submit(
+      admin.submitCommand(
           new TopicCommand.ReassignPartitions(
               partitions.stream()
                   .collect(
@@ -46,7 +46,7 @@ record IdleMove(SandboxCluster cluster, ClientHistory history) {
             ClusterView current = admin.fetchView();
             return partitions.stream().allMatch(partition -> hasMoved(partition, current));
           });
-      Polling.sleep(SETTLING_DURATION);
+      Polling.sleepFor(SETTLING_DURATION);
       history.addEvent(new Event.IdleMove(partitions.size(), countReceivedBytes() - startBytes));
     }
   }

@@ -78,7 +78,7 @@ final class NodeMonitor {
         } else {
           history.addFailure(Anomaly.NODE_CRASH, node + " exited:\n" + logTail + "\n");
         }
-        node.start();
+        node.startProcess();
       }
     }
   }

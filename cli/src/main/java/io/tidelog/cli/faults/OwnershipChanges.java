@@ -39,7 +39,7 @@ final class OwnershipChanges implements AutoCloseable {
     admin = new ClusterAdmin(cluster.getCluster().getClientSettings(), CALL_TIMEOUT);
   }
 
-  void start(Random seeds) {
+  void startChanges(Random seeds) {
     startLoop(MOVE_INTERVAL, new Random(seeds.nextLong()), this::movePartitions);
     startLoop(DRAIN_INTERVAL, new Random(seeds.nextLong()), this::drainBroker);
   }
@@ -57,7 +57,7 @@ final class OwnershipChanges implements AutoCloseable {
   private void startLoop(Duration interval, Random random, Consumer<Random> operation) {
     threads.execute(
         () -> {
-          for (Polling.sleep(interval); !threads.isShutdown(); Polling.sleep(interval)) {
+          for (Polling.sleepFor(interval); !threads.isShutdown(); Polling.sleepFor(interval)) {
             try {
               operation.accept(random);
             } catch (OperationException e) {
@@ -80,7 +80,7 @@ final class OwnershipChanges implements AutoCloseable {
       assignments.put(
           PartitionIds.of(topic.topicNumber(), random.nextInt(topic.partitionCount())), brokerId);
     }
-    admin.submit(new TopicCommand.ReassignPartitions(assignments));
+    admin.submitCommand(new TopicCommand.ReassignPartitions(assignments));
     requestedMoveCount.addAndGet(assignments.size());
   }
 

@@ -52,8 +52,8 @@ final class ProcessFaults {
               weight,
               role,
               node -> {
-                node.pause();
-                return node::resume;
+                node.pauseProcess();
+                return node::resumeProcess;
               }));
       faultTypes.add(
           createFaultType(
@@ -63,8 +63,8 @@ final class ProcessFaults {
               node -> {
                 node.requestTermination();
                 Polling.pollUntil(TERMINATION_TIMEOUT, () -> !node.isRunning());
-                node.kill();
-                node.start();
+                node.killProcess();
+                node.startProcess();
                 return () -> {};
               }));
       if (role != Role.BROKER) {
@@ -86,9 +86,9 @@ final class ProcessFaults {
     controllerDiskLost.set(false);
     for (LocalNode node : cluster.getNodes(Role.CONTROLLER)) {
       Utils.delete(getSavedDisk(node).toFile());
-      node.pause();
+      node.pauseProcess();
       Sandbox.runCommand("cp", "-r", node.getDataDirectory(), getSavedDisk(node));
-      node.resume();
+      node.resumeProcess();
     }
   }
 
@@ -113,8 +113,8 @@ final class ProcessFaults {
   }
 
   private static Action killNode(LocalNode node) {
-    node.kill();
-    return node::start;
+    node.killProcess();
+    return node::startProcess;
   }
 
   /** A controller that cannot write its log is expected to stop, so it is restarted afterwards. */
@@ -123,9 +123,9 @@ final class ProcessFaults {
     return () -> {
       restoreCapacity.run();
       if (node.getId().role() == Role.CONTROLLER) {
-        node.kill();
+        node.killProcess();
       }
-      node.start();
+      node.startProcess();
     };
   }
 
@@ -139,11 +139,11 @@ final class ProcessFaults {
                 cluster.getNodes(Role.BROKER),
                 cluster.getNodes(Role.CONTROLLER)));
     List<LocalNode> nodes = candidates.stream().filter(monitor::tryClaim).toList();
-    nodes.parallelStream().forEach(LocalNode::kill);
+    nodes.parallelStream().forEach(LocalNode::killProcess);
     return new ActiveFault(
         nodes.toString(),
         () -> {
-          nodes.forEach(LocalNode::start);
+          nodes.forEach(LocalNode::startProcess);
           nodes.forEach(monitor::releaseClaim);
         });
   }
@@ -156,12 +156,12 @@ final class ProcessFaults {
     return injectFault(
         FaultType.chooseElement(random, cluster.getNodes(Role.CONTROLLER)),
         node -> {
-          node.kill();
+          node.killProcess();
           Utils.delete(node.getDataDirectory().toFile());
           if (restoreOlderDisk) {
             Sandbox.runCommand("cp", "-r", getSavedDisk(node), node.getDataDirectory());
           }
-          return node::start;
+          return node::startProcess;
         });
   }
 

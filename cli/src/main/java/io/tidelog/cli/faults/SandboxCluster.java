@@ -43,7 +43,7 @@ final class SandboxCluster {
     // libfaketime leaves shared memory behind when its process is killed.
     Sandbox.mountMemoryFileSystem(Path.of("/dev/shm"));
     cluster =
-        LocalCluster.create(
+        LocalCluster.createCluster(
             directory,
             ClusterDefinition.of(BASE_PORT, BROKER_COUNT, CONTROLLER_COUNT, loadSettings())
                 .withNodeCount(Role.VOLUME_SERVICE, VOLUME_SERVICE_COUNT));
@@ -78,7 +78,7 @@ final class SandboxCluster {
 
   String getBootstrap() {
     return getNodes(Role.BROKER).stream()
-        .map(node -> node.getSettings().get(NodeSettings.BIND_HOST) + ":" + BASE_PORT)
+        .map(node -> node.getSettings().getValue(NodeSettings.BIND_HOST) + ":" + BASE_PORT)
         .collect(Collectors.joining(","));
   }
 

@@ -90,7 +90,7 @@ final class ServiceFaults implements AutoCloseable {
       return null;
     }
     Runnable reconnect = networkFaults.isolateFromPeers(broker);
-    Polling.sleep(TAKEOVER_DURATION);
+    Polling.sleepFor(TAKEOVER_DURATION);
     lateWrites.heal().run();
     return new ActiveFault(broker.toString(), reconnect::run);
   }

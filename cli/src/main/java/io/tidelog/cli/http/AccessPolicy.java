@@ -27,10 +27,10 @@ public final class AccessPolicy {
   private final boolean isLoopbackOnly;
 
   public AccessPolicy(Settings settings) {
-    operatorToken = settings.get(HttpSettings.OPERATOR_TOKEN);
-    readToken = settings.get(HttpSettings.READ_TOKEN);
-    allowsAnonymousReads = settings.get(HttpSettings.ALLOW_ANONYMOUS_READS);
-    var address = new InetSocketAddress(settings.get(NodeSettings.BIND_HOST), 0);
+    operatorToken = settings.getValue(HttpSettings.OPERATOR_TOKEN);
+    readToken = settings.getValue(HttpSettings.READ_TOKEN);
+    allowsAnonymousReads = settings.getValue(HttpSettings.ALLOW_ANONYMOUS_READS);
+    var address = new InetSocketAddress(settings.getValue(NodeSettings.BIND_HOST), 0);
     isLoopbackOnly = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
   }
 

@@ -30,8 +30,8 @@ public final class HttpEndpoint implements AutoCloseable {
     System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
     System.setProperty("sun.net.httpserver.nodelay", "true");
     accessPolicy = new AccessPolicy(settings);
-    String host = settings.get(NodeSettings.BIND_HOST);
-    int port = settings.get(ProcessSettings.HTTP_PORT);
+    String host = settings.getValue(NodeSettings.BIND_HOST);
+    int port = settings.getValue(ProcessSettings.HTTP_PORT);
     try {
       server = createServer(settings);
       server.bind(new InetSocketAddress(host, port), 0);
@@ -84,7 +84,7 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   private static HttpServer createServer(Settings settings) throws IOException {
-    if (!settings.get(HttpSettings.TLS_ENABLED)) {
+    if (!settings.getValue(HttpSettings.TLS_ENABLED)) {
       return HttpServer.create();
     }
     var configurator = new HttpsConfigurator(HttpTls.createServerContext(settings));

@@ -27,6 +27,6 @@ public final class HttpSettings {
 
   /** Returns the URL of {@code path} on the node at {@code address}. */
   public static String formatUrl(Settings settings, Address address, String path) {
-    return (settings.get(TLS_ENABLED) ? "https://" : "http://") + address + path;
+    return (settings.getValue(TLS_ENABLED) ? "https://" : "http://") + address + path;
   }
 }

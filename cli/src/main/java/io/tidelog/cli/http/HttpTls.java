@@ -19,15 +19,15 @@ final class HttpTls {
     return buildContext(
         () ->
             SslContextBuilder.forServer(
-                new File(settings.get(RpcSettings.TLS_CERTIFICATE_FILE)),
-                new File(settings.get(RpcSettings.TLS_KEY_FILE))));
+                new File(settings.getValue(RpcSettings.TLS_CERTIFICATE_FILE)),
+                new File(settings.getValue(RpcSettings.TLS_KEY_FILE))));
   }
 
   static SSLContext createClientContext(Settings settings) {
     return buildContext(
         () ->
             SslContextBuilder.forClient()
-                .trustManager(new File(settings.get(RpcSettings.TLS_TRUST_FILE))));
+                .trustManager(new File(settings.getValue(RpcSettings.TLS_TRUST_FILE))));
   }
 
   private static SSLContext buildContext(Supplier<SslContextBuilder> createBuilder) {

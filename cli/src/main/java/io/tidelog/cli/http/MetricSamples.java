@@ -14,7 +14,7 @@ import java.util.TreeMap;
  */
 public record MetricSamples(NavigableMap<String, Double> valueBySeries) {
   /** Parses Prometheus's text format, without timestamps. */
-  public static MetricSamples parse(String text) {
+  public static MetricSamples parseSamples(String text) {
     NavigableMap<String, Double> valueBySeries = new TreeMap<>();
     text.lines()
         .filter(line -> !line.isBlank() && !line.startsWith("#"))

@@ -35,7 +35,7 @@ public record NodeHttpClient(Settings settings, Address address) {
   }
 
   public MetricSamples scrapeMetrics() throws IOException {
-    return MetricSamples.parse(fetchText(HttpEndpoint.METRICS_PATH));
+    return MetricSamples.parseSamples(fetchText(HttpEndpoint.METRICS_PATH));
   }
 
   @CanIgnoreReturnValue
@@ -49,7 +49,7 @@ public record NodeHttpClient(Settings settings, Address address) {
       https.setSSLSocketFactory(HttpTls.createClientContext(settings).getSocketFactory());
     }
     connection.setRequestProperty(
-        "Authorization", "Bearer " + settings.get(HttpSettings.READ_TOKEN));
+        "Authorization", "Bearer " + settings.getValue(HttpSettings.READ_TOKEN));
     connection.setConnectTimeout(TIMEOUT_MS);
     connection.setReadTimeout(TIMEOUT_MS);
     try (InputStream body = connection.getInputStream()) {

@@ -15,7 +15,7 @@ public record AutoscaleRange(int minBrokerCount, int maxBrokerCount) {
   private static final Pattern RANGE = Pattern.compile("(\\d{1,4}):(\\d{1,4})");
 
   /** Parses {@code MIN:MAX} or {@code off}. */
-  public static AutoscaleRange parse(String text) {
+  public static AutoscaleRange parseRange(String text) {
     if (text.equals("off")) {
       return OFF;
     }

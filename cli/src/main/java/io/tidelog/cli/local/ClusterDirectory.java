@@ -74,7 +74,7 @@ public record ClusterDirectory(Path path) {
     return Arrays.stream(names)
         .filter(name -> name.matches("[a-z-]+-\\d+"))
         .sorted()
-        .map(NodeId::parse)
+        .map(NodeId::parseNodeId)
         .toList();
   }
 

@@ -20,7 +20,7 @@ public final class JavaCommand {
 
   private JavaCommand() {}
 
-  public static List<String> create(List<String> jvmOptions, String... arguments) {
+  public static List<String> createCommand(List<String> jvmOptions, String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);

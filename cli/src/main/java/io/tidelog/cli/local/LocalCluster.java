@@ -51,19 +51,19 @@ public final class LocalCluster {
   }
 
   /** Creates a cluster without starting it. Writes nothing if one of its ports is in use. */
-  public static LocalCluster create(Path path, ClusterDefinition definition) {
+  public static LocalCluster createCluster(Path path, ClusterDefinition definition) {
     var directory = new ClusterDirectory(path);
     PortCheck.requireFreePorts(
         new NodeConfigurator(directory, definition), definition.listNodes(), true);
     directory.createDefinition(definition);
-    return open(path);
+    return openCluster(path);
   }
 
   /** Creates the first of {@code definitions} whose ports are free, or throws for the last one. */
   public static LocalCluster createOnFreePorts(Path path, Stream<ClusterDefinition> definitions) {
     for (Iterator<ClusterDefinition> candidates = definitions.iterator(); ; ) {
       try {
-        return create(path, candidates.next());
+        return createCluster(path, candidates.next());
       } catch (ConfigurationException e) {
         if (!candidates.hasNext()) {
           throw e;
@@ -72,7 +72,7 @@ public final class LocalCluster {
     }
   }
 
-  public static LocalCluster open(Path path) {
+  public static LocalCluster openCluster(Path path) {
     var cluster = new LocalCluster(new ClusterDirectory(path), _ -> {});
     cluster.getDefinition();
     return cluster;
@@ -164,7 +164,7 @@ public final class LocalCluster {
   }
 
   /** Starts each node that is not running, and waits until all are ready. */
-  public void start() {
+  public void startCluster() {
     directory.setStopped(false);
     startNodes(getDefinition().listNodes(), Integer.MAX_VALUE);
   }
@@ -173,7 +173,7 @@ public final class LocalCluster {
    * Stops every process and keeps the data. Brokers do not drain: their WALs are recovered at the
    * next start.
    */
-  public void stop() {
+  public void stopCluster() {
     directory.setStopped(true);
     List<LocalNode> nodes = openNodes(directory.listLaunchedNodes());
     for (LocalNode node : nodes) {
@@ -187,25 +187,25 @@ public final class LocalCluster {
   }
 
   /** Restarts a node, or starts it if it is not running. A drained broker joins the fleet again. */
-  public void restart(Role role, int id) {
+  public void restartNode(Role role, int id) {
     directory.requireStarted();
     var node = new NodeId(role, id);
     if (role == Role.BROKER && directory.listLaunchedNodes().contains(node)) {
       directory.updateDefinition(definition -> definition.withBrokers(List.of(id)));
     }
-    getNode(role, id).terminate();
+    getNode(role, id).terminateProcess();
     startNodes(List.of(node), 1);
   }
 
-  public void scale(int brokerCount) {
-    scale(brokerCount, DEFAULT_DRAIN_TIMEOUT);
+  public void scaleBrokers(int brokerCount) {
+    scaleBrokers(brokerCount, DEFAULT_DRAIN_TIMEOUT);
   }
 
   /**
    * Starts or drains brokers until {@code brokerCount} are running. Stopped brokers are the first
    * to start or to be removed; then the lowest free ids start, or the highest ids drain.
    */
-  public void scale(int brokerCount, Duration drainTimeout) {
+  public void scaleBrokers(int brokerCount, Duration drainTimeout) {
     ClusterDefinition.validateNodeCount(Role.BROKER, brokerCount);
     directory.requireStarted();
     Map<Boolean, List<LocalNode>> nodesByRunning =
@@ -225,16 +225,16 @@ public final class LocalCluster {
         targetIds.stream().map(id -> new NodeId(Role.BROKER, id)).toList(),
         Math.max(MIN_LAUNCH_COUNT, Runtime.getRuntime().availableProcessors() / CORES_PER_LAUNCH));
     if (currentIds.size() > brokerCount) {
-      drain(currentIds.subList(brokerCount, currentIds.size()), drainTimeout);
+      drainBrokers(currentIds.subList(brokerCount, currentIds.size()), drainTimeout);
     }
   }
 
-  public void drain(List<Integer> brokerIds) {
-    drain(brokerIds, DEFAULT_DRAIN_TIMEOUT);
+  public void drainBrokers(List<Integer> brokerIds) {
+    drainBrokers(brokerIds, DEFAULT_DRAIN_TIMEOUT);
   }
 
   /** Drains the brokers, waits for their processes to exit, and removes them from the cluster. */
-  public void drain(List<Integer> brokerIds, Duration timeout) {
+  public void drainBrokers(List<Integer> brokerIds, Duration timeout) {
     directory.requireStarted();
     List<LocalNode> nodes = brokerIds.stream().map(id -> getNode(Role.BROKER, id)).toList();
     if (getNodes(Role.BROKER).stream().allMatch(node -> brokerIds.contains(node.getId().id()))) {
@@ -253,7 +253,7 @@ public final class LocalCluster {
 
   private static void killAfterTimeout(List<LocalNode> nodes) {
     Polling.pollUntil(TERMINATION_TIMEOUT, () -> nodes.stream().noneMatch(LocalNode::isRunning));
-    nodes.forEach(LocalNode::kill);
+    nodes.forEach(LocalNode::killProcess);
   }
 
   private void startNodes(List<NodeId> ids, int maxLaunchCount) {
@@ -274,7 +274,7 @@ public final class LocalCluster {
               for (LocalNode node : pendingNodes) {
                 // A process that was killed just before this call may have been counted as running.
                 if (!node.isRunning() && launchedIds.add(node.getId())) {
-                  node.start();
+                  node.startProcess();
                 }
                 node.requireRunning();
               }
@@ -305,7 +305,7 @@ public final class LocalCluster {
             LocalNode.READY_TIMEOUT,
             () -> initializingNodes.removeIf(other -> !other.isInitializing()));
       }
-      node.start();
+      node.startProcess();
       initializingNodes.add(node);
     }
   }

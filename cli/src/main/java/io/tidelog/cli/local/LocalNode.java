@@ -58,7 +58,7 @@ public final class LocalNode {
   }
 
   public Path getDataDirectory() {
-    return Path.of(getSettings().get(NodeSettings.DATA_DIRECTORY));
+    return Path.of(getSettings().getValue(NodeSettings.DATA_DIRECTORY));
   }
 
   /** Returns the settings of the node's next start. */
@@ -69,9 +69,9 @@ public final class LocalNode {
   /** Returns the address on which the node listens for {@code portSetting}. */
   public Address getAddress(Setting<Integer> portSetting) {
     Settings settings = getSettings();
-    String host = settings.get(NodeSettings.BIND_HOST);
+    String host = settings.getValue(NodeSettings.BIND_HOST);
     return new Address(
-        host.equals("0.0.0.0") ? NodeConfigurator.HOST : host, settings.get(portSetting));
+        host.equals("0.0.0.0") ? NodeConfigurator.HOST : host, settings.getValue(portSetting));
   }
 
   public NodeHttpClient.Health checkHealth() {
@@ -87,7 +87,7 @@ public final class LocalNode {
   }
 
   /** Launches the process unless it is running, and returns without waiting for it. */
-  public void start() {
+  public void startProcess() {
     clusterDirectory.runWithLock(
         () -> {
           clusterDirectory.requireStarted();
@@ -110,32 +110,32 @@ public final class LocalNode {
   }
 
   /** Stops the node in order if it is running, starts it, and waits until it is ready. */
-  public void restart() {
-    terminate();
-    start();
+  public void restartProcess() {
+    terminateProcess();
+    startProcess();
     waitUntilReady();
   }
 
   /** Sends SIGTERM, on which a broker drains, and waits for the exit. */
-  public void terminate() {
+  public void terminateProcess() {
     requestTermination();
     waitUntilExited(
-        EXIT_TIMEOUT.plusMillis(getSettings().get(ProcessSettings.SHUTDOWN_TIMEOUT_MS)));
+        EXIT_TIMEOUT.plusMillis(getSettings().getValue(ProcessSettings.SHUTDOWN_TIMEOUT_MS)));
   }
 
   /** Sends SIGKILL and waits for the exit. */
-  public void kill() {
+  public void killProcess() {
     requestKill();
     waitUntilExited(EXIT_TIMEOUT);
   }
 
   /** Sends SIGSTOP. */
-  public void pause() {
+  public void pauseProcess() {
     sendSignal("STOP");
   }
 
   /** Sends SIGCONT. */
-  public void resume() {
+  public void resumeProcess() {
     sendSignal("CONT");
   }
 
@@ -147,7 +147,7 @@ public final class LocalNode {
   /** Sends SIGTERM and returns at once. */
   public void requestTermination() {
     pidFile.findProcess().ifPresent(ProcessHandle::destroy);
-    resume();
+    resumeProcess();
   }
 
   /** Returns whether the process runs but has not opened its HTTP port, which it does last. */

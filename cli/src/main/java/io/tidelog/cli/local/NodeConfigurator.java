@@ -63,7 +63,8 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
       entries.put(
           SupervisorSettings.PROVISIONER_COMMAND.key(),
           String.join(
-              ",", JavaCommand.create(JavaCommand.SHORT_RUN_OPTIONS, "scale", "--dir", "../..")));
+              ",",
+              JavaCommand.createCommand(JavaCommand.SHORT_RUN_OPTIONS, "scale", "--dir", "../..")));
     }
     entries.putAll(getClientEntries());
     for (String scope : List.of(node.role() + "/", node + "/")) {

@@ -5,10 +5,10 @@ import io.tidelog.cli.config.Role;
 /** Names one node of a cluster. */
 public record NodeId(Role role, int id) {
   /** Parses the form that {@link #toString} returns. */
-  public static NodeId parse(String text) {
+  public static NodeId parseNodeId(String text) {
     int separatorIndex = text.lastIndexOf('-');
     return new NodeId(
-        Role.parse(text.substring(0, separatorIndex)),
+        Role.parseRole(text.substring(0, separatorIndex)),
         Integer.parseInt(text.substring(separatorIndex + 1)));
   }
 

@@ -35,9 +35,9 @@ final class NodeLauncher {
 
     // A session of its own keeps the terminal's SIGINT and SIGHUP from the node.
     List<String> command = new ArrayList<>(List.of("setsid"));
-    command.addAll(settings.get(ProcessSettings.LAUNCH_PREFIX));
+    command.addAll(settings.getValue(ProcessSettings.LAUNCH_PREFIX));
     command.addAll(
-        JavaCommand.create(
+        JavaCommand.createCommand(
             JvmOptions.listOptions(role, settings),
             role.toString(),
             "--config",

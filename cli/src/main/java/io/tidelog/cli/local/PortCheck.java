@@ -30,7 +30,7 @@ final class PortCheck {
     }
     for (NodeId node : nodes) {
       Map<String, String> entries = configurator.getNodeEntries(node);
-      String host = new Settings(entries).get(NodeSettings.BIND_HOST);
+      String host = new Settings(entries).getValue(NodeSettings.BIND_HOST);
       for (String key : configurator.getDefaultPorts(node).keySet()) {
         int port = Integer.parseInt(requireNonNull(entries.get(key)).strip());
         // A node behind a prefix may run in another network namespace.

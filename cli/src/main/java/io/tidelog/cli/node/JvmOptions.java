@@ -51,12 +51,12 @@ public final class JvmOptions {
           case CONTROLLER -> List.of("-Xmx2g");
           case VOLUME_SERVICE, OBJECT_SERVICE -> List.of("-Xmx1g", "-XX:MaxDirectMemorySize=4g");
         });
-    options.addAll(settings.get(ProcessSettings.JVM_OPTIONS));
+    options.addAll(settings.getValue(ProcessSettings.JVM_OPTIONS));
     return options;
   }
 
   private static long getCacheBytes(Settings settings) {
-    return settings.get(LogSettings.HOT_CACHE_BYTES)
-        + settings.get(HistorySettings.CACHE_COLD_BYTES);
+    return settings.getValue(LogSettings.HOT_CACHE_BYTES)
+        + settings.getValue(HistorySettings.CACHE_COLD_BYTES);
   }
 }

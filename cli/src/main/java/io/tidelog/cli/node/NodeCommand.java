@@ -31,7 +31,8 @@ public final class NodeCommand implements Runnable {
       JvmOptions.listOptions(role, settings).forEach(System.out::println);
       return;
     }
-    System.setProperty(TidelogCommand.LOG_LEVEL_PROPERTY, settings.get(ProcessSettings.LOG_LEVEL));
+    System.setProperty(
+        TidelogCommand.LOG_LEVEL_PROPERTY, settings.getValue(ProcessSettings.LOG_LEVEL));
     new NodeProcess(role, settings).runUntilRetired();
   }
 }

@@ -42,12 +42,12 @@ final class NodeProcess {
     Node node = startNode();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
     node.getRetirement().join();
-    LOGGER.info("Retired {} {}", role, settings.get(NodeSettings.NODE_ID));
+    LOGGER.info("Retired {} {}", role, settings.getValue(NodeSettings.NODE_ID));
   }
 
   /** Starts the node and its HTTP endpoints. */
   Node startNode() {
-    int nodeId = settings.get(NodeSettings.NODE_ID);
+    int nodeId = settings.getValue(NodeSettings.NODE_ID);
     var registry = new PrometheusRegistry();
     var endpoint = new HttpEndpoint(settings);
     Node node = startRole(registry);
@@ -64,16 +64,16 @@ final class NodeProcess {
         role,
         nodeId,
         ProcessHandle.current().pid(),
-        settings.get(ProcessSettings.HTTP_PORT));
+        settings.getValue(ProcessSettings.HTTP_PORT));
     return node;
   }
 
   private Node startRole(PrometheusRegistry registry) {
     return switch (role) {
-      case BROKER -> BrokerNode.start(settings, registry);
-      case CONTROLLER -> ControllerNode.start(settings, registry);
-      case VOLUME_SERVICE -> VolumeServiceNode.start(settings, registry);
-      case OBJECT_SERVICE -> ObjectServiceNode.start(settings, registry);
+      case BROKER -> BrokerNode.startNode(settings, registry);
+      case CONTROLLER -> ControllerNode.startNode(settings, registry);
+      case VOLUME_SERVICE -> VolumeServiceNode.startNode(settings, registry);
+      case OBJECT_SERVICE -> ObjectServiceNode.startNode(settings, registry);
     };
   }
 
@@ -86,14 +86,14 @@ final class NodeProcess {
       if (!node.getRetirement().isDone()) {
         LOGGER.info("Preparing to stop");
         CompletableFuture.anyOf(node.prepareShutdown(), node.getRetirement())
-            .get(settings.get(ProcessSettings.SHUTDOWN_TIMEOUT_MS), TimeUnit.MILLISECONDS);
+            .get(settings.getValue(ProcessSettings.SHUTDOWN_TIMEOUT_MS), TimeUnit.MILLISECONDS);
       }
       CompletableFuture.runAsync(node::close).get(CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
       LOGGER.info("Stopped");
     } catch (TimeoutException e) {
       LOGGER.error(
           "The node did not stop within shutdown.timeout.ms={}; the cluster treats this as a crash. A drain needs the controllers and the object store",
-          settings.get(ProcessSettings.SHUTDOWN_TIMEOUT_MS));
+          settings.getValue(ProcessSettings.SHUTDOWN_TIMEOUT_MS));
       exitCode = 1;
     } catch (ExecutionException | InterruptedException | RuntimeException e) {
       LOGGER.error("The node did not stop in order; the cluster treats this as a crash", e);

@@ -76,7 +76,8 @@ public final class OptimizeCommand implements Callable<Integer> {
             // Profiles of an idle cluster would mislead the compiler under load.
             "-XX:-AOTRecordTraining"));
     int exitCode =
-        new ProcessBuilder(JavaCommand.create(options, "optimize", "--train", directory.toString()))
+        new ProcessBuilder(
+                JavaCommand.createCommand(options, "optimize", "--train", directory.toString()))
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start()

@@ -25,7 +25,7 @@ public final class QuorumClient implements AutoCloseable {
   private final RpcClient client;
 
   public QuorumClient(Settings settings) {
-    addresses = settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES);
+    addresses = settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES);
     group = Transport.createGroup("quorum", 1);
     client = new RpcClient(group.next(), settings);
   }
@@ -49,7 +49,7 @@ public final class QuorumClient implements AutoCloseable {
   private CompletableFuture<Member> callMember(int nodeId, boolean opensGate) {
     Address address = addresses.get(nodeId);
     return client
-        .call(address, RaftProtocol.DESCRIBE_MEMBER, opensGate, CALL_TIMEOUT_MS)
+        .callMethod(address, RaftProtocol.DESCRIBE_MEMBER, opensGate, CALL_TIMEOUT_MS)
         .handle(
             (status, error) ->
                 new Member(

@@ -55,7 +55,7 @@ public final class Sandbox {
                 "-c",
                 "\"$@\"; exit $?",
                 "sh"));
-    fullCommand.addAll(JavaCommand.create(jvmOptions, arguments.toArray(String[]::new)));
+    fullCommand.addAll(JavaCommand.createCommand(jvmOptions, arguments.toArray(String[]::new)));
     var builder = new ProcessBuilder(fullCommand).inheritIO();
     builder.environment().put(MARKER_VARIABLE, "true");
     builder.environment().merge("PATH", "/usr/sbin:/sbin", (path, added) -> path + ":" + added);

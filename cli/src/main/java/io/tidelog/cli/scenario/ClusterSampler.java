@@ -85,7 +85,7 @@ final class ClusterSampler implements AutoCloseable {
     admin = new ClusterAdmin(settings, Duration.ofSeconds(10));
     objectAdmin = new ObjectServiceAdmin(settings);
     status = admin.describeCluster();
-    List<Address> controllers = settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES);
+    List<Address> controllers = settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES);
     for (int id = 0; id < controllers.size(); id++) {
       watchNode(new NodeId(Role.CONTROLLER, id), controllers.get(id).host());
     }
@@ -143,7 +143,7 @@ final class ClusterSampler implements AutoCloseable {
     }
     Address address =
         localCluster == null
-            ? new Address(host, settings.get(ProcessSettings.HTTP_PORT))
+            ? new Address(host, settings.getValue(ProcessSettings.HTTP_PORT))
             : localCluster.getNode(node.role(), node.id()).getAddress(ProcessSettings.HTTP_PORT);
     httpAddressByNode.put(node, address);
     repeatTask(

@@ -160,7 +160,7 @@ final class MarkdownReport {
     for (Phase phase : Phase.listIntervals()) {
       Interval interval = run.getInterval(phase);
       run.cluster().events().stream()
-          .filter(event -> interval.contains(event.startTimeMs()))
+          .filter(event -> interval.containsTime(event.startTimeMs()))
           .collect(
               Collectors.groupingBy(ClusterStatus.Event::type, TreeMap::new, Collectors.toList()))
           .forEach(

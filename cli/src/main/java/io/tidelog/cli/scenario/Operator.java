@@ -76,7 +76,7 @@ final class Operator {
   private static void sleepUntil(Instant time) {
     Duration delay = Duration.between(Instant.now(), time);
     if (delay.isPositive()) {
-      Polling.sleep(delay);
+      Polling.sleepFor(delay);
     }
   }
 
@@ -92,7 +92,7 @@ final class Operator {
             createMachineStep(
                 Phase.GROWTH.getStartSecond(),
                 "start brokers " + formatRange(plan.listAddedBrokerIds()),
-                cluster -> cluster.scale(plan.peakBrokerCount())),
+                cluster -> cluster.scaleBrokers(plan.peakBrokerCount())),
             new Step(
                 Phase.BACKLOG.getStartSecond(),
                 "assign %d partitions to broker %d"
@@ -106,7 +106,7 @@ final class Operator {
             createMachineStep(
                 Plan.POWER_LOSS_SECOND,
                 "cut the power of broker " + failingId,
-                cluster -> cluster.getNode(Role.BROKER, failingId).kill()),
+                cluster -> cluster.getNode(Role.BROKER, failingId).killProcess()),
             new Step(
                 Phase.FREEZE.getStartSecond() - 10,
                 "cancel the assignments to broker " + failingId,
@@ -114,15 +114,16 @@ final class Operator {
             createMachineStep(
                 Phase.FREEZE.getStartSecond(),
                 "freeze broker " + frozenId,
-                cluster -> cluster.getNode(Role.BROKER, frozenId).pause()),
+                cluster -> cluster.getNode(Role.BROKER, frozenId).pauseProcess()),
             createMachineStep(
                 Plan.RESUME_SECOND,
                 "resume broker " + frozenId,
-                cluster -> cluster.getNode(Role.BROKER, frozenId).resume()),
+                cluster -> cluster.getNode(Role.BROKER, frozenId).resumeProcess()),
             createMachineStep(
                 Phase.CONTROLLER_LOSS.getStartSecond(),
                 "kill the controller leader",
-                cluster -> cluster.getNode(Role.CONTROLLER, leaderIdSupplier.getAsInt()).kill()),
+                cluster ->
+                    cluster.getNode(Role.CONTROLLER, leaderIdSupplier.getAsInt()).killProcess()),
             createDrainStep(Plan.SHRINK_SECOND, remainingIds))
         .sorted(Comparator.comparingInt(Step::second))
         .toList();
@@ -213,7 +214,7 @@ final class Operator {
 
   private void reassignPartitions(int brokerId) {
     try (var admin = new ClusterAdmin(settings)) {
-      admin.submit(
+      admin.submitCommand(
           new TopicCommand.ReassignPartitions(
               pinnedPartitionIds.stream()
                   .collect(Collectors.toMap(partitionId -> partitionId, _ -> brokerId))));

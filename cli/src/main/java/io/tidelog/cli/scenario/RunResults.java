@@ -13,7 +13,7 @@ record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) 
 
   /** The times after {@code startMs}, up to and including {@code endMs}. */
   record Interval(long startMs, long endMs) {
-    boolean contains(long timeMs) {
+    boolean containsTime(long timeMs) {
       return timeMs > startMs && timeMs <= endMs;
     }
 
@@ -57,13 +57,13 @@ record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) 
   List<BenchResult.Sample> listLoadSamples(Part part, Interval interval) {
     return getResults(part).stream()
         .flatMap(result -> result.timeline().stream())
-        .filter(sample -> interval.contains(sample.wallTimeMs() - 500))
+        .filter(sample -> interval.containsTime(sample.wallTimeMs() - 500))
         .toList();
   }
 
   List<ClusterRecording.Sample> listClusterSamples(Interval interval) {
     return cluster.samples().stream()
-        .filter(sample -> interval.contains(sample.wallTimeMs()))
+        .filter(sample -> interval.containsTime(sample.wallTimeMs()))
         .toList();
   }
 

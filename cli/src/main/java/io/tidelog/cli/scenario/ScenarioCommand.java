@@ -229,7 +229,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         startTime == null || startTime.isAfter(Instant.now()),
         "Invalid --start-time " + startTime + ": it has passed.");
     Loads loads = createLoads(createPlan(Instant.EPOCH));
-    Part.listLoads().forEach(part -> loads.createOptions(part, generatorIndex).validate());
+    Part.listLoads().forEach(part -> loads.createOptions(part, generatorIndex).validateOptions());
   }
 
   private record PartProgressPrinter(Part part) implements Benchmark.Listener {

@@ -174,7 +174,7 @@ final class TimelinePlot {
         .filter(
             event ->
                 event.type() == ClusterStatus.EventType.TAKEOVER
-                    && runInterval.contains(event.startTimeMs()))
+                    && runInterval.containsTime(event.startTimeMs()))
         .forEach(event -> drawFault(event.startTimeMs(), "takeover"));
     int leaderId = -1;
     for (ClusterRecording.Sample sample : run.listClusterSamples(runInterval)) {

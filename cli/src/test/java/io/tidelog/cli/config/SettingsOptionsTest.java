@@ -44,7 +44,8 @@ class SettingsOptionsTest {
             directory.resolve("node.properties"), "\uFEFFnode.id = 7 \r\n\r\n# comment\r\n");
     assertEquals(
         7,
-        new Settings(loadEntries(Map.of(), "--config", file.toString())).get(NodeSettings.NODE_ID));
+        new Settings(loadEntries(Map.of(), "--config", file.toString()))
+            .getValue(NodeSettings.NODE_ID));
   }
 
   @Test

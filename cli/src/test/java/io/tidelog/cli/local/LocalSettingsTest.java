@@ -38,9 +38,10 @@ class LocalSettingsTest {
                 new TargetOptions(), "--dir", directory.toString(), "--config", file.toString())
             .loadSettings();
     assertEquals(
-        "[127.0.0.1:9097]", settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES).toString());
-    assertEquals("local", settings.get(RpcSettings.CLUSTER_SECRET));
-    assertEquals("debug", settings.get(ProcessSettings.LOG_LEVEL));
+        "[127.0.0.1:9097]",
+        settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES).toString());
+    assertEquals("local", settings.getValue(RpcSettings.CLUSTER_SECRET));
+    assertEquals("debug", settings.getValue(ProcessSettings.LOG_LEVEL));
   }
 
   @ParameterizedTest

@@ -62,7 +62,7 @@ class NodeConfiguratorTest {
   @Test
   void everyDerivedSettingIsValid() {
     ClusterDefinition definition =
-        ClusterDefinition.of(9092, 1, 3, AutoscaleRange.parse("1:4").toSettings());
+        ClusterDefinition.of(9092, 1, 3, AutoscaleRange.parseRange("1:4").toSettings());
     var configurator = new NodeConfigurator(DIRECTORY, definition);
     definition
         .listNodes()
@@ -92,7 +92,7 @@ class NodeConfiguratorTest {
   @Test
   void rejectsAnInvalidAutoscaleRange() {
     for (String text : List.of("3", "0:3", "4:3", "1:999", "a:b")) {
-      assertThrows(ConfigurationException.class, () -> AutoscaleRange.parse(text), text);
+      assertThrows(ConfigurationException.class, () -> AutoscaleRange.parseRange(text), text);
     }
   }
 }

@@ -46,14 +46,14 @@ public final class S3Clients {
   private final TrustManager @Nullable [] trustManagers;
 
   public S3Clients(Settings settings) {
-    endpoints = settings.get(ObjectStoreSettings.ENDPOINTS);
+    endpoints = settings.getValue(ObjectStoreSettings.ENDPOINTS);
     if (endpoints.isEmpty()) {
       throw new ConfigurationException("Setting object.endpoints must list at least one URL");
     }
-    region = Region.of(settings.get(ObjectStoreSettings.REGION));
+    region = Region.of(settings.getValue(ObjectStoreSettings.REGION));
     credentials = createCredentials(settings);
-    timeout = Duration.ofMillis(settings.get(ObjectStoreSettings.TIMEOUT_MS));
-    String certificateFile = settings.get(ObjectStoreSettings.TLS_TRUST_FILE);
+    timeout = Duration.ofMillis(settings.getValue(ObjectStoreSettings.TIMEOUT_MS));
+    String certificateFile = settings.getValue(ObjectStoreSettings.TLS_TRUST_FILE);
     trustManagers = certificateFile.isEmpty() ? null : loadTrustManagers(Path.of(certificateFile));
   }
 
@@ -136,7 +136,7 @@ public final class S3Clients {
   }
 
   private static AwsCredentialsProvider createCredentials(Settings settings) {
-    if (settings.get(ObjectStoreSettings.SDK_CREDENTIALS)) {
+    if (settings.getValue(ObjectStoreSettings.SDK_CREDENTIALS)) {
       return DefaultCredentialsProvider.builder().build();
     }
     AwsBasicCredentials keys = readAccessKeys(settings);
@@ -147,8 +147,8 @@ public final class S3Clients {
 
   /** Returns the configured key pair, or null if both keys are empty. */
   public static @Nullable AwsBasicCredentials readAccessKeys(Settings settings) {
-    String accessKey = settings.get(ObjectStoreSettings.ACCESS_KEY);
-    String secretKey = settings.get(ObjectStoreSettings.SECRET_KEY);
+    String accessKey = settings.getValue(ObjectStoreSettings.ACCESS_KEY);
+    String secretKey = settings.getValue(ObjectStoreSettings.SECRET_KEY);
     if (accessKey.isEmpty() != secretKey.isEmpty()) {
       throw new ConfigurationException(
           "Settings object.access.key and object.secret.key must be set together");

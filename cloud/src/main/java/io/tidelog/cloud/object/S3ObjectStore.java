@@ -25,7 +25,7 @@ public final class S3ObjectStore implements ObjectStore {
    */
   public S3ObjectStore(Settings settings, String name, int maxConcurrency) {
     var clients = new S3Clients(settings);
-    String bucket = settings.get(ObjectStoreSettings.BUCKET);
+    String bucket = settings.getValue(ObjectStoreSettings.BUCKET);
     transfers = new TransferClient(clients, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
     sdkRequests =
         new SdkRequestClient(clients, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);

@@ -16,22 +16,22 @@ public interface BlockVolume extends AutoCloseable {
   int MAX_IO_SIZE_BYTES = 16 << 20;
 
   /** Durably writes the readable bytes of {@code data}, and releases it once it is unused. */
-  CompletableFuture<Void> write(long position, ByteBuf data);
+  CompletableFuture<Void> writeBlocks(long position, ByteBuf data);
 
   /** Reads {@code sizeBytes}. The caller releases the result. */
-  CompletableFuture<ByteBuf> read(long position, int sizeBytes);
+  CompletableFuture<ByteBuf> readBlocks(long position, int sizeBytes);
 
   /** Registers this host with {@code key}. Conflicts if it is registered with another key. */
-  CompletableFuture<Void> register(long key);
+  CompletableFuture<Void> registerKey(long key);
 
   /** Replaces this host's key. The reservation is unchanged. */
   CompletableFuture<Void> replaceKey(long currentKey, long newKey);
 
   /** Takes the reservation if there is none, or if this host holds it. */
-  CompletableFuture<Void> acquire(long key);
+  CompletableFuture<Void> acquireReservation(long key);
 
   /** Unregisters {@code victimKey} and takes its reservation, with abort where supported. */
-  CompletableFuture<Void> preempt(long key, long victimKey);
+  CompletableFuture<Void> preemptReservation(long key, long victimKey);
 
   CompletableFuture<ReservationReport> reportReservation();
 

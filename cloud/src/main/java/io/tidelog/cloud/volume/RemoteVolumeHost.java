@@ -47,10 +47,10 @@ public final class RemoteVolumeHost implements VolumeHost, AutoCloseable {
             address ->
                 request ->
                     selectClient(request)
-                        .call(address, VolumeRequest.METHOD, request, RpcClient.NO_TIMEOUT));
+                        .callMethod(address, VolumeRequest.METHOD, request, RpcClient.NO_TIMEOUT));
     Path lockPath =
         Path.of(
-            settings.get(VolumeSettings.LOCK_DIRECTORY),
+            settings.getValue(VolumeSettings.LOCK_DIRECTORY),
             "tidelog-%s-%s.lock"
                 .formatted(System.getProperty("user.name"), URLEncoder.encode(hostId, UTF_8)));
     try {

@@ -20,7 +20,8 @@ public class RemoteVolumeManager implements VolumeManager {
         VolumeRouter.fromSettings(
             settings,
             address ->
-                request -> client.call(address, VolumeRequest.METHOD, request, CALL_TIMEOUT_MS)));
+                request ->
+                    client.callMethod(address, VolumeRequest.METHOD, request, CALL_TIMEOUT_MS)));
   }
 
   RemoteVolumeManager(VolumeRouter router) {
@@ -36,7 +37,7 @@ public class RemoteVolumeManager implements VolumeManager {
     return router
         .getChannels()
         .get(nodeIndex)
-        .call(request, VolumeResponse.Created.class, VolumeResponse.Created::volumeId);
+        .callService(request, VolumeResponse.Created.class, VolumeResponse.Created::volumeId);
   }
 
   /**
@@ -51,17 +52,21 @@ public class RemoteVolumeManager implements VolumeManager {
 
   @Override
   public CompletableFuture<Void> attachVolume(String volumeId, String hostId) {
-    return router.getChannel(volumeId).call(new VolumeRequest.AttachVolume(volumeId, hostId));
+    return router
+        .getChannel(volumeId)
+        .callService(new VolumeRequest.AttachVolume(volumeId, hostId));
   }
 
   @Override
   public CompletableFuture<Void> detachVolume(String volumeId, String hostId) {
-    return router.getChannel(volumeId).call(new VolumeRequest.DetachVolume(volumeId, hostId));
+    return router
+        .getChannel(volumeId)
+        .callService(new VolumeRequest.DetachVolume(volumeId, hostId));
   }
 
   @Override
   public CompletableFuture<Void> deleteVolume(String volumeId) {
-    return router.getChannel(volumeId).call(new VolumeRequest.DeleteVolume(volumeId));
+    return router.getChannel(volumeId).callService(new VolumeRequest.DeleteVolume(volumeId));
   }
 
   /** Fails if any node does, since a partial list would make existing volumes look deleted. */
@@ -72,7 +77,7 @@ public class RemoteVolumeManager implements VolumeManager {
     for (VolumeChannel channel : router.getChannels()) {
       result =
           result.thenCombine(
-              channel.call(
+              channel.callService(
                   new VolumeRequest.ListVolumes(),
                   VolumeResponse.Listed.class,
                   VolumeResponse.Listed::volumes),

@@ -12,7 +12,7 @@ interface VolumeChannel {
 
   /** Sends {@code request} and converts the response, or fails with {@link VolumeException}. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback completes the result in every case.
-  default <R extends VolumeResponse, T> CompletableFuture<T> call(
+  default <R extends VolumeResponse, T> CompletableFuture<T> callService(
       VolumeRequest request, Class<R> responseType, Function<R, T> converter) {
     var result = new CompletableFuture<T>();
     sendRequest(request)
@@ -35,7 +35,7 @@ interface VolumeChannel {
     return result;
   }
 
-  default CompletableFuture<Void> call(VolumeRequest request) {
-    return call(request, VolumeResponse.Completed.class, _ -> null);
+  default CompletableFuture<Void> callService(VolumeRequest request) {
+    return callService(request, VolumeResponse.Completed.class, _ -> null);
   }
 }

@@ -30,7 +30,7 @@ final class VolumeHandle implements BlockVolume {
   static CompletableFuture<BlockVolume> openVolume(
       VolumeChannel channel, VolumeRequest.OpenVolume target, Runnable lockReleaser) {
     CompletableFuture<BlockVolume> result =
-        channel.call(
+        channel.callService(
             target,
             VolumeResponse.Opened.class,
             opened -> new VolumeHandle(channel, target, opened.handleId(), lockReleaser));
@@ -50,41 +50,41 @@ final class VolumeHandle implements BlockVolume {
   }
 
   @Override
-  public CompletableFuture<Void> write(long position, ByteBuf data) {
-    return channel.call(createRequest(new DeviceCommand.Write(position, data)));
+  public CompletableFuture<Void> writeBlocks(long position, ByteBuf data) {
+    return channel.callService(createRequest(new DeviceCommand.Write(position, data)));
   }
 
   @Override
-  public CompletableFuture<ByteBuf> read(long position, int sizeBytes) {
-    return channel.call(
+  public CompletableFuture<ByteBuf> readBlocks(long position, int sizeBytes) {
+    return channel.callService(
         createRequest(new DeviceCommand.Read(position, sizeBytes)),
         VolumeResponse.DataRead.class,
         VolumeResponse.DataRead::data);
   }
 
   @Override
-  public CompletableFuture<Void> register(long key) {
-    return channel.call(createRequest(new DeviceCommand.Register(key)));
+  public CompletableFuture<Void> registerKey(long key) {
+    return channel.callService(createRequest(new DeviceCommand.Register(key)));
   }
 
   @Override
   public CompletableFuture<Void> replaceKey(long currentKey, long newKey) {
-    return channel.call(createRequest(new DeviceCommand.ReplaceKey(currentKey, newKey)));
+    return channel.callService(createRequest(new DeviceCommand.ReplaceKey(currentKey, newKey)));
   }
 
   @Override
-  public CompletableFuture<Void> acquire(long key) {
-    return channel.call(createRequest(new DeviceCommand.Acquire(key)));
+  public CompletableFuture<Void> acquireReservation(long key) {
+    return channel.callService(createRequest(new DeviceCommand.Acquire(key)));
   }
 
   @Override
-  public CompletableFuture<Void> preempt(long key, long victimKey) {
-    return channel.call(createRequest(new DeviceCommand.Preempt(key, victimKey)));
+  public CompletableFuture<Void> preemptReservation(long key, long victimKey) {
+    return channel.callService(createRequest(new DeviceCommand.Preempt(key, victimKey)));
   }
 
   @Override
   public CompletableFuture<ReservationReport> reportReservation() {
-    return channel.call(
+    return channel.callService(
         createRequest(new DeviceCommand.ReportReservation()),
         VolumeResponse.Reported.class,
         VolumeResponse.Reported::report);

@@ -23,7 +23,7 @@ final class VolumeRouter {
   /** Returns a router over the nodes of volume.service.addresses. */
   static VolumeRouter fromSettings(
       Settings settings, Function<Address, VolumeChannel> channelFactory) {
-    List<Address> addresses = settings.get(VolumeSettings.SERVICE_ADDRESSES);
+    List<Address> addresses = settings.getValue(VolumeSettings.SERVICE_ADDRESSES);
     if (addresses.isEmpty()) {
       throw new ConfigurationException("volume.service.addresses must list at least one address");
     }

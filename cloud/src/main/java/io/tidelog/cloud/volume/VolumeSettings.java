@@ -13,7 +13,7 @@ public final class VolumeSettings {
           "volume.service.addresses",
           null,
           "The RPC addresses of the volume service nodes, in the same order on every node. A volume id contains an index into this list, so only append to it.",
-          Address::parse);
+          Address::parseAddress);
   public static final Setting<String> HOST_ID =
       Setting.ofString(
           "host.id",
@@ -29,7 +29,7 @@ public final class VolumeSettings {
 
   /** Returns host.id, or its default. */
   public static String getHostId(Settings settings) {
-    String hostId = settings.get(HOST_ID);
-    return hostId.isEmpty() ? "broker-" + settings.get(NodeSettings.NODE_ID) : hostId;
+    String hostId = settings.getValue(HOST_ID);
+    return hostId.isEmpty() ? "broker-" + settings.getValue(NodeSettings.NODE_ID) : hostId;
   }
 }

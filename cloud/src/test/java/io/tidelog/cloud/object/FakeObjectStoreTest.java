@@ -21,7 +21,7 @@ final class FakeObjectStoreTest extends ObjectStoreContract {
 
   @Override
   protected <T> T awaitResult(CompletableFuture<T> future) {
-    return scheduler.await(future);
+    return scheduler.awaitResult(future);
   }
 
   @Test

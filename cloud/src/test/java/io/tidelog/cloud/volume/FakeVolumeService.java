@@ -177,7 +177,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
       if (partitioned) {
         heldMessages.add(delivery);
       } else {
-        scheduler.schedule(random.nextLong(MAX_NETWORK_DELAY_NS), delivery);
+        scheduler.scheduleNs(random.nextLong(MAX_NETWORK_DELAY_NS), delivery);
       }
     }
   }

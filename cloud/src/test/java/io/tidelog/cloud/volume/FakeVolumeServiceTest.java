@@ -38,17 +38,17 @@ class FakeVolumeServiceTest extends VolumeContractTest {
   }
 
   @Override
-  protected <T> T await(CompletableFuture<T> future) {
-    return scheduler.await(future);
+  protected <T> T awaitResult(CompletableFuture<T> future) {
+    return scheduler.awaitResult(future);
   }
 
   @Test
   void limitsThroughputInSimulatedTime() {
     setUpVolume("volume.host.bytes.per.second", String.valueOf(10 << 20));
     long startTimeNs = scheduler.getTimeNs();
-    await(
+    awaitResult(
         CompletableFuture.allOf(
-            Stream.generate(() -> owner.write(0, createBlocks(256, 1)))
+            Stream.generate(() -> owner.writeBlocks(0, createBlocks(256, 1)))
                 .limit(20)
                 .toArray(CompletableFuture<?>[]::new)));
     assertEquals(
@@ -60,11 +60,11 @@ class FakeVolumeServiceTest extends VolumeContractTest {
     setUpVolume();
     owner.close();
     var process = service.createHost("owner");
-    BlockVolume volume = await(process.openVolume(volumeId));
+    BlockVolume volume = awaitResult(process.openVolume(volumeId));
     process.setPartitioned(true);
-    var write = volume.write(0, createBlocks(1, 1));
+    var write = volume.writeBlocks(0, createBlocks(1, 1));
     process.killProcess();
-    await(createHost("owner").openVolume(volumeId));
+    awaitResult(createHost("owner").openVolume(volumeId));
     process.setPartitioned(false);
     scheduler.runFor(10);
     assertFalse(write.isDone());

@@ -62,7 +62,7 @@ public final class MemoryVolumeStorage implements VolumeStorage {
   }
 
   @Override
-  public CompletableFuture<Void> write(String volumeId, long position, ByteBuf data) {
+  public CompletableFuture<Void> writeBlocks(String volumeId, long position, ByteBuf data) {
 
     return CompletableFuture.runAsync(
         () -> {
@@ -72,11 +72,11 @@ public final class MemoryVolumeStorage implements VolumeStorage {
             getExistingBlocks(volumeId).put(position + offset, block);
           }
         },
-        task -> scheduler.schedule(random.nextLong(MAX_WRITE_DELAY_NS), task));
+        task -> scheduler.scheduleNs(random.nextLong(MAX_WRITE_DELAY_NS), task));
   }
 
   @Override
-  public CompletableFuture<ByteBuf> read(String volumeId, long position, int sizeBytes) {
+  public CompletableFuture<ByteBuf> readBlocks(String volumeId, long position, int sizeBytes) {
     readCount++;
     readBytes += sizeBytes;
     return CompletableFuture.supplyAsync(

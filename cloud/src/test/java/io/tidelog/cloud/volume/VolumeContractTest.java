@@ -41,7 +41,7 @@ public abstract class VolumeContractTest {
 
   protected abstract void destroyVolume(String volumeId);
 
-  protected abstract <T> T await(CompletableFuture<T> future);
+  protected abstract <T> T awaitResult(CompletableFuture<T> future);
 
   /** Starts the service with a volume that the host "owner" has reserved with key 1. */
   protected void setUpVolume(String... settingKeysAndValues) {
@@ -60,17 +60,17 @@ public abstract class VolumeContractTest {
       settings.put(settingKeysAndValues[index], settingKeysAndValues[index + 1]);
     }
     manager = startService(settings);
-    volumeId = await(manager.createVolume("token", CAPACITY_BYTES));
+    volumeId = awaitResult(manager.createVolume("token", CAPACITY_BYTES));
     owner = attachAndOpen("owner");
     standby = attachAndOpen("standby");
-    await(owner.register(1));
-    await(owner.acquire(1));
-    await(standby.register(2));
+    awaitResult(owner.registerKey(1));
+    awaitResult(owner.acquireReservation(1));
+    awaitResult(standby.registerKey(2));
   }
 
   private BlockVolume attachAndOpen(String hostId) {
-    await(manager.attachVolume(volumeId, hostId));
-    return await(createHost(hostId).openVolume(volumeId));
+    awaitResult(manager.attachVolume(volumeId, hostId));
+    return awaitResult(createHost(hostId).openVolume(volumeId));
   }
 
   protected static ByteBuf createBlocks(int blockCount, int seed) {
@@ -80,28 +80,29 @@ public abstract class VolumeContractTest {
   }
 
   protected void assertContent(ByteBuf expected, BlockVolume volume, long position) {
-    ByteBuf actual = await(volume.read(position, expected.readableBytes()));
+    ByteBuf actual = awaitResult(volume.readBlocks(position, expected.readableBytes()));
     assertEquals(expected, actual);
     actual.release();
   }
 
   protected void assertFails(Kind expectedKind, CompletableFuture<?> operation) {
-    Throwable error = assertThrows(CompletionException.class, () -> await(operation)).getCause();
+    Throwable error =
+        assertThrows(CompletionException.class, () -> awaitResult(operation)).getCause();
     assertTrue(VolumeException.hasKind(error, expectedKind), error.toString());
   }
 
   /** Returns a write that the service has admitted and holds until LATE_WRITE is cleared. */
   private CompletableFuture<Void> startLateWrite() {
     setFault(VolumeFault.LATE_WRITE, "owner", 1);
-    CompletableFuture<Void> write = owner.write(0, createBlocks(1, 7));
+    CompletableFuture<Void> write = owner.writeBlocks(0, createBlocks(1, 7));
     awaitRoundTrips();
     return write;
   }
 
   private void awaitRoundTrips() {
-    await(owner.reportReservation());
+    awaitResult(owner.reportReservation());
     for (int count = 0; count < 10; count++) {
-      await(standby.reportReservation());
+      awaitResult(standby.reportReservation());
     }
   }
 
@@ -110,7 +111,7 @@ public abstract class VolumeContractTest {
     setUpVolume();
     int blockCount = BlockVolume.MAX_IO_SIZE_BYTES / BLOCK_SIZE_BYTES;
     ByteBuf data = createBlocks(blockCount, 1);
-    await(owner.write(BLOCK_SIZE_BYTES, data));
+    awaitResult(owner.writeBlocks(BLOCK_SIZE_BYTES, data));
     assertEquals(0, data.refCnt());
     assertContent(createBlocks(blockCount, 1), standby, BLOCK_SIZE_BYTES);
     assertContent(
@@ -122,61 +123,62 @@ public abstract class VolumeContractTest {
   @Test
   void rejectsInvalidRanges() {
     setUpVolume();
-    assertFails(Kind.REJECTED, owner.write(512, createBlocks(1, 1)));
-    assertFails(Kind.REJECTED, owner.write(CAPACITY_BYTES, createBlocks(1, 1)));
-    assertFails(Kind.REJECTED, owner.read(-BLOCK_SIZE_BYTES, BLOCK_SIZE_BYTES));
-    assertFails(Kind.REJECTED, owner.read(0, BlockVolume.MAX_IO_SIZE_BYTES + BLOCK_SIZE_BYTES));
+    assertFails(Kind.REJECTED, owner.writeBlocks(512, createBlocks(1, 1)));
+    assertFails(Kind.REJECTED, owner.writeBlocks(CAPACITY_BYTES, createBlocks(1, 1)));
+    assertFails(Kind.REJECTED, owner.readBlocks(-BLOCK_SIZE_BYTES, BLOCK_SIZE_BYTES));
+    assertFails(
+        Kind.REJECTED, owner.readBlocks(0, BlockVolume.MAX_IO_SIZE_BYTES + BLOCK_SIZE_BYTES));
   }
 
   @Test
   void transfersWriteAccessByPreemptInEitherKeyOrder() {
     setUpVolume();
-    assertFails(Kind.RESERVATION_CONFLICT, standby.write(0, createBlocks(1, 1)));
-    assertFails(Kind.RESERVATION_CONFLICT, standby.acquire(2));
-    await(standby.preempt(2, 1));
+    assertFails(Kind.RESERVATION_CONFLICT, standby.writeBlocks(0, createBlocks(1, 1)));
+    assertFails(Kind.RESERVATION_CONFLICT, standby.acquireReservation(2));
+    awaitResult(standby.preemptReservation(2, 1));
     assertEquals(
         List.of(new Registrant("standby", 2, true)),
-        await(owner.reportReservation()).registrants());
-    assertFails(Kind.RESERVATION_CONFLICT, owner.write(0, createBlocks(1, 1)));
-    assertFails(Kind.RESERVATION_CONFLICT, owner.preempt(1, 2));
-    await(owner.register(1));
-    await(owner.preempt(1, 2));
-    await(owner.write(0, createBlocks(1, 1)));
+        awaitResult(owner.reportReservation()).registrants());
+    assertFails(Kind.RESERVATION_CONFLICT, owner.writeBlocks(0, createBlocks(1, 1)));
+    assertFails(Kind.RESERVATION_CONFLICT, owner.preemptReservation(1, 2));
+    awaitResult(owner.registerKey(1));
+    awaitResult(owner.preemptReservation(1, 2));
+    awaitResult(owner.writeBlocks(0, createBlocks(1, 1)));
   }
 
   @Test
   void requiresTheCurrentKey() {
     setUpVolume();
-    await(owner.register(1));
-    assertFails(Kind.RESERVATION_CONFLICT, owner.register(5));
+    awaitResult(owner.registerKey(1));
+    assertFails(Kind.RESERVATION_CONFLICT, owner.registerKey(5));
     assertFails(Kind.RESERVATION_CONFLICT, owner.replaceKey(4, 5));
-    assertFails(Kind.RESERVATION_CONFLICT, standby.preempt(2, 9));
-    await(owner.replaceKey(1, 5));
+    assertFails(Kind.RESERVATION_CONFLICT, standby.preemptReservation(2, 9));
+    awaitResult(owner.replaceKey(1, 5));
     assertEquals(
         new Registrant("owner", 5, true),
-        await(owner.reportReservation()).registrants().getFirst());
+        awaitResult(owner.reportReservation()).registrants().getFirst());
   }
 
   @Test
   void keepsTheHolderWhenAnotherKeyIsPreempted() {
     setUpVolume("volume.preempt.unknown.key.conflicts", "false");
     BlockVolume third = attachAndOpen("third");
-    await(third.register(3));
-    await(third.preempt(3, 9));
-    await(third.preempt(3, 2));
+    awaitResult(third.registerKey(3));
+    awaitResult(third.preemptReservation(3, 9));
+    awaitResult(third.preemptReservation(3, 2));
     assertEquals(
         List.of(new Registrant("owner", 1, true), new Registrant("third", 3, false)),
-        await(third.reportReservation()).registrants());
+        awaitResult(third.reportReservation()).registrants());
   }
 
   @Test
   void completesAdmittedWriteAfterPlainPreempt() {
     setUpVolume("volume.preempt.drains.writes", "false");
     var write = startLateWrite();
-    await(standby.preempt(2, 1));
+    awaitResult(standby.preemptReservation(2, 1));
     assertContent(Unpooled.wrappedBuffer(new byte[BLOCK_SIZE_BYTES]), standby, 0);
     setFault(VolumeFault.LATE_WRITE, "owner", 0);
-    await(write);
+    awaitResult(write);
     assertContent(createBlocks(1, 7), standby, 0);
   }
 
@@ -184,14 +186,14 @@ public abstract class VolumeContractTest {
   void drainsAdmittedWritesOnlyInTheFirstPreempt() {
     setUpVolume("volume.preempt.drains.writes", "true");
     var write = startLateWrite();
-    var firstPreempt = standby.preempt(2, 1);
+    var firstPreempt = standby.preemptReservation(2, 1);
     awaitRoundTrips();
     BlockVolume third = attachAndOpen("third");
-    await(third.register(3));
-    await(third.preempt(3, 2));
+    awaitResult(third.registerKey(3));
+    awaitResult(third.preemptReservation(3, 2));
     assertFalse(firstPreempt.isDone() || write.isDone());
     setFault(VolumeFault.LATE_WRITE, "owner", 0);
-    await(firstPreempt);
+    awaitResult(firstPreempt);
     assertContent(createBlocks(1, 7), standby, 0);
   }
 
@@ -202,44 +204,44 @@ public abstract class VolumeContractTest {
     assertFails(Kind.LOCKED, secondProcess.openVolume(volumeId));
     var write = startLateWrite();
     owner.close();
-    assertFails(Kind.REJECTED, owner.write(0, createBlocks(1, 1)));
+    assertFails(Kind.REJECTED, owner.writeBlocks(0, createBlocks(1, 1)));
     var reopening = secondProcess.openVolume(volumeId);
-    await(standby.read(0, BLOCK_SIZE_BYTES)).release();
+    awaitResult(standby.readBlocks(0, BLOCK_SIZE_BYTES)).release();
     assertFalse(reopening.isDone());
     setFault(VolumeFault.LATE_WRITE, "owner", 0);
-    assertContent(createBlocks(1, 7), await(reopening), 0);
-    await(write);
+    assertContent(createBlocks(1, 7), awaitResult(reopening), 0);
+    awaitResult(write);
   }
 
   @Test
   void managesVolumesIdempotently() {
     setUpVolume("volume.max.hosts", "2");
-    assertEquals(volumeId, await(manager.createVolume("token", CAPACITY_BYTES)));
-    await(manager.attachVolume(volumeId, "owner"));
+    assertEquals(volumeId, awaitResult(manager.createVolume("token", CAPACITY_BYTES)));
+    awaitResult(manager.attachVolume(volumeId, "owner"));
     assertFails(Kind.REJECTED, manager.attachVolume(volumeId, "third"));
     assertFails(Kind.NOT_ATTACHED, createHost("third").openVolume(volumeId));
     assertEquals(
         List.of(
             new VolumeManager.VolumeDescription(
                 volumeId, CAPACITY_BYTES, List.of("owner", "standby"))),
-        await(manager.listVolumes()));
+        awaitResult(manager.listVolumes()));
     assertFails(Kind.REJECTED, manager.deleteVolume(volumeId));
-    await(manager.detachVolume(volumeId, "owner"));
-    assertFails(Kind.NOT_ATTACHED, owner.write(0, createBlocks(1, 1)));
-    assertFails(Kind.RESERVATION_CONFLICT, standby.write(0, createBlocks(1, 1)));
-    await(manager.detachVolume(volumeId, "standby"));
-    await(manager.deleteVolume(volumeId));
-    await(manager.deleteVolume(volumeId));
-    assertEquals(List.of(), await(manager.listVolumes()));
+    awaitResult(manager.detachVolume(volumeId, "owner"));
+    assertFails(Kind.NOT_ATTACHED, owner.writeBlocks(0, createBlocks(1, 1)));
+    assertFails(Kind.RESERVATION_CONFLICT, standby.writeBlocks(0, createBlocks(1, 1)));
+    awaitResult(manager.detachVolume(volumeId, "standby"));
+    awaitResult(manager.deleteVolume(volumeId));
+    awaitResult(manager.deleteVolume(volumeId));
+    assertEquals(List.of(), awaitResult(manager.listVolumes()));
   }
 
   @Test
   void dropsReservationOnDetachIfConfigured() {
     setUpVolume("volume.detach.unregisters", "true");
-    await(manager.detachVolume(volumeId, "owner"));
+    awaitResult(manager.detachVolume(volumeId, "owner"));
     assertEquals(
         List.of(new Registrant("standby", 2, false)),
-        await(standby.reportReservation()).registrants());
+        awaitResult(standby.reportReservation()).registrants());
   }
 
   @Test
@@ -257,8 +259,8 @@ public abstract class VolumeContractTest {
   void holdsRequestsDuringStall() {
     setUpVolume();
     setFault(VolumeFault.STALL, "owner", 1);
-    var write = owner.write(0, createBlocks(1, 1));
-    await(standby.preempt(2, 1));
+    var write = owner.writeBlocks(0, createBlocks(1, 1));
+    awaitResult(standby.preemptReservation(2, 1));
     assertFalse(write.isDone());
     setFault(VolumeFault.STALL, "owner", 0);
     assertFails(Kind.RESERVATION_CONFLICT, write);
@@ -268,8 +270,8 @@ public abstract class VolumeContractTest {
   void appliesRequestWhoseResponseIsLost() {
     setUpVolume();
     setFault(VolumeFault.LOST_RESPONSE, "standby", 1);
-    assertFails(Kind.UNAVAILABLE, standby.preempt(2, 1));
-    assertFails(Kind.RESERVATION_CONFLICT, owner.write(0, createBlocks(1, 1)));
+    assertFails(Kind.UNAVAILABLE, standby.preemptReservation(2, 1));
+    assertFails(Kind.RESERVATION_CONFLICT, owner.writeBlocks(0, createBlocks(1, 1)));
   }
 
   @Test
@@ -277,9 +279,9 @@ public abstract class VolumeContractTest {
     setUpVolume();
     int blockCount = 64;
     setFault(VolumeFault.TORN_WRITE, volumeId, 1);
-    assertFails(Kind.UNAVAILABLE, owner.write(0, createBlocks(blockCount, 1)));
+    assertFails(Kind.UNAVAILABLE, owner.writeBlocks(0, createBlocks(blockCount, 1)));
     ByteBuf expected = createBlocks(blockCount, 1);
-    ByteBuf actual = await(standby.read(0, blockCount * BLOCK_SIZE_BYTES));
+    ByteBuf actual = awaitResult(standby.readBlocks(0, blockCount * BLOCK_SIZE_BYTES));
     long storedCount =
         IntStream.range(0, blockCount)
             .filter(
@@ -294,6 +296,6 @@ public abstract class VolumeContractTest {
   void reportsDestroyedVolumeAsNotFound() {
     setUpVolume();
     destroyVolume(volumeId);
-    assertFails(Kind.NOT_FOUND, owner.write(0, createBlocks(1, 1)));
+    assertFails(Kind.NOT_FOUND, owner.writeBlocks(0, createBlocks(1, 1)));
   }
 }

@@ -76,7 +76,7 @@ final class CodecResolver {
                           ? constant.getDeclaringClass()
                           : value.getClass()));
           encoder.output().writeInt(tag);
-          requireNonNull(codecsByTag.get(tag)).write(encoder, value);
+          requireNonNull(codecsByTag.get(tag)).writeValue(encoder, value);
         },
         decoder -> {
           int tag = decoder.getInput().readInt();
@@ -84,7 +84,7 @@ final class CodecResolver {
           if (codec == null) {
             throw new CodecException(type.getSimpleName() + " has no variant with tag=" + tag);
           }
-          return requireNonNull(codec.read(decoder));
+          return requireNonNull(codec.readValue(decoder));
         });
   }
 
@@ -129,13 +129,13 @@ final class CodecResolver {
         (encoder, elements) -> {
           encoder.writeLong(elements.size());
           for (Object element : elements) {
-            elementCodec.write(encoder, element);
+            elementCodec.writeValue(encoder, element);
           }
         },
         decoder -> {
           var elements = new ArrayList<@Nullable Object>();
           for (int count = decoder.readCount(); count > 0; count--) {
-            elements.add(elementCodec.read(decoder));
+            elements.add(elementCodec.readValue(decoder));
           }
           return collectionFactory.apply(elements);
         });
@@ -147,14 +147,14 @@ final class CodecResolver {
         (encoder, map) -> {
           encoder.writeLong(map.size());
           for (Map.Entry<?, ?> entry : ((Map<?, ?>) map).entrySet()) {
-            keyCodec.write(encoder, entry.getKey());
-            valueCodec.write(encoder, entry.getValue());
+            keyCodec.writeValue(encoder, entry.getKey());
+            valueCodec.writeValue(encoder, entry.getValue());
           }
         },
         decoder -> {
           var map = new LinkedHashMap<@Nullable Object, @Nullable Object>();
           for (int count = decoder.readCount(); count > 0; count--) {
-            map.put(keyCodec.read(decoder), valueCodec.read(decoder));
+            map.put(keyCodec.readValue(decoder), valueCodec.readValue(decoder));
           }
           return Collections.unmodifiableMap(map);
         });
@@ -162,16 +162,16 @@ final class CodecResolver {
 
   private record NullableCodec(ValueCodec presentCodec) implements ValueCodec {
     @Override
-    public void write(Encoder encoder, @Nullable Object value) {
+    public void writeValue(Encoder encoder, @Nullable Object value) {
       encoder.writeLong(value == null ? 0 : 1);
       if (value != null) {
-        presentCodec.write(encoder, value);
+        presentCodec.writeValue(encoder, value);
       }
     }
 
     @Override
-    public @Nullable Object read(Decoder decoder) {
-      return decoder.readBoolean() ? presentCodec.read(decoder) : null;
+    public @Nullable Object readValue(Decoder decoder) {
+      return decoder.readBoolean() ? presentCodec.readValue(decoder) : null;
     }
   }
 }

@@ -39,7 +39,7 @@ final class ComponentsCodec implements ValueCodec {
   }
 
   @Override
-  public void write(Encoder encoder, @Nullable Object value) {
+  public void writeValue(Encoder encoder, @Nullable Object value) {
     if (value == null) {
       throw CodecException.ofUndeclaredNull(type);
     }
@@ -48,7 +48,7 @@ final class ComponentsCodec implements ValueCodec {
     }
     for (Component component : components) {
       try {
-        component.codec().write(encoder, component.field().get(value));
+        component.codec().writeValue(encoder, component.field().get(value));
       } catch (IllegalAccessException | CodecException e) {
         throw new CodecException(
             "%s.%s: %s"
@@ -59,14 +59,14 @@ final class ComponentsCodec implements ValueCodec {
   }
 
   @Override
-  public Object read(Decoder decoder) {
+  public Object readValue(Decoder decoder) {
     if (components.isEmpty()) {
       decoder.readInt(0, 0);
     }
     decoder.enterRecord();
     @Nullable Object[] arguments = new Object[components.size()];
     for (int index = 0; index < arguments.length; index++) {
-      arguments[index] = components.get(index).codec().read(decoder);
+      arguments[index] = components.get(index).codec().readValue(decoder);
     }
     decoder.exitRecord();
     try {

@@ -38,10 +38,10 @@ public final class RecordCodec<T> {
             type, _ -> new RecordCodec<>(new CodecResolver().resolveClass(type)));
   }
 
-  public byte[] encode(T value) {
+  public byte[] encodeValue(T value) {
     ByteBuf output = Unpooled.buffer();
     var attachments = new ArrayList<ByteBuf>();
-    encode(value, output, attachments);
+    encodeValue(value, output, attachments);
     if (!attachments.isEmpty()) {
       throw new CodecException("A ByteBuf component can be encoded only in an RPC message");
     }
@@ -49,12 +49,12 @@ public final class RecordCodec<T> {
   }
 
   /** Appends {@code value} to {@code output}, and its ByteBuf components to {@code attachments}. */
-  public void encode(T value, ByteBuf output, List<ByteBuf> attachments) {
-    root.write(new Encoder(output, attachments), value);
+  public void encodeValue(T value, ByteBuf output, List<ByteBuf> attachments) {
+    root.writeValue(new Encoder(output, attachments), value);
   }
 
-  public T decode(byte[] bytes) {
-    return decode(Unpooled.wrappedBuffer(bytes), Unpooled.EMPTY_BUFFER);
+  public T decodeValue(byte[] bytes) {
+    return decodeValue(Unpooled.wrappedBuffer(bytes), Unpooled.EMPTY_BUFFER);
   }
 
   /**
@@ -62,10 +62,10 @@ public final class RecordCodec<T> {
    * attachmentBytes}, the concatenated attachments, and the caller releases them.
    */
   @SuppressWarnings({"unchecked", "NullAway"}) // The root decodes a T, which is null only for Void.
-  public T decode(ByteBuf input, ByteBuf attachmentBytes) {
+  public T decodeValue(ByteBuf input, ByteBuf attachmentBytes) {
     var decoder = new Decoder(input, attachmentBytes);
     try {
-      Object value = root.read(decoder);
+      Object value = root.readValue(decoder);
       decoder.finishDecoding();
       return (T) value;
     } catch (IndexOutOfBoundsException e) {

@@ -44,7 +44,7 @@ enum ScalarCodec implements ValueCodec {
   }
 
   @Override
-  public void write(Encoder encoder, @Nullable Object value) {
+  public void writeValue(Encoder encoder, @Nullable Object value) {
     if (value == null) {
       if (this != VOID) {
         throw CodecException.ofUndeclaredNull(type);
@@ -87,7 +87,7 @@ enum ScalarCodec implements ValueCodec {
   }
 
   @Override
-  public @Nullable Object read(Decoder decoder) {
+  public @Nullable Object readValue(Decoder decoder) {
     return switch (this) {
       case VOID -> {
         decoder.readInt(0, 0);

@@ -6,16 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The encoding of one type. Every value takes at least one byte, which bounds element counts. */
 interface ValueCodec {
-  void write(Encoder encoder, @Nullable Object value);
+  void writeValue(Encoder encoder, @Nullable Object value);
 
-  @Nullable Object read(Decoder decoder);
+  @Nullable Object readValue(Decoder decoder);
 
   /** Returns a codec for the non-null values of {@code type}. */
   static <T> ValueCodec of(
       Class<T> type, BiConsumer<Encoder, T> writer, Function<Decoder, Object> reader) {
     return new ValueCodec() {
       @Override
-      public void write(Encoder encoder, @Nullable Object value) {
+      public void writeValue(Encoder encoder, @Nullable Object value) {
         if (value == null) {
           throw CodecException.ofUndeclaredNull(type);
         }
@@ -23,7 +23,7 @@ interface ValueCodec {
       }
 
       @Override
-      public Object read(Decoder decoder) {
+      public Object readValue(Decoder decoder) {
         return reader.apply(decoder);
       }
     };

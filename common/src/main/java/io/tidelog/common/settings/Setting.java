@@ -66,7 +66,7 @@ public record Setting<T>(
 
   public static Setting<Address> ofAddress(
       String key, @Nullable String defaultText, String description) {
-    return of(key, defaultText, description, Address::parse);
+    return of(key, defaultText, description, Address::parseAddress);
   }
 
   /** Defines a comma-separated list. */

@@ -19,7 +19,7 @@ public final class Settings {
   }
 
   /** Returns the parsed value or the default. Parses on each call, so read it once at start-up. */
-  public <T> T get(Setting<T> setting) {
+  public <T> T getValue(Setting<T> setting) {
     String text = textByKey.getOrDefault(setting.key(), setting.defaultText());
     if (text == null) {
       throw new ConfigurationException(

@@ -59,7 +59,7 @@ class RecordCodecTest {
   record Unsupported(Object value) {}
 
   private static <T> T roundTrip(Class<T> type, T value) {
-    return RecordCodec.of(type).decode(RecordCodec.of(type).encode(value));
+    return RecordCodec.of(type).decodeValue(RecordCodec.of(type).encodeValue(value));
   }
 
   @Property(seed = "1")
@@ -101,10 +101,10 @@ class RecordCodecTest {
   @Test
   void encodesArraysAsVarints() {
     var codec = RecordCodec.of(Vectors.class);
-    byte[] encoded = codec.encode(new Vectors(null, new int[] {-1, 64}, new long[] {3}));
+    byte[] encoded = codec.encodeValue(new Vectors(null, new int[] {-1, 64}, new long[] {3}));
     assertArrayEquals(new byte[] {0, 4, 1, -128, 1, 2, 6}, encoded);
-    assertArrayEquals(new int[] {-1, 64}, codec.decode(encoded).ints());
-    assertArrayEquals(new long[] {3}, codec.decode(encoded).longs());
+    assertArrayEquals(new int[] {-1, 64}, codec.decodeValue(encoded).ints());
+    assertArrayEquals(new long[] {3}, codec.decodeValue(encoded).longs());
   }
 
   @Test
@@ -112,9 +112,9 @@ class RecordCodecTest {
     ByteBuf data = Unpooled.wrappedBuffer(new byte[] {1, 2, 3});
     ByteBuf body = Unpooled.buffer();
     var attachments = new ArrayList<ByteBuf>();
-    RecordCodec.of(Payload.class).encode(new Payload("p", data), body, attachments);
+    RecordCodec.of(Payload.class).encodeValue(new Payload("p", data), body, attachments);
     assertEquals(List.of(data), attachments);
-    assertEquals(data, RecordCodec.of(Payload.class).decode(body, data.duplicate()).data());
+    assertEquals(data, RecordCodec.of(Payload.class).decodeValue(body, data.duplicate()).data());
     assertEquals(2, data.refCnt());
   }
 
@@ -122,14 +122,16 @@ class RecordCodecTest {
   void rejectsExcessiveCountsNestingAndTrailingBytes() {
     assertThrows(
         CodecException.class,
-        () -> RecordCodec.of(long[].class).decode(new byte[] {-2, -1, -1, -1, 7}));
-    assertThrows(CodecException.class, () -> RecordCodec.of(Long.class).decode(new byte[] {0, 0}));
+        () -> RecordCodec.of(long[].class).decodeValue(new byte[] {-2, -1, -1, -1, 7}));
+    assertThrows(
+        CodecException.class, () -> RecordCodec.of(Long.class).decodeValue(new byte[] {0, 0}));
     byte[] nestedGroups = new byte[100_000];
     for (int index = 1; index < nestedGroups.length; index += 2) {
       nestedGroups[index] = 2;
     }
     var error =
-        assertThrows(CodecException.class, () -> RecordCodec.of(Group.class).decode(nestedGroups));
+        assertThrows(
+            CodecException.class, () -> RecordCodec.of(Group.class).decodeValue(nestedGroups));
     assertEquals("Records are nested deeper than 64", error.getMessage());
   }
 
@@ -137,10 +139,10 @@ class RecordCodecTest {
   void rejectsEveryTruncation() {
     var codec = RecordCodec.of(Group.class);
     byte[] encoded =
-        codec.encode(new Group(List.of(new Square(300, Color.RED), new Point()), null));
+        codec.encodeValue(new Group(List.of(new Square(300, Color.RED), new Point()), null));
     for (int length = 0; length < encoded.length; length++) {
       byte[] prefix = Arrays.copyOf(encoded, length);
-      assertThrows(CodecException.class, () -> codec.decode(prefix));
+      assertThrows(CodecException.class, () -> codec.decodeValue(prefix));
     }
   }
 
@@ -148,7 +150,8 @@ class RecordCodecTest {
   void namesTheComponentThatCannotBeEncoded() {
     var error =
         assertThrows(
-            CodecException.class, () -> RecordCodec.of(Square.class).encode(new Square(1, null)));
+            CodecException.class,
+            () -> RecordCodec.of(Square.class).encodeValue(new Square(1, null)));
     assertTrue(error.getMessage().startsWith("Square.color"), error.getMessage());
     assertThrows(IllegalArgumentException.class, () -> RecordCodec.of(Unsupported.class));
   }

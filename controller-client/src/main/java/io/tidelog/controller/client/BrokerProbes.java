@@ -28,7 +28,7 @@ public final class BrokerProbes {
   @SuppressWarnings("NullAway") // The only value of Void is null.
   private static CompletableFuture<Boolean> pingBroker(RpcClient client, Broker suspect) {
     return client
-        .call(suspect.rpcAddress(), ControllerProtocol.PING, null, PING_TIMEOUT_MS)
+        .callMethod(suspect.rpcAddress(), ControllerProtocol.PING, null, PING_TIMEOUT_MS)
         .handle((epoch, error) -> error == null && epoch == suspect.brokerEpoch());
   }
 }

@@ -11,7 +11,7 @@ public final class ControllerClientSettings {
           "controller.addresses",
           null,
           "The RPC addresses of all controllers (1 or 3), in the order of their node.id, which starts at 0.",
-          Address::parse);
+          Address::parseAddress);
 
   private ControllerClientSettings() {}
 }

@@ -74,7 +74,7 @@ public final class ControllerSession implements AutoCloseable {
   }
 
   /** Starts to register. May be called from any thread. */
-  public void start() {
+  public void startSession() {
     scheduler.execute(this::registerBroker);
   }
 
@@ -98,7 +98,7 @@ public final class ControllerSession implements AutoCloseable {
     }
     var registrationId = new UUID(random.nextLong(), random.nextLong());
     awaitResponse(
-        client.submit(
+        client.submitCommand(
             new RegisterBroker(
                 identity.brokerId(),
                 registrationId,

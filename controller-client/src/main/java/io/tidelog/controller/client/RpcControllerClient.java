@@ -62,7 +62,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
 
   /** {@code eventLoop} belongs to a group from {@link Transport#createGroup}. */
   public RpcControllerClient(Settings settings, EventLoop eventLoop) {
-    addresses = settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES);
+    addresses = settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES);
     if (addresses.isEmpty()) {
       throw new ConfigurationException("Setting controller.addresses has no address");
     }
@@ -74,14 +74,14 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<CommandResult> submit(Command command) {
+  public CompletableFuture<CommandResult> submitCommand(Command command) {
     return callLeader(ControllerProtocol.SUBMIT, command, result -> result);
   }
 
   /** Fails with IllegalArgumentException if the leader rejects the query's arguments. */
   @Override
-  public <R> CompletableFuture<R> query(Query<R> query) {
-    var request = new QueryRequest(RecordCodec.of(Query.class).encode(query));
+  public <R> CompletableFuture<R> runQuery(Query<R> query) {
+    var request = new QueryRequest(RecordCodec.of(Query.class).encodeValue(query));
     return callLeader(ControllerProtocol.QUERY, request, response -> decodeResult(query, response));
   }
 
@@ -115,14 +115,15 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     if (response.error() != null) {
       throw new IllegalArgumentException(response.error());
     }
-    return RecordCodec.of(query.getResultType()).decode(response.result());
+    return RecordCodec.of(query.getResultType()).decodeValue(response.result());
   }
 
   private <Q, R, T> CompletableFuture<T> callLeader(
       RpcMethod<Q, R> method, Q request, Function<R, T> convertResponse) {
     var call =
         new Call<R, T>(
-            address -> rpcClient.call(address, method, request, CALL_TIMEOUT_MS), convertResponse);
+            address -> rpcClient.callMethod(address, method, request, CALL_TIMEOUT_MS),
+            convertResponse);
     scheduler.execute(
         () -> {
           if (closed) {
@@ -141,7 +142,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
       return;
     }
     scheduler.onCompletion(
-        rpcClient.call(
+        rpcClient.callMethod(
             addresses.get(index),
             ControllerProtocol.AWAIT_LEADER_TERM,
             leaderTerms[index],

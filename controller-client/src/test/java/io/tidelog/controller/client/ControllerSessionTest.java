@@ -36,13 +36,14 @@ class ControllerSessionTest {
   private final SessionClient client =
       new SessionClient() {
         @Override
-        public CompletableFuture<CommandResult> submit(Command command) {
-          return CompletableFuture.completedFuture(state.apply(state.getVersion() + 1, command));
+        public CompletableFuture<CommandResult> submitCommand(Command command) {
+          return CompletableFuture.completedFuture(
+              state.applyCommand(state.getVersion() + 1, command));
         }
 
         @Override
-        public <R> CompletableFuture<R> query(Query<R> query) {
-          return CompletableFuture.completedFuture(state.query(query));
+        public <R> CompletableFuture<R> runQuery(Query<R> query) {
+          return CompletableFuture.completedFuture(state.runQuery(query));
         }
 
         @Override
@@ -70,7 +71,7 @@ class ControllerSessionTest {
 
   @BeforeEach
   void startSession() {
-    session.start();
+    session.startSession();
     scheduler.runFor(1900);
   }
 
@@ -85,7 +86,7 @@ class ControllerSessionTest {
   @Test
   void deliversTheFenceThenAFullUpdateOfANewRegistration() {
     long firstEpoch = session.getBrokerEpoch();
-    client.submit(new SupervisorCommand.FenceBroker(7, firstEpoch)).join();
+    client.submitCommand(new SupervisorCommand.FenceBroker(7, firstEpoch)).join();
     deliveries.clear();
     scheduler.runFor(100);
     assertEquals(firstEpoch, deliveries.get(0).brokerEpoch());
@@ -100,7 +101,8 @@ class ControllerSessionTest {
   void waitsBeforeReplacingAnotherProcessWithTheSameId() {
     long otherEpoch =
         client
-            .submit(new BrokerCommand.RegisterBroker(7, new UUID(1, 2), "other", ADDRESS, ADDRESS))
+            .submitCommand(
+                new BrokerCommand.RegisterBroker(7, new UUID(1, 2), "other", ADDRESS, ADDRESS))
             .join()
             .value();
     scheduler.runFor(1000);

@@ -46,7 +46,7 @@ class RpcControllerClientTest {
                 ? CompletableFuture.failedFuture(new IOException("The log is busy"))
                 : result;
           });
-      address = server.start(0);
+      address = server.startListening(0);
     }
   }
 
@@ -69,7 +69,7 @@ class RpcControllerClientTest {
 
   @Test
   void resendsToANewLeaderWhileTheOldOneIsSilent() throws Exception {
-    CompletableFuture<CommandResult> result = client.submit(COMMAND);
+    CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
     first.leaderTerm.complete(1L);
     assertEquals(COMMAND, first.received.get());
     second.result.complete(RESULT);
@@ -83,13 +83,13 @@ class RpcControllerClientTest {
     first.remainingFailureCount.set(2);
     first.result.complete(RESULT);
     first.leaderTerm.complete(1L);
-    assertEquals(RESULT, client.submit(COMMAND).get());
+    assertEquals(RESULT, client.submitCommand(COMMAND).get());
     assertFalse(second.received.isDone());
   }
 
   @Test
   void cancelsUnansweredCallsWhenClosed() {
-    CompletableFuture<CommandResult> result = client.submit(COMMAND);
+    CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
     client.close();
     assertThrows(CancellationException.class, result::get);
   }

@@ -52,7 +52,7 @@ public final class BackupWriter implements AutoCloseable {
 
   /** Answers the query, without the deletion of any object that the latest backup may need. */
   public FoundJob findJob(FindJob request) {
-    FoundJob found = state.query(request);
+    FoundJob found = state.runQuery(request);
     if (!(found.job() instanceof MaintenanceJob.Deletion deletion)) {
       return found;
     }
@@ -62,7 +62,7 @@ public final class BackupWriter implements AutoCloseable {
       return new FoundJob(new MaintenanceJob.Deletion(objectIds));
     }
     deletionWithheld = true;
-    return state.query(
+    return state.runQuery(
         new FindJob(
             request.brokerEpoch(),
             request.timeMs(),

@@ -15,7 +15,7 @@ final class LogEntryCodec {
 
   static ByteString encodeCommand(Command command) {
     return ByteString.copyFrom(new byte[] {FORMAT_VERSION})
-        .concat(ByteString.copyFrom(COMMAND_CODEC.encode(command)));
+        .concat(ByteString.copyFrom(COMMAND_CODEC.encodeValue(command)));
   }
 
   static Command decodeCommand(ByteString data) {
@@ -24,6 +24,6 @@ final class LogEntryCodec {
         "A log entry has formatVersion=%d, expected %d; upgrade this controller",
         data.byteAt(0),
         FORMAT_VERSION);
-    return COMMAND_CODEC.decode(data.substring(1).toByteArray());
+    return COMMAND_CODEC.decodeValue(data.substring(1).toByteArray());
   }
 }

@@ -21,8 +21,8 @@ record Peers(int localId, List<Address> addresses, RpcClient client) {
   private static final long CONFIRMATION_TIMEOUT_MS = 2000;
 
   static Peers fromSettings(Settings settings, EventLoop eventLoop) {
-    List<Address> addresses = settings.get(ControllerClientSettings.CONTROLLER_ADDRESSES);
-    int nodeId = settings.get(NodeSettings.NODE_ID);
+    List<Address> addresses = settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES);
+    int nodeId = settings.getValue(NodeSettings.NODE_ID);
     if ((addresses.size() != 1 && addresses.size() != 3)
         || Set.copyOf(addresses).size() != addresses.size()) {
       throw new ConfigurationException(
@@ -56,7 +56,7 @@ record Peers(int localId, List<Address> addresses, RpcClient client) {
 
   <Q, R> CompletableFuture<R> callPeer(
       int nodeId, RpcMethod<Q, R> method, Q request, long timeoutMs) {
-    return client.call(addresses.get(nodeId), method, request, timeoutMs);
+    return client.callMethod(addresses.get(nodeId), method, request, timeoutMs);
   }
 
   /** Completes once a majority, this member included, has seen no term above {@code leaderTerm}. */

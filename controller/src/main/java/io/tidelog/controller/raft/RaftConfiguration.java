@@ -38,9 +38,9 @@ final class RaftConfiguration {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new RaftRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(dataDirectory.toFile()));
-    configureElections(properties, settings.get(ControllerSettings.ELECTION_TIMEOUT_MS));
+    configureElections(properties, settings.getValue(ControllerSettings.ELECTION_TIMEOUT_MS));
     configureLog(properties);
-    configureSnapshots(properties, settings.get(ControllerSettings.SNAPSHOT_INTERVAL_ENTRIES));
+    configureSnapshots(properties, settings.getValue(ControllerSettings.SNAPSHOT_INTERVAL_ENTRIES));
     return properties;
   }
 

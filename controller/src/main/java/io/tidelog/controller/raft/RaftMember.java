@@ -64,7 +64,7 @@ public final class RaftMember implements AutoCloseable {
       Runnable leaderTermListener) {
     peers = Peers.fromSettings(settings, eventLoop);
     gate = new RecoveryGate(peers.getRemoteIds());
-    Path dataDirectory = Path.of(settings.get(NodeSettings.DATA_DIRECTORY)).toAbsolutePath();
+    Path dataDirectory = Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY)).toAbsolutePath();
     var storageSync = new StorageSync(RaftConfiguration.getLogDirectory(dataDirectory));
     monitor =
         new RaftMonitor(
@@ -88,7 +88,7 @@ public final class RaftMember implements AutoCloseable {
           }
           return CompletableFuture.completedFuture(getStatus());
         });
-    monitor.start(division, stateMachine);
+    monitor.startMonitoring(division, stateMachine);
   }
 
   private static ExecutorService createExecutor(String name) {

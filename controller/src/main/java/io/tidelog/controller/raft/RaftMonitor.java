@@ -39,7 +39,7 @@ final class RaftMonitor implements AutoCloseable {
   }
 
   /** Thread-safe. */
-  void start(RaftServer.Division division, RaftStateMachine stateMachine) {
+  void startMonitoring(RaftServer.Division division, RaftStateMachine stateMachine) {
     member = new Member(division, stateMachine);
     scheduler.execute(
         () -> {

@@ -117,7 +117,7 @@ final class AttemptMonitor {
     return backoffEndMsBySource.containsKey(walEpoch);
   }
 
-  void reconcile() {
+  void reconcileAttempts() {
     long nowMs = context.getTimeMs();
     backoffEndMsByTarget.values().removeIf(endMs -> endMs <= nowMs);
     failureExpiryMsByWalEpoch.values().removeIf(endMs -> endMs <= nowMs);

@@ -40,9 +40,9 @@ final class Autoscaler {
     this.loads = loads;
     this.provisioner = provisioner;
     Settings settings = context.settings;
-    minBrokerCount = settings.get(SupervisorSettings.AUTOSCALE_MIN_BROKERS);
-    maxBrokerCount = settings.get(SupervisorSettings.AUTOSCALE_MAX_BROKERS);
-    downDelayMs = settings.get(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
+    minBrokerCount = settings.getValue(SupervisorSettings.AUTOSCALE_MIN_BROKERS);
+    maxBrokerCount = settings.getValue(SupervisorSettings.AUTOSCALE_MAX_BROKERS);
+    downDelayMs = settings.getValue(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
     // A new leader knows no load yet, so it assumes that the current fleet was needed.
     desiredBrokerCount = clampBrokerCount(context.getFleet().getActiveBrokers().size());
     recentDemands.add(new Demand(context.getTimeMs(), desiredBrokerCount));
@@ -53,9 +53,10 @@ final class Autoscaler {
     return desiredBrokerCount;
   }
 
-  void reconcile() {
+  void reconcileBrokerCount() {
     long nowMs = context.getTimeMs();
-    double demand = loads.getTotalLoad().divide(loads.getBrokerCapacity()).computeMaxMagnitude();
+    double demand =
+        loads.getTotalLoad().divideByUnit(loads.getBrokerCapacity()).computeMaxMagnitude();
     int demandWithHeadroom = clampBrokerCount(demand * SCALE_DOWN_HEADROOM);
     recentDemands.removeIf(
         earlier ->

@@ -147,7 +147,7 @@ final class BalancePlanner {
         .mapToDouble(
             bin ->
                 bin.load
-                    .subtract(requireNonNull(initialLoadsByWalEpoch.get(bin.walEpoch)))
+                    .subtractLoad(requireNonNull(initialLoadsByWalEpoch.get(bin.walEpoch)))
                     .computeMaxMagnitude())
         .max()
         .orElse(0);
@@ -162,8 +162,8 @@ final class BalancePlanner {
     Load meanSparseLoad = computeMeanSparseLoad(bin);
     for (Long partitionId : partitions.getOwnedIds(bin.walEpoch)) {
       Load estimate = loads.getPartitionLoad(partitionId);
-      Load load = (isSparse(estimate) ? meanSparseLoad : estimate).divide(unit);
-      bin.load = bin.load.add(load);
+      Load load = (isSparse(estimate) ? meanSparseLoad : estimate).divideByUnit(unit);
+      bin.load = bin.load.addLoad(load);
       bin.hotLoad += getHotRate(load);
       Integer remainingKeptCount =
           remainingKeptCounts.computeIfPresent(
@@ -178,7 +178,7 @@ final class BalancePlanner {
     Collections.shuffle(
         items.subList(firstIndex, items.size()), new SplittableRandom(bin.walEpoch));
     initialLoadsByWalEpoch.put(bin.walEpoch, bin.load);
-    mean = mean.add(bin.load.multiply(1.0 / targets.size()));
+    mean = mean.addLoad(bin.load.multiplyByFactor(1.0 / targets.size()));
     return items.size() - firstIndex;
   }
 
@@ -191,13 +191,13 @@ final class BalancePlanner {
         context.getPartitions().getOwnedIds(bin.walEpoch).stream()
             .map(loads::getPartitionLoad)
             .filter(this::isSparse)
-            .reduce(Load.ZERO, Load::add);
-    return total.multiply(1 / Math.max(1, total.partitions()));
+            .reduce(Load.ZERO, Load::addLoad);
+    return total.multiplyByFactor(1 / Math.max(1, total.partitions()));
   }
 
   private boolean isSparse(Load estimate) {
     return estimate.batches() < MAX_SPARSE_BATCHES_PER_SECOND
-        && estimate.divide(unit).computeMaxRate() < MAX_SPARSE_RATE;
+        && estimate.divideByUnit(unit).computeMaxRate() < MAX_SPARSE_RATE;
   }
 
   /**
@@ -225,8 +225,8 @@ final class BalancePlanner {
     if (!draining && item.bin != item.origin) {
       return; // A separated hot partition stays, and other partitions leave its target.
     }
-    if (draining || item.bin.load.subtract(mean).computeProduct(item.load) > halfSquare) {
-      if (mean.subtract(fillingTarget.load).computeProduct(item.load) <= halfSquare) {
+    if (draining || item.bin.load.subtractLoad(mean).computeProduct(item.load) > halfSquare) {
+      if (mean.subtractLoad(fillingTarget.load).computeProduct(item.load) <= halfSquare) {
         fillingTarget = Bin.chooseBestFit(targets, item.load);
       }
       if (draining || hasClearGain(item, fillingTarget)) {
@@ -254,13 +254,13 @@ final class BalancePlanner {
       return false;
     }
     double square = item.load.computeProduct(item.load);
-    return item.bin.load.subtract(target.load).computeProduct(item.load) - square
+    return item.bin.load.subtractLoad(target.load).computeProduct(item.load) - square
         > MIN_MARGIN * Math.sqrt(square);
   }
 
   private void moveItem(Item item, Bin target) {
-    item.bin.load = item.bin.load.subtract(item.load);
-    target.load = target.load.add(item.load);
+    item.bin.load = item.bin.load.subtractLoad(item.load);
+    target.load = target.load.addLoad(item.load);
     item.bin.hotLoad -= getHotRate(item.load);
     target.hotLoad += getHotRate(item.load);
     item.bin = target;

@@ -58,10 +58,10 @@ final class Balancer {
     this.loads = loads;
     this.attempts = attempts;
     this.queue = queue;
-    enabled = context.settings.get(SupervisorSettings.BALANCER_ENABLED);
+    enabled = context.settings.getValue(SupervisorSettings.BALANCER_ENABLED);
   }
 
-  void reconcile() {
+  void reconcileLoad() {
     if (planning) {
       return;
     }
@@ -143,11 +143,15 @@ final class Balancer {
 
   private boolean isImbalanced(List<Long> targets) {
     Load unit = loads.computeUnit(targets.size());
-    Load mean = loads.getTotalLoad().multiply(1.0 / targets.size());
+    Load mean = loads.getTotalLoad().multiplyByFactor(1.0 / targets.size());
     return targets.stream()
         .anyMatch(
             walEpoch ->
-                loads.getWalLoad(walEpoch).subtract(mean).divide(unit).computeMaxMagnitude()
+                loads
+                        .getWalLoad(walEpoch)
+                        .subtractLoad(mean)
+                        .divideByUnit(unit)
+                        .computeMaxMagnitude()
                     > TOLERANCE);
   }
 

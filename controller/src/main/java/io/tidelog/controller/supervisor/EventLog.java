@@ -74,7 +74,7 @@ final class EventLog {
     }
   }
 
-  void reconcile() {
+  void reconcileEvents() {
     FleetTable fleet = context.getFleet();
     Set<Long> currentEpochs = new HashSet<>();
     for (Wal wal : fleet.getWals()) {

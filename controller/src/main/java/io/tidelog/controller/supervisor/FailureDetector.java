@@ -46,8 +46,8 @@ final class FailureDetector {
   FailureDetector(LeaderContext context, BrokerProber prober) {
     this.context = context;
     this.prober = prober;
-    suspicionTimeoutMs = context.settings.get(SupervisorSettings.SUSPICION_TIMEOUT_MS);
-    sessionTimeoutMs = context.settings.get(SupervisorSettings.SESSION_TIMEOUT_MS);
+    suspicionTimeoutMs = context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);
+    sessionTimeoutMs = context.settings.getValue(SupervisorSettings.SESSION_TIMEOUT_MS);
     lastReconciliationMs = context.getTimeMs();
   }
 
@@ -82,7 +82,7 @@ final class FailureDetector {
     return isResponsive(context.getFleet().findBroker(wal.holderBrokerId()));
   }
 
-  void reconcile() {
+  void reconcileSessions() {
     long nowMs = context.getTimeMs();
     long gapMs = nowMs - lastReconciliationMs;
     lastReconciliationMs = nowMs;

@@ -5,7 +5,7 @@ record Load(double bytesIn, double bytesOut, double batches, double partitions) 
   static final Load ZERO = new Load(0, 0, 0, 0);
   static final Load IDLE_PARTITION = new Load(0, 0, 0, 1);
 
-  Load add(Load other) {
+  Load addLoad(Load other) {
     return new Load(
         bytesIn + other.bytesIn,
         bytesOut + other.bytesOut,
@@ -13,7 +13,7 @@ record Load(double bytesIn, double bytesOut, double batches, double partitions) 
         partitions + other.partitions);
   }
 
-  Load subtract(Load other) {
+  Load subtractLoad(Load other) {
     return new Load(
         bytesIn - other.bytesIn,
         bytesOut - other.bytesOut,
@@ -21,12 +21,12 @@ record Load(double bytesIn, double bytesOut, double batches, double partitions) 
         partitions - other.partitions);
   }
 
-  Load multiply(double factor) {
+  Load multiplyByFactor(double factor) {
     return new Load(bytesIn * factor, bytesOut * factor, batches * factor, partitions * factor);
   }
 
   /** Divides each component by that of {@code unit}. */
-  Load divide(Load unit) {
+  Load divideByUnit(Load unit) {
     return new Load(
         bytesIn / unit.bytesIn,
         bytesOut / unit.bytesOut,

@@ -50,10 +50,10 @@ final class LoadTracker {
     Settings settings = context.settings;
     brokerCapacity =
         new Load(
-            settings.get(SupervisorSettings.AUTOSCALE_BYTES_IN).doubleValue(),
-            settings.get(SupervisorSettings.AUTOSCALE_BYTES_OUT).doubleValue(),
-            settings.get(SupervisorSettings.AUTOSCALE_BATCHES).doubleValue(),
-            settings.get(SupervisorSettings.AUTOSCALE_PARTITIONS));
+            settings.getValue(SupervisorSettings.AUTOSCALE_BYTES_IN).doubleValue(),
+            settings.getValue(SupervisorSettings.AUTOSCALE_BYTES_OUT).doubleValue(),
+            settings.getValue(SupervisorSettings.AUTOSCALE_BATCHES).doubleValue(),
+            settings.getValue(SupervisorSettings.AUTOSCALE_PARTITIONS));
   }
 
   void recordReport(Broker broker, BrokerLoad report) {
@@ -68,7 +68,7 @@ final class LoadTracker {
                   1)
               .raiseTo(Load.ZERO);
       samples.put(partition.partitionId(), sample);
-      total = total.add(sample);
+      total = total.addLoad(sample);
     }
     reportsByBrokerEpoch.put(
         broker.brokerEpoch(), new Report(report.unuploadedBytes(), report.walUsedBytes(), total));
@@ -96,7 +96,7 @@ final class LoadTracker {
     return context.getFleet().getWals().stream()
         .map(wal -> getWalLoad(wal.walEpoch()))
         .filter(load -> load.partitions() > 0)
-        .reduce(Load.ZERO, Load::add);
+        .reduce(Load.ZERO, Load::addLoad);
   }
 
   /** Returns the load that one broker should carry. */
@@ -110,10 +110,10 @@ final class LoadTracker {
    * less, because not all can be even: a hot partition has many bytes but few, large batches.
    */
   Load computeUnit(int brokerCount) {
-    Load mean = getTotalLoad().multiply(1.0 / brokerCount).raiseTo(MIN_UNIT);
-    Load utilization = mean.divide(brokerCapacity);
+    Load mean = getTotalLoad().multiplyByFactor(1.0 / brokerCount).raiseTo(MIN_UNIT);
+    Load utilization = mean.divideByUnit(brokerCapacity);
     double maxUtilization = utilization.computeMaxRate();
-    return mean.divide(
+    return mean.divideByUnit(
         new Load(
             computeWeight(utilization.bytesIn() / maxUtilization),
             computeWeight(utilization.bytesOut() / maxUtilization),
@@ -168,13 +168,13 @@ final class LoadTracker {
       } else {
         estimate.sampleCount = Math.min(estimate.sampleCount + 1, SMOOTHING_SAMPLE_COUNT);
         estimate.load =
-            estimate.load.add(
+            estimate.load.addLoad(
                 samples
                     .getOrDefault(partitionId, Load.IDLE_PARTITION)
-                    .subtract(estimate.load)
-                    .multiply(1.0 / estimate.sampleCount));
+                    .subtractLoad(estimate.load)
+                    .multiplyByFactor(1.0 / estimate.sampleCount));
       }
-      total = total.add(estimate.load);
+      total = total.addLoad(estimate.load);
     }
     loadsByWalEpoch.put(walEpoch, total);
   }

@@ -42,7 +42,7 @@ final class MoveQueue {
     this.context = context;
     this.detector = detector;
     this.attempts = attempts;
-    movesPerBroker = context.settings.get(SupervisorSettings.MOVES_PER_BROKER);
+    movesPerBroker = context.settings.getValue(SupervisorSettings.MOVES_PER_BROKER);
   }
 
   /** Returns whether no move is queued or in progress. */

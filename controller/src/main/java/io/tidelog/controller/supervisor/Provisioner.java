@@ -15,7 +15,7 @@ public interface Provisioner {
   /** Validates the supervisor's settings, and returns the provisioner that they configure. */
   static Provisioner fromSettings(Settings settings) {
     SupervisorSettings.validateSettings(settings);
-    List<String> command = settings.get(SupervisorSettings.PROVISIONER_COMMAND);
+    List<String> command = settings.getValue(SupervisorSettings.PROVISIONER_COMMAND);
     return command.isEmpty() ? NONE : new CommandProvisioner(command);
   }
 }

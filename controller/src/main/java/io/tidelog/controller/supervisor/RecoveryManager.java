@@ -48,7 +48,7 @@ final class RecoveryManager {
     this.detector = detector;
   }
 
-  void reconcile() {
+  void reconcileRecoveries() {
     FleetTable fleet = context.getFleet();
     recoveriesByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);
     for (Wal wal : fleet.getWals()) {

@@ -60,7 +60,8 @@ public final class Supervisor implements AutoCloseable {
       Provisioner provisioner,
       SupervisorMetrics metrics) {
     this.state = state;
-    context = new LeaderContext(settings, metrics, scheduler, state, submitter, this::reconcile);
+    context =
+        new LeaderContext(settings, metrics, scheduler, state, submitter, this::reconcileState);
     detector = new FailureDetector(context, prober);
     loads = new LoadTracker(context);
     events = new EventLog(context);
@@ -76,7 +77,7 @@ public final class Supervisor implements AutoCloseable {
     autoscaler = new Autoscaler(context, loads, provisioner);
   }
 
-  public void start() {
+  public void startSupervision() {
     attempts.trackExistingAttempts();
     volumeAuditor.scheduleAudit();
     context.scheduleMs(0, this::runTick);
@@ -126,10 +127,10 @@ public final class Supervisor implements AutoCloseable {
   }
 
   /** Answers a query from the state, and adds the leader's observations to a cluster status. */
-  public <R> R query(Query<R> query) {
+  public <R> R runQuery(Query<R> query) {
     return query instanceof ClusterQuery.DescribeCluster
         ? query.getResultType().cast(describeCluster())
-        : state.query(query);
+        : state.runQuery(query);
   }
 
   @Override
@@ -142,34 +143,34 @@ public final class Supervisor implements AutoCloseable {
     context.scheduleMs(TICK_MS, this::runTick);
     volumeDriver.refillBudget();
     fleetChanged = true;
-    reconcile();
-    balancer.reconcile();
+    reconcileState();
+    balancer.reconcileLoad();
     if (tickCount++ % TICKS_PER_SECOND == 0) {
       moveQueue.refreshManualMoves();
       loads.removeObsoleteEntries();
-      autoscaler.reconcile();
+      autoscaler.reconcileBrokerCount();
       context.metrics.publishStatus(describeCluster());
     }
   }
 
   /** The steps of a takeover come first. */
-  private void reconcile() {
-    detector.reconcile();
-    attempts.reconcile();
-    recoveries.reconcile();
-    takeovers.reconcile();
+  private void reconcileState() {
+    detector.reconcileSessions();
+    attempts.reconcileAttempts();
+    recoveries.reconcileRecoveries();
+    takeovers.reconcileTakeovers();
     moveQueue.dispatchMoves();
-    events.reconcile();
+    events.reconcileEvents();
     if (fleetChanged) {
       fleetChanged = false;
-      wals.reconcile();
-      volumePlanner.reconcile();
-      volumeDriver.reconcile();
+      wals.reconcileWals();
+      volumePlanner.reconcileVolumes();
+      volumeDriver.reconcileCloudVolumes();
     }
   }
 
   private ClusterStatus describeCluster() {
-    ClusterStatus status = state.query(new ClusterQuery.DescribeCluster());
+    ClusterStatus status = state.runQuery(new ClusterQuery.DescribeCluster());
     return new ClusterStatus(
         status.clusterId(),
         status.version(),

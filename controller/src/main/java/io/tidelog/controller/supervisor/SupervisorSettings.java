@@ -127,9 +127,9 @@ public final class SupervisorSettings {
             AUTOSCALE_BATCHES,
             AUTOSCALE_PARTITIONS,
             AUTOSCALE_DOWN_DELAY_MS)
-        .forEach(settings::get);
-    int minBrokerCount = settings.get(AUTOSCALE_MIN_BROKERS);
-    int maxBrokerCount = settings.get(AUTOSCALE_MAX_BROKERS);
+        .forEach(settings::getValue);
+    int minBrokerCount = settings.getValue(AUTOSCALE_MIN_BROKERS);
+    int maxBrokerCount = settings.getValue(AUTOSCALE_MAX_BROKERS);
     if (minBrokerCount > maxBrokerCount) {
       throw new ConfigurationException(
           "%s=%d must not exceed %s=%d"

@@ -42,7 +42,7 @@ final class TakeoverPlanner {
     this.attempts = attempts;
   }
 
-  void reconcile() {
+  void reconcileTakeovers() {
     long nowMs = context.getTimeMs();
     lastPlanTimeMsByHolderEpoch.values().removeIf(timeMs -> nowMs - timeMs >= RETRY_INTERVAL_MS);
     List<Wal> sources = context.getFleet().getWals().stream().filter(this::needsAttempts).toList();
@@ -53,7 +53,7 @@ final class TakeoverPlanner {
     Load unit = loads.computeUnit(targetWals.size());
     List<Bin> targets =
         targetWals.stream()
-            .map(wal -> new Bin(wal.walEpoch(), getExpectedLoad(wal.walEpoch()).divide(unit)))
+            .map(wal -> new Bin(wal.walEpoch(), getExpectedLoad(wal.walEpoch()).divideByUnit(unit)))
             .toList();
     for (Wal source : sources) {
       lastPlanTimeMsByHolderEpoch.put(source.holderEpoch(), nowMs);
@@ -95,7 +95,7 @@ final class TakeoverPlanner {
   private Load getExpectedLoad(long walEpoch) {
     return context.getPartitions().getIncomingIds(walEpoch).stream()
         .map(loads::getPartitionLoad)
-        .reduce(loads.getWalLoad(walEpoch), Load::add);
+        .reduce(loads.getWalLoad(walEpoch), Load::addLoad);
   }
 
   /** Assigns the heaviest partition first, each to its best fit. */
@@ -107,7 +107,8 @@ final class TakeoverPlanner {
             .limit(MAX_ATTEMPT_COUNT)
             .map(
                 partitionId ->
-                    new Candidate(partitionId, loads.getPartitionLoad(partitionId).divide(unit)))
+                    new Candidate(
+                        partitionId, loads.getPartitionLoad(partitionId).divideByUnit(unit)))
             .sorted(
                 Comparator.comparingDouble(
                     candidate -> -candidate.load().computeProduct(candidate.load())))
@@ -115,7 +116,7 @@ final class TakeoverPlanner {
     List<Move> moves = new ArrayList<>(candidates.size());
     for (Candidate candidate : candidates) {
       Bin target = Bin.chooseBestFit(targets, candidate.load());
-      target.load = target.load.add(candidate.load());
+      target.load = target.load.addLoad(candidate.load());
       moves.add(new Move(candidate.partitionId(), sourceWalEpoch, target.walEpoch));
     }
     return moves;

@@ -69,7 +69,7 @@ final class VolumeDriver {
   VolumeDriver(LeaderContext context, VolumeManager manager) {
     this.context = context;
     this.manager = manager;
-    attachTimeoutMs = context.settings.get(SupervisorSettings.ATTACH_TIMEOUT_MS);
+    attachTimeoutMs = context.settings.getValue(SupervisorSettings.ATTACH_TIMEOUT_MS);
   }
 
   void refillBudget() {
@@ -77,7 +77,7 @@ final class VolumeDriver {
     remainingCallCount = callsPerTick;
   }
 
-  void reconcile() {
+  void reconcileCloudVolumes() {
     if (remainingCallCount == 0) {
       return;
     }

@@ -47,12 +47,12 @@ final class VolumePlanner {
   VolumePlanner(LeaderContext context, FailureDetector detector) {
     this.context = context;
     this.detector = detector;
-    capacityBytes = context.settings.get(SupervisorSettings.WAL_CAPACITY_BYTES);
-    standbyCount = context.settings.get(SupervisorSettings.STANDBY_COUNT);
-    spareCount = context.settings.get(SupervisorSettings.SPARE_COUNT);
+    capacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
+    standbyCount = context.settings.getValue(SupervisorSettings.STANDBY_COUNT);
+    spareCount = context.settings.getValue(SupervisorSettings.SPARE_COUNT);
   }
 
-  void reconcile() {
+  void reconcileVolumes() {
     reconcileSpares();
     reconcileStandbys();
   }

@@ -25,10 +25,10 @@ final class WalManager {
   WalManager(LeaderContext context, FailureDetector detector) {
     this.context = context;
     this.detector = detector;
-    capacityBytes = context.settings.get(SupervisorSettings.WAL_CAPACITY_BYTES);
+    capacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
   }
 
-  void reconcile() {
+  void reconcileWals() {
     FleetTable fleet = context.getFleet();
     assignmentTimeMsByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);
     fleet.getWals().forEach(this::reconcileWal);

@@ -138,7 +138,7 @@ class RaftMemberTest {
       for (Address address : quorum.addresses.subList(0, 2)) {
         waitUntil(
             () ->
-                awaitResult(client.call(address, RaftProtocol.DESCRIBE_MEMBER, true, 10_000))
+                awaitResult(client.callMethod(address, RaftProtocol.DESCRIBE_MEMBER, true, 10_000))
                     .awaitedPeerIds()
                     .isEmpty());
       }

@@ -81,7 +81,7 @@ class SnapshotInstallationTest {
             .toByteArray();
     try (var client = new RpcClient(quorum.getMember(0).group.next(), quorum.getSettings(1))) {
       return client
-          .call(
+          .callMethod(
               quorum.addresses.getFirst(), RaftProtocol.INSTALL_SNAPSHOT, request, CALL_TIMEOUT_MS)
           .handle((_, error) -> error == null)
           .join();

@@ -46,7 +46,7 @@ final class TestQuorum implements AutoCloseable {
     Member(Settings settings) {
       server = new RpcServer(group, settings);
       raft = new RaftMember(settings, group.next(), server, this, () -> {});
-      server.start();
+      server.startListening();
     }
 
     @Override

@@ -180,7 +180,7 @@ final class SimulatedFleet {
   }
 
   ClusterStatus describeCluster() {
-    return supervisor.query(new ClusterQuery.DescribeCluster());
+    return supervisor.runQuery(new ClusterQuery.DescribeCluster());
   }
 
   /** Returns the WAL that the broker writes. */
@@ -251,7 +251,7 @@ final class SimulatedFleet {
 
   @CanIgnoreReturnValue
   private CommandResult applyCommand(Command command) {
-    CommandResult result = state.apply(state.getVersion() + 1, command);
+    CommandResult result = state.applyCommand(state.getVersion() + 1, command);
     committedMoveCount += command instanceof BrokerCommand.CommitHandoffs ? result.value() : 0;
     fencedCount += command instanceof SupervisorCommand.FenceBroker ? 1 : 0;
     supervisor.onCommandApplied(command, result);
@@ -269,7 +269,7 @@ final class SimulatedFleet {
             this::probeBroker,
             this::resizeFleet,
             new SupervisorMetrics(new PrometheusRegistry()));
-    started.start();
+    started.startSupervision();
     return started;
   }
 

@@ -40,17 +40,17 @@ final class CloudModel {
   private final Map<ObjectFault, Double> probabilityByFault = new ConcurrentHashMap<>();
 
   CloudModel(Settings settings) {
-    medianLatencyMs = settings.get(ObjectServiceSettings.LATENCY_MS);
-    connectionBytesPerSecond = settings.get(ObjectServiceSettings.CONNECTION_BYTES_PER_SECOND);
-    writeLimit = new RequestLimit(settings.get(ObjectServiceSettings.WRITES_PER_SECOND));
-    readLimit = new RequestLimit(settings.get(ObjectServiceSettings.READS_PER_SECOND));
+    medianLatencyMs = settings.getValue(ObjectServiceSettings.LATENCY_MS);
+    connectionBytesPerSecond = settings.getValue(ObjectServiceSettings.CONNECTION_BYTES_PER_SECOND);
+    writeLimit = new RequestLimit(settings.getValue(ObjectServiceSettings.WRITES_PER_SECOND));
+    readLimit = new RequestLimit(settings.getValue(ObjectServiceSettings.READS_PER_SECOND));
     for (ObjectFault fault :
         List.of(
             ObjectFault.STALL,
             ObjectFault.TRUNCATED_BODY,
             ObjectFault.LOST_RESPONSE,
             ObjectFault.LATE_PUT)) {
-      setFaultProbability(fault, settings.get(ObjectServiceSettings.FAULTS_PER_MILLION) / 1e6);
+      setFaultProbability(fault, settings.getValue(ObjectServiceSettings.FAULTS_PER_MILLION) / 1e6);
     }
   }
 

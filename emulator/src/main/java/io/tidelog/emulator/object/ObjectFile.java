@@ -76,7 +76,7 @@ final class ObjectFile {
               sizeBytes,
               '"' + UUID.randomUUID().toString().replace("-", "") + '"',
               System.currentTimeMillis());
-      byte[] encoded = METADATA_CODEC.encode(metadata);
+      byte[] encoded = METADATA_CODEC.encodeValue(metadata);
       buffer.limit(roundUpToBlock(buffer.position() + encoded.length + SUFFIX_BYTES));
       buffer
           .put(new byte[buffer.remaining() - encoded.length - SUFFIX_BYTES])
@@ -102,7 +102,8 @@ final class ObjectFile {
             "Invalid trailer in %s: version=%d, metadataBytes=%d"
                 .formatted(file, version, metadataBytes));
       }
-      return METADATA_CODEC.decode(Arrays.copyOfRange(bytes, endIndex - metadataBytes, endIndex));
+      return METADATA_CODEC.decodeValue(
+          Arrays.copyOfRange(bytes, endIndex - metadataBytes, endIndex));
     } catch (CodecException | EOFException e) {
       throw new IOException("Invalid trailer in " + file + ": " + e.getMessage(), e);
     }

@@ -34,7 +34,7 @@ public final class ObjectServiceAdmin implements AutoCloseable {
     return clients.getEndpoints().stream()
         .map(
             endpoint ->
-                S3Endpoint.USAGE_CODEC.decode(
+                S3Endpoint.USAGE_CODEC.decodeValue(
                     sendRequest(SdkHttpMethod.GET, endpoint.resolve(S3Endpoint.USAGE_PATH))))
         .reduce(ObjectUsage.ZERO, ObjectUsage::addUsage);
   }

@@ -32,7 +32,7 @@ public final class ObjectServiceNode {
 
   private ObjectServiceNode() {}
 
-  public static Node start(Settings settings, PrometheusRegistry registry) {
+  public static Node startNode(Settings settings, PrometheusRegistry registry) {
     verifyListenerIsProtected(settings);
     return ServiceNode.startNode(
         settings,
@@ -113,16 +113,16 @@ public final class ObjectServiceNode {
                 });
     Transport.bindListener(
         bootstrap,
-        settings.get(NodeSettings.BIND_HOST),
-        settings.get(ObjectServiceSettings.PORT),
+        settings.getValue(NodeSettings.BIND_HOST),
+        settings.getValue(ObjectServiceSettings.PORT),
         ObjectServiceSettings.PORT.key());
   }
 
   private static void verifyListenerIsProtected(Settings settings) {
-    String host = settings.get(NodeSettings.BIND_HOST);
+    String host = settings.getValue(NodeSettings.BIND_HOST);
     if (Transport.isBeyondLoopback(host)
         && S3Clients.readAccessKeys(settings) == null
-        && !settings.get(ObjectServiceSettings.ALLOW_UNAUTHENTICATED)) {
+        && !settings.getValue(ObjectServiceSettings.ALLOW_UNAUTHENTICATED)) {
       throw new ConfigurationException(
           "bind.host="
               + host

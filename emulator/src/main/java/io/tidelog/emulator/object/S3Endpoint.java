@@ -36,10 +36,12 @@ final class S3Endpoint {
   private final CostMeter meter;
 
   S3Endpoint(Settings settings, Bucket bucket, CostMeter meter) {
-    bucketName = settings.get(ObjectStoreSettings.BUCKET);
+    bucketName = settings.getValue(ObjectStoreSettings.BUCKET);
     AwsBasicCredentials keys = S3Clients.readAccessKeys(settings);
     verifier =
-        keys == null ? null : new SignatureVerifier(keys, settings.get(ObjectStoreSettings.REGION));
+        keys == null
+            ? null
+            : new SignatureVerifier(keys, settings.getValue(ObjectStoreSettings.REGION));
     model = new CloudModel(settings);
     operations = new ObjectOperations(bucket, model, meter);
     this.bucket = bucket;
@@ -84,7 +86,7 @@ final class S3Endpoint {
         verifier == null ? null : verifier.verifyRequest(request, Instant.now());
     if (request.path().equals(USAGE_PATH) && request.method().equals("GET")) {
       connection.sendResponse(
-          HttpResponseStatus.OK, new DefaultHttpHeaders(), USAGE_CODEC.encode(getUsage()));
+          HttpResponseStatus.OK, new DefaultHttpHeaders(), USAGE_CODEC.encodeValue(getUsage()));
       return;
     }
     if (request.path().equals(FAULT_PATH) && request.method().equals("PUT")) {

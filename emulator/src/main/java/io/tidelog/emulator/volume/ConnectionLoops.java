@@ -57,8 +57,8 @@ final class ConnectionLoops implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public Timer schedule(long delayNs, Runnable task) {
-    return selectLoop().scheduler().schedule(delayNs, task);
+  public Timer scheduleNs(long delayNs, Runnable task) {
+    return selectLoop().scheduler().scheduleNs(delayNs, task);
   }
 
   @Override

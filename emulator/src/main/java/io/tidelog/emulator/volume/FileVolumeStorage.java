@@ -127,7 +127,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
 
   @Override
   @SuppressWarnings("NullAway") // The result is a Void.
-  public CompletableFuture<Void> write(String volumeId, long position, ByteBuf data) {
+  public CompletableFuture<Void> writeBlocks(String volumeId, long position, ByteBuf data) {
     return submitTransfer(
         selectWriteExecutor(data.readableBytes()),
         volumeId,
@@ -152,7 +152,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   }
 
   @Override
-  public CompletableFuture<ByteBuf> read(String volumeId, long position, int sizeBytes) {
+  public CompletableFuture<ByteBuf> readBlocks(String volumeId, long position, int sizeBytes) {
     return submitTransfer(
         readThreads,
         volumeId,

@@ -34,7 +34,7 @@ public final class VolumeServiceAdmin implements AutoCloseable {
   private final RpcClient client;
 
   public VolumeServiceAdmin(Settings settings) {
-    addresses = settings.get(VolumeSettings.SERVICE_ADDRESSES);
+    addresses = settings.getValue(VolumeSettings.SERVICE_ADDRESSES);
     client = new RpcClient(group.next(), settings);
   }
 
@@ -62,7 +62,7 @@ public final class VolumeServiceAdmin implements AutoCloseable {
   private <Q, R> List<R> callEveryNode(RpcMethod<Q, R> method, Q request) {
     List<CompletableFuture<R>> calls =
         addresses.stream()
-            .map(address -> client.call(address, method, request, TIMEOUT_MS))
+            .map(address -> client.callMethod(address, method, request, TIMEOUT_MS))
             .toList();
     try {
       Completions.awaitAll(calls).join();

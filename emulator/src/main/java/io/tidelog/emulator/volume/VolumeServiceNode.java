@@ -41,7 +41,7 @@ public final class VolumeServiceNode {
     service = new VolumeService(settings, loops, new Random(), storage, storage.loadVolumes());
   }
 
-  public static Node start(Settings settings, PrometheusRegistry registry) {
+  public static Node startNode(Settings settings, PrometheusRegistry registry) {
     return ServiceNode.startNode(
         settings,
         (directory, resources) ->
@@ -105,7 +105,7 @@ public final class VolumeServiceNode {
                     return CompletableFuture.failedFuture(e);
                   }
                 }));
-    server.start();
+    server.startListening();
   }
 
   private <T> T callLocked(Supplier<T> action) {

@@ -32,7 +32,7 @@ final class VolumeStateFile {
 
   /** Replaces {@code file} atomically and durably. */
   static void writeState(Path file, VolumeState state) throws IOException {
-    byte[] body = CODEC.encode(state);
+    byte[] body = CODEC.encodeValue(state);
     ByteBuffer content =
         ByteBuffer.allocate(HEADER_SIZE_BYTES + body.length)
             .putInt(FORMAT_VERSION)
@@ -60,7 +60,7 @@ final class VolumeStateFile {
     if (header.getInt() != computeChecksum(body)) {
       throw new IOException(file + " has a wrong checksum");
     }
-    return CODEC.decode(body);
+    return CODEC.decodeValue(body);
   }
 
   private static int computeChecksum(byte[] body) {

@@ -51,7 +51,7 @@ final class ObjectServiceFixture implements AutoCloseable {
   void startNodes() {
     for (int port : ports) {
       nodes.add(
-          ObjectServiceNode.start(
+          ObjectServiceNode.startNode(
               getSettings(
                   Map.of(
                       "object.port",

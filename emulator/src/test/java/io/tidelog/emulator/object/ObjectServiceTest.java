@@ -81,7 +81,7 @@ final class ObjectServiceTest {
   private static String getStartError(Settings settings) {
     return assertThrows(
             ConfigurationException.class,
-            () -> ObjectServiceNode.start(settings, new PrometheusRegistry()))
+            () -> ObjectServiceNode.startNode(settings, new PrometheusRegistry()))
         .getMessage();
   }
 

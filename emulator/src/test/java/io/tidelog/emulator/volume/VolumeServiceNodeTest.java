@@ -64,7 +64,7 @@ class VolumeServiceNodeTest extends VolumeContractTest {
     for (int port : ports) {
       settings.put("rpc.port", String.valueOf(port));
       settings.put("data.directory", directory.resolve("node-" + port).toString());
-      nodes.add(VolumeServiceNode.start(new Settings(settings), new PrometheusRegistry()));
+      nodes.add(VolumeServiceNode.startNode(new Settings(settings), new PrometheusRegistry()));
     }
   }
 
@@ -99,21 +99,21 @@ class VolumeServiceNodeTest extends VolumeContractTest {
   }
 
   @Override
-  protected <T> T await(CompletableFuture<T> future) {
+  protected <T> T awaitResult(CompletableFuture<T> future) {
     return future.join();
   }
 
   @Test
   void keepsDataAttachmentsAndReservationAcrossRestart() {
     setUpVolume();
-    await(owner.write(0, createBlocks(3, 1)));
-    await(standby.preempt(2, 1));
+    awaitResult(owner.writeBlocks(0, createBlocks(3, 1)));
+    awaitResult(standby.preemptReservation(2, 1));
     stopNodes();
     assertFails(Kind.UNAVAILABLE, owner.reportReservation());
     assertFails(Kind.UNAVAILABLE, standby.reportReservation());
     startNodes();
-    assertFails(Kind.RESERVATION_CONFLICT, owner.write(0, createBlocks(1, 2)));
-    await(standby.write(CAPACITY_BYTES - BLOCK_SIZE_BYTES, createBlocks(1, 3)));
+    assertFails(Kind.RESERVATION_CONFLICT, owner.writeBlocks(0, createBlocks(1, 2)));
+    awaitResult(standby.writeBlocks(CAPACITY_BYTES - BLOCK_SIZE_BYTES, createBlocks(1, 3)));
     assertContent(createBlocks(3, 1), standby, 0);
   }
 
@@ -121,11 +121,11 @@ class VolumeServiceNodeTest extends VolumeContractTest {
   void spreadsVolumesOverNodesAndNeverListsOnlySome() {
     setUpVolume();
     // The hash of this token differs from that of the first volume's by one.
-    String otherVolumeId = await(manager.createVolume("tokem", CAPACITY_BYTES));
+    String otherVolumeId = awaitResult(manager.createVolume("tokem", CAPACITY_BYTES));
     assertEquals(
         Set.of("vol-0-", "vol-1-"),
         Set.of(volumeId.substring(0, 6), otherVolumeId.substring(0, 6)));
-    assertEquals(2, await(manager.listVolumes()).size());
+    assertEquals(2, awaitResult(manager.listVolumes()).size());
     nodes.removeLast().close();
     assertFails(Kind.UNAVAILABLE, manager.listVolumes());
   }

@@ -201,7 +201,8 @@ final class HistoryTransitions {
     releaseExtents(
         recent.subList(0, IndexEntries.findFirstEndingAfter(recent, index.logStartOffset())),
         timeMs);
-    indexes.putHistory(new PartitionHistory(partitionId, change.root(), IndexCodec.encode(recent)));
+    indexes.putHistory(
+        new PartitionHistory(partitionId, change.root(), IndexCodec.encodeEntries(recent)));
   }
 
   /** Releases the blocks of {@code extents} and clears that list. */

@@ -20,7 +20,7 @@ public final class IndexCodec {
 
   private IndexCodec() {}
 
-  public static byte[] encode(List<? extends IndexEntry> entries) {
+  public static byte[] encodeEntries(List<? extends IndexEntry> entries) {
     var writer = new VarintWriter();
     IndexEntry previous = ORIGIN;
     for (IndexEntry entry : entries) {
@@ -35,15 +35,15 @@ public final class IndexCodec {
   }
 
   public static List<IndexEntry> decodeEntries(byte[] bytes) {
-    return decode(bytes, IndexEntry.class);
+    return decodeEntries(bytes, IndexEntry.class);
   }
 
   /** Decodes a list that may not contain page references. */
   public static List<Extent> decodeExtents(byte[] bytes) {
-    return decode(bytes, Extent.class);
+    return decodeEntries(bytes, Extent.class);
   }
 
-  private static <T extends IndexEntry> List<T> decode(byte[] bytes, Class<T> entryType) {
+  private static <T extends IndexEntry> List<T> decodeEntries(byte[] bytes, Class<T> entryType) {
     var reader = new VarintReader(bytes);
     List<T> entries = new ArrayList<>();
     IndexEntry previous = ORIGIN;

@@ -123,7 +123,8 @@ final class JobPlanner {
                       extent.endOffset() <= index.logStartOffset()
                           || !inputIds.contains(extent.location().objectId()));
               if (!extents.isEmpty()) {
-                partitions.add(new PartitionExtents(partitionId, IndexCodec.encode(extents)));
+                partitions.add(
+                    new PartitionExtents(partitionId, IndexCodec.encodeEntries(extents)));
               }
             });
     return new Compaction(List.copyOf(inputIds), partitions);

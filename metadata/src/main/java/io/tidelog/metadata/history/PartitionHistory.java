@@ -20,6 +20,6 @@ public record PartitionHistory(long partitionId, @Nullable IndexRoot root, byte[
   }
 
   PartitionHistory withRecentExtents(List<Extent> extents) {
-    return new PartitionHistory(partitionId, root, IndexCodec.encode(extents));
+    return new PartitionHistory(partitionId, root, IndexCodec.encodeEntries(extents));
   }
 }

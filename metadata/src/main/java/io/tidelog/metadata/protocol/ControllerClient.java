@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
  * leader answers or its future is cancelled, so a command may be applied more than once.
  */
 public interface ControllerClient {
-  CompletableFuture<CommandResult> submit(Command command);
+  CompletableFuture<CommandResult> submitCommand(Command command);
 
-  <R> CompletableFuture<R> query(Query<R> query);
+  <R> CompletableFuture<R> runQuery(Query<R> query);
 }

@@ -48,7 +48,7 @@ public final class ClusterState {
   }
 
   /** Applies the command of {@code version}, which must exceed the current version. */
-  public CommandResult apply(long version, Command command) {
+  public CommandResult applyCommand(long version, Command command) {
     checkState(
         version > getVersion(),
         "version=%d does not exceed the current version=%d",
@@ -70,7 +70,7 @@ public final class ClusterState {
     }
   }
 
-  public <R> R query(Query<R> query) {
+  public <R> R runQuery(Query<R> query) {
     return switch (query) {
       case ClusterQuery<R> clusterQuery ->
           query.getResultType().cast(new ClusterQueries(tables).answerQuery(clusterQuery));

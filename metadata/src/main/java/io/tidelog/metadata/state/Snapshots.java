@@ -40,16 +40,16 @@ final class Snapshots {
     writeInt(output, FORMAT_VERSION);
     writeRecord(
         output,
-        HEADER_CODEC.encode(
+        HEADER_CODEC.encodeValue(
             new Header(
                 tables.changes.getVersion(),
                 tables.fleet.createSnapshot(),
                 tables.topics.createSnapshot(),
                 tables.partitions.getPinnedBrokerIds())));
     for (Topic topic : tables.topics.getTopics()) {
-      writeRecord(output, ROWS_CODEC.encode(new TopicRows(tables.getRows(topic))));
+      writeRecord(output, ROWS_CODEC.encodeValue(new TopicRows(tables.getRows(topic))));
     }
-    writeRecord(output, HISTORY_CODEC.encode(tables.history.createSnapshot()));
+    writeRecord(output, HISTORY_CODEC.encodeValue(tables.history.createSnapshot()));
     return output.toByteArray();
   }
 
@@ -60,16 +60,16 @@ final class Snapshots {
       throw new IOException(
           "The snapshot has formatVersion=" + formatVersion + "; expected " + FORMAT_VERSION);
     }
-    Header header = HEADER_CODEC.decode(readRecord(input));
+    Header header = HEADER_CODEC.decodeValue(readRecord(input));
     var tables = new Tables();
     tables.changes.beginVersion(header.version());
     tables.fleet.loadSnapshot(header.fleet());
     tables.topics.loadSnapshot(header.topics());
     header.pinnedBrokerIds().forEach(tables.partitions::pinPartition);
     for (int index = 0; index < header.topics().topics().size(); index++) {
-      ROWS_CODEC.decode(readRecord(input)).rows().forEach(tables.partitions::loadRow);
+      ROWS_CODEC.decodeValue(readRecord(input)).rows().forEach(tables.partitions::loadRow);
     }
-    tables.history = new HistoryState(tables, HISTORY_CODEC.decode(readRecord(input)));
+    tables.history = new HistoryState(tables, HISTORY_CODEC.decodeValue(readRecord(input)));
     tables.changes.markSnapshotLoaded();
     return tables;
   }

@@ -67,7 +67,8 @@ class ClusterStateTest {
       }
       assertEquals(
           result,
-          replica.apply(result.version(), COMMAND_CODEC.decode(COMMAND_CODEC.encode(command))));
+          replica.applyCommand(
+              result.version(), COMMAND_CODEC.decodeValue(COMMAND_CODEC.encodeValue(command))));
       if (index % 100 == 99) {
         assertArrayEquals(state.encodeSnapshot(), replica.encodeSnapshot());
       }

@@ -35,7 +35,7 @@ final class StateFixture {
 
   @CanIgnoreReturnValue
   CommandResult submitCommand(Command command) {
-    return state.apply(state.getVersion() + 1, command);
+    return state.applyCommand(state.getVersion() + 1, command);
   }
 
   /** Asserts that the command succeeds, and returns the result's value. */

@@ -103,6 +103,6 @@ class TopicTransitionsTest {
   }
 
   private Map<Long, Integer> listReassignments() {
-    return fixture.state.query(new ClusterQuery.ListReassignments()).brokerIdByPartitionId();
+    return fixture.state.runQuery(new ClusterQuery.ListReassignments()).brokerIdByPartitionId();
   }
 }

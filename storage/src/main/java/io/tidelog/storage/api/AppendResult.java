@@ -26,7 +26,7 @@ public final class AppendResult {
   private long baseOffset;
   private long ticket;
 
-  public void set(Status status, long baseOffset, long ticket) {
+  public void setOutcome(Status status, long baseOffset, long ticket) {
     this.status = status;
     this.baseOffset = baseOffset;
     this.ticket = ticket;

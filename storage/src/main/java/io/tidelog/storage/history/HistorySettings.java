@@ -128,11 +128,11 @@ public final class HistorySettings {
 
   public static MaintenancePolicy readMaintenancePolicy(Settings settings) {
     return new MaintenancePolicy(
-        settings.get(COMPACTION_OBJECT_COUNT),
-        settings.get(COMPACTION_INTERVAL_MS),
-        settings.get(FOLD_EXTENT_COUNT),
-        settings.get(INDEX_INTERVAL_MS),
-        settings.get(DELETE_DELAY_MS),
-        settings.get(ORPHAN_SCAN_INTERVAL_MS));
+        settings.getValue(COMPACTION_OBJECT_COUNT),
+        settings.getValue(COMPACTION_INTERVAL_MS),
+        settings.getValue(FOLD_EXTENT_COUNT),
+        settings.getValue(INDEX_INTERVAL_MS),
+        settings.getValue(DELETE_DELAY_MS),
+        settings.getValue(ORPHAN_SCAN_INTERVAL_MS));
   }
 }

@@ -46,7 +46,7 @@ public final class ObjectHistory implements History, AutoCloseable {
    * @param executor runs planning, searching and maintenance
    * @param brokerEpoch the current registration's epoch, or at most 0 if there is none
    */
-  public static ObjectHistory start(
+  public static ObjectHistory startHistory(
       Settings settings,
       Scheduler scheduler,
       Executor executor,
@@ -57,7 +57,7 @@ public final class ObjectHistory implements History, AutoCloseable {
       PrometheusRegistry registry) {
     var context = new HistoryContext(settings, scheduler, executor, controller, view, registry);
     var history = new ObjectHistory(context, stores, brokerEpoch);
-    history.maintenance.start();
+    history.maintenance.startPolling();
     return history;
   }
 

@@ -52,7 +52,7 @@ public final class BrokerLog implements Log {
   }
 
   /** Starts the periodic work. */
-  public void start() {
+  public void startTicks() {
     scheduler.scheduleMs(HeldWal.TICK_MS, this::runTick);
   }
 

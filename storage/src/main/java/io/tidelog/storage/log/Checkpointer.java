@@ -94,7 +94,7 @@ final class Checkpointer {
     receivedBytes += sizeBytes;
     for (int index = 0; index < snapshots.size(); index++) {
       writer.queueRecord(
-          StateRecord.CODEC.encode(snapshots.get(index)),
+          StateRecord.CODEC.encodeValue(snapshots.get(index)),
           committer.getAllocatedPosition(),
           null,
           index == snapshots.size() - 1 ? onDurable : () -> {});
@@ -165,7 +165,7 @@ final class Checkpointer {
         && stepBytes < ROTATION_STEP_BYTES) {
       WalTail tail = rotationQueue.removeFirst();
       if (tail.phase != WalTail.Phase.RELEASED) {
-        records.add(StateRecord.CODEC.encode(tail.toSnapshot()));
+        records.add(StateRecord.CODEC.encodeValue(tail.toSnapshot()));
         stepBytes += records.getLast().length;
       }
     }
@@ -201,7 +201,7 @@ final class Checkpointer {
   private void queueDescriptors(@Nullable LongConsumer onStartPosition, Runnable onDurable) {
     long scanPosition = committer.getFramePosition();
     byte[] record =
-        StateRecord.CODEC.encode(
+        StateRecord.CODEC.encodeValue(
             new StateRecord.BatchDescriptors(
                 segmentNumber, scanPosition, ByteBufUtil.getBytes(descriptors)));
     descriptors.clear();

@@ -45,7 +45,7 @@ record ContainedScheduler(Scheduler scheduler, Consumer<RuntimeException> onFail
   }
 
   @Override
-  public Timer schedule(long delayNs, Runnable task) {
-    return scheduler.schedule(delayNs, () -> runTask(task));
+  public Timer scheduleNs(long delayNs, Runnable task) {
+    return scheduler.scheduleNs(delayNs, () -> runTask(task));
   }
 }

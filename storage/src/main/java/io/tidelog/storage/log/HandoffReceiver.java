@@ -35,7 +35,7 @@ final class HandoffReceiver {
       }
       PartitionState state;
       try {
-        state = PartitionState.decode(transferred.state());
+        state = PartitionState.decodeState(transferred.state());
       } catch (RuntimeException e) {
         // The source may have taken the state from a corrupt WAL.
         context.countEvent(LogEvent.WAL_CORRUPT);

@@ -140,7 +140,8 @@ final class HandoffSender {
           state.getEndOffset());
       states.add(
           new PeerRequest.TransferredState(
-              new TailKey(move.tail().key.partitionId(), move.attemptEpoch()), state.encode()));
+              new TailKey(move.tail().key.partitionId(), move.attemptEpoch()),
+              state.encodeState()));
     }
     if (states.isEmpty()) {
       finishTransfer();

@@ -58,7 +58,7 @@ final class LogContext {
   }
 
   <T> T getSetting(Setting<T> setting) {
-    return dependencies.settings().get(setting);
+    return dependencies.settings().getValue(setting);
   }
 
   ClusterView getView() {
@@ -83,7 +83,7 @@ final class LogContext {
   /** Submits a command. A failure of the client counts as UNAVAILABLE. */
   void submitCommand(Command command, Consumer<CommandResult> onResult) {
     scheduler.onCompletion(
-        dependencies.controller().submit(command),
+        dependencies.controller().submitCommand(command),
         onResult,
         error ->
             onResult.accept(

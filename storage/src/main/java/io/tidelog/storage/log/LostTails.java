@@ -27,7 +27,7 @@ final class LostTails {
             PartitionState.createEmpty(bounds.startOffset(), internal),
             WalTail.Phase.OPEN);
     tail.applyBatch(0, batches.getBuffer(), 0).batches = batches;
-    tail.state.confirm(endOffset);
+    tail.state.confirmOffsets(endOffset);
     tail.state.acceptUnknownProducers();
     return tail;
   }

@@ -36,7 +36,7 @@ final class StateRecordReader implements RingReader.FrameVisitor {
       }
       byte[] record = new byte[sizeBytes];
       unreadBytes.skipBytes(Integer.BYTES).readBytes(record);
-      onRecord.accept(StateRecord.CODEC.decode(record));
+      onRecord.accept(StateRecord.CODEC.decodeValue(record));
     }
     unreadBytes.discardReadComponents();
   }

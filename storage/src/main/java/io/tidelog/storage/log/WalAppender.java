@@ -69,7 +69,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     }
     tail.state.checkBatch(source, sourceIndex, result);
     if (result.getStatus() != AppendResult.Status.APPENDED) {
-      result.set(result.getStatus(), result.getBaseOffset(), committer.requestTicket());
+      result.setOutcome(result.getStatus(), result.getBaseOffset(), committer.requestTicket());
       return;
     }
     int entryIndex =
@@ -79,7 +79,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     if (entryIndex < 0) {
       appendRefused = true;
       context.countEvent(LogEvent.WAL_FULL);
-      result.set(AppendResult.Status.WAL_FULL, -1, 0);
+      result.setOutcome(AppendResult.Status.WAL_FULL, -1, 0);
       return;
     }
     long baseOffset = tail.state.getEndOffset();
@@ -94,7 +94,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
       tail.lastTicket = ticket;
       appendedTails.add(tail);
     }
-    result.set(AppendResult.Status.APPENDED, baseOffset, ticket);
+    result.setOutcome(AppendResult.Status.APPENDED, baseOffset, ticket);
   }
 
   GroupCommitter<CommitContents> getCommitter() {
@@ -150,7 +150,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     for (CommitContents commit : commits) {
       for (int index = 0; index < commit.tails().length; index++) {
         WalTail tail = commit.tails()[index];
-        tail.state.confirm(commit.endOffsets()[index]);
+        tail.state.confirmOffsets(commit.endOffsets()[index]);
         if (tail.leader != null) {
           advancedPartitions.add(tail.leader);
         }

@@ -121,7 +121,7 @@ final class WalRecovery {
                 "endPosition=%d is below scanPosition=%d or durablePosition=%d",
                 endPosition, scanPosition, markers.durablePosition());
           }
-          tails.values().forEach(tail -> tail.state.confirm(tail.state.getEndOffset()));
+          tails.values().forEach(tail -> tail.state.confirmOffsets(tail.state.getEndOffset()));
           return new Result(
               endPosition, tails.values(), stateReader.getReadBytes(), dataReader.getReadBytes());
         });

@@ -62,7 +62,8 @@ final class WalTail {
   }
 
   static WalTail fromSnapshot(StateRecord.TailSnapshot snapshot) {
-    var tail = new WalTail(snapshot.key(), PartitionState.decode(snapshot.state()), Phase.OPEN);
+    var tail =
+        new WalTail(snapshot.key(), PartitionState.decodeState(snapshot.state()), Phase.OPEN);
     snapshot.runs().forEach(run -> tail.runs.add(SegmentRun.fromSnapshot(run)));
     tail.lastRun = tail.runs.isEmpty() ? null : tail.runs.getLast();
     return tail;
@@ -72,7 +73,7 @@ final class WalTail {
     return new StateRecord.TailSnapshot(
         key,
         getRuns(uploadedOffset, Tail.OPEN_END).stream().map(SegmentRun::toSnapshot).toList(),
-        state.encode());
+        state.encodeState());
   }
 
   /** Returns an estimate of the encoded size of {@link #toSnapshot}. */

@@ -66,7 +66,7 @@ final class KeyedRecords {
         ByteBufUtil.getBytes(buffer, index, RecordBatches.getSizeBytes(buffer, index)));
   }
 
-  void confirm(long highWatermark) {
+  void confirmOffsets(long highWatermark) {
     while (!unconfirmedBatches.isEmpty()) {
       ByteBuf batch = Unpooled.wrappedBuffer(unconfirmedBatches.getFirst());
       if (RecordBatches.getBaseOffset(batch, 0) >= highWatermark) {
@@ -78,7 +78,7 @@ final class KeyedRecords {
   }
 
   /** Discards the unconfirmed batches. */
-  void truncate() {
+  void truncateUnconfirmed() {
     unconfirmedBatches.clear();
   }
 

@@ -51,7 +51,7 @@ public final class PartitionState {
     this.producers = producers;
     this.transactions = transactions;
     this.keyedRecords = keyedRecords;
-    confirm(endOffset);
+    confirmOffsets(endOffset);
   }
 
   /** Creates the state of a partition without records. An internal one keeps its keyed records. */
@@ -64,8 +64,8 @@ public final class PartitionState {
   }
 
   /** Decodes a state, all of whose batches are known to be durable. */
-  public static PartitionState decode(byte[] bytes) {
-    Snapshot snapshot = CODEC.decode(bytes);
+  public static PartitionState decodeState(byte[] bytes) {
+    Snapshot snapshot = CODEC.decodeValue(bytes);
     return new PartitionState(
         snapshot.endOffset(),
         ProducerTable.fromSnapshot(snapshot.producers()),
@@ -76,8 +76,8 @@ public final class PartitionState {
   }
 
   /** Encodes the state as of {@link #getEndOffset}. */
-  public byte[] encode() {
-    return CODEC.encode(
+  public byte[] encodeState() {
+    return CODEC.encodeValue(
         new Snapshot(
             endOffset,
             producers.toSnapshot(),
@@ -117,18 +117,18 @@ public final class PartitionState {
   /** Sets {@code result} to APPENDED if the batch may be appended, and otherwise to the answer. */
   public void checkBatch(ByteBuf buffer, int index, AppendResult result) {
     long producerId = RecordBatches.getProducerId(buffer, index);
-    result.set(AppendResult.Status.APPENDED, -1, 0);
+    result.setOutcome(AppendResult.Status.APPENDED, -1, 0);
     if (producerId < 0) {
       return;
     }
     int entry = producers.findEntry(producerId);
     short epoch = RecordBatches.getProducerEpoch(buffer, index);
     if (epoch < producers.getEpoch(entry)) {
-      result.set(AppendResult.Status.INVALID_PRODUCER_EPOCH, -1, 0);
+      result.setOutcome(AppendResult.Status.INVALID_PRODUCER_EPOCH, -1, 0);
     } else if (RecordBatches.isControl(buffer, index)) {
       if (getCoordinatorEpoch(RecordBatches.wrapBatch(buffer, index))
           < producers.getCoordinatorEpoch(entry)) {
-        result.set(AppendResult.Status.COORDINATOR_FENCED, -1, 0);
+        result.setOutcome(AppendResult.Status.COORDINATOR_FENCED, -1, 0);
       }
     } else if (keyedRecords == null) { // A coordinator's batches carry no sequence of their own.
       producers.checkSequence(
@@ -141,7 +141,7 @@ public final class PartitionState {
       if (result.getStatus() == AppendResult.Status.APPENDED
           && transactions.getOpenStartOffset(producerId) >= 0
           && !RecordBatches.isTransactional(buffer, index)) {
-        result.set(AppendResult.Status.INVALID_TRANSACTION_STATE, -1, 0);
+        result.setOutcome(AppendResult.Status.INVALID_TRANSACTION_STATE, -1, 0);
       }
     }
   }
@@ -177,9 +177,9 @@ public final class PartitionState {
   }
 
   /** Raises the high watermark. */
-  public void confirm(long confirmedOffset) {
+  public void confirmOffsets(long confirmedOffset) {
     highWatermark = confirmedOffset;
-    transactions.confirm(confirmedOffset);
+    transactions.confirmOffsets(confirmedOffset);
     while (unconfirmedMarkers != null && unconfirmedMarkers.getFirst().offset() < confirmedOffset) {
       unconfirmedMarkers.removeFirst();
       if (unconfirmedMarkers.isEmpty()) {
@@ -187,7 +187,7 @@ public final class PartitionState {
       }
     }
     if (keyedRecords != null) {
-      keyedRecords.confirm(confirmedOffset);
+      keyedRecords.confirmOffsets(confirmedOffset);
     }
   }
 
@@ -202,10 +202,10 @@ public final class PartitionState {
             .forEach(marker -> producers.undoMarker(marker.producerId(), marker.previousEntry()));
         unconfirmedMarkers = null;
       }
-      producers.truncate(highWatermark);
-      transactions.truncate(highWatermark);
+      producers.truncateBatches(highWatermark);
+      transactions.truncateBatches(highWatermark);
       if (keyedRecords != null) {
-        keyedRecords.truncate();
+        keyedRecords.truncateUnconfirmed();
       }
     }
   }

@@ -119,7 +119,7 @@ final class ProducerTable {
     if (entry == NO_ENTRY || epoch > getEpoch(entry)) {
       boolean accepted =
           baseSequence == 0 || (entry == NO_ENTRY && producerId <= maxExpiredProducerId);
-      result.set(
+      result.setOutcome(
           accepted ? AppendResult.Status.APPENDED : AppendResult.Status.OUT_OF_ORDER_SEQUENCE,
           -1,
           0);
@@ -127,7 +127,7 @@ final class ProducerTable {
     }
     int sequence = addToSequence(entries[entry + LAST_SEQUENCE], 1);
     if (baseSequence == sequence) {
-      result.set(AppendResult.Status.APPENDED, -1, 0);
+      result.setOutcome(AppendResult.Status.APPENDED, -1, 0);
       return;
     }
     int batch = entry + BATCHES;
@@ -136,7 +136,7 @@ final class ProducerTable {
         batch += BATCH_LENGTH) {
       sequence = addToSequence(sequence, -entries[batch + BATCH_OFFSET_COUNT]);
       if (sequence == baseSequence && entries[batch + BATCH_OFFSET_COUNT] == offsetCount) {
-        result.set(AppendResult.Status.DUPLICATE, getLong(batch), 0);
+        result.setOutcome(AppendResult.Status.DUPLICATE, getLong(batch), 0);
         return;
       }
     }
@@ -149,7 +149,7 @@ final class ProducerTable {
             && baseSequence < sequence
             && distance >= offsetCount
             && distance <= getLong(batch - BATCH_LENGTH);
-    result.set(
+    result.setOutcome(
         storedEarlier
             ? AppendResult.Status.OLD_DUPLICATE
             : AppendResult.Status.OUT_OF_ORDER_SEQUENCE,
@@ -190,7 +190,7 @@ final class ProducerTable {
   }
 
   /** Forgets the batches from {@code endOffset}, so that their retries are appended. */
-  void truncate(long endOffset) {
+  void truncateBatches(long endOffset) {
     for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
       int batch = entry + BATCHES;
       while (entries[batch + BATCH_OFFSET_COUNT] > 0 && getLong(batch) >= endOffset) {

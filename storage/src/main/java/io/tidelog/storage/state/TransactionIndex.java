@@ -68,7 +68,7 @@ final class TransactionIndex {
     }
   }
 
-  void confirm(long highWatermark) {
+  void confirmOffsets(long highWatermark) {
     while (hasUnstable
         && !endedByMarkerOffset.isEmpty()
         && endedByMarkerOffset.firstKey() < highWatermark) {
@@ -78,7 +78,7 @@ final class TransactionIndex {
   }
 
   /** Undoes the batches and markers from {@code highWatermark}. */
-  void truncate(long highWatermark) {
+  void truncateBatches(long highWatermark) {
     List<Unstable> started = List.copyOf(unstableByFirstOffset.headMap(highWatermark).values());
     hasUnstable = false;
     unstableByFirstOffset.clear();

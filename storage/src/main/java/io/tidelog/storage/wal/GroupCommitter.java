@@ -190,7 +190,7 @@ public final class GroupCommitter<T> {
     submitScheduled = true;
     // A timer runs after the tasks that are queued with it. Those may complete writes, which this
     // commit then confirms.
-    scheduler.schedule(Math.max(0, nextTokenTimeNs - scheduler.getTimeNs()), submitTask);
+    scheduler.scheduleNs(Math.max(0, nextTokenTimeNs - scheduler.getTimeNs()), submitTask);
   }
 
   private void submitScheduledCommit() {

@@ -38,18 +38,18 @@ public final class ReopeningVolume implements BlockVolume {
   }
 
   @Override
-  public CompletableFuture<Void> write(long position, ByteBuf data) {
-    return firstHandle.write(position, data);
+  public CompletableFuture<Void> writeBlocks(long position, ByteBuf data) {
+    return firstHandle.writeBlocks(position, data);
   }
 
   @Override
-  public CompletableFuture<ByteBuf> read(long position, int sizeBytes) {
-    return callHandle(volume -> volume.read(position, sizeBytes));
+  public CompletableFuture<ByteBuf> readBlocks(long position, int sizeBytes) {
+    return callHandle(volume -> volume.readBlocks(position, sizeBytes));
   }
 
   @Override
-  public CompletableFuture<Void> register(long key) {
-    return callHandle(volume -> volume.register(key));
+  public CompletableFuture<Void> registerKey(long key) {
+    return callHandle(volume -> volume.registerKey(key));
   }
 
   @Override
@@ -58,13 +58,13 @@ public final class ReopeningVolume implements BlockVolume {
   }
 
   @Override
-  public CompletableFuture<Void> acquire(long key) {
-    return callHandle(volume -> volume.acquire(key));
+  public CompletableFuture<Void> acquireReservation(long key) {
+    return callHandle(volume -> volume.acquireReservation(key));
   }
 
   @Override
-  public CompletableFuture<Void> preempt(long key, long victimKey) {
-    return callHandle(volume -> volume.preempt(key, victimKey));
+  public CompletableFuture<Void> preemptReservation(long key, long victimKey) {
+    return callHandle(volume -> volume.preemptReservation(key, victimKey));
   }
 
   @Override

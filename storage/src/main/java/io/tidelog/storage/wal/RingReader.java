@@ -145,7 +145,7 @@ public final class RingReader {
     }
     int sizeBytes = Math.min(READ_SIZE_BYTES, bytes.length - index);
     return volume
-        .read(volumePosition + index, sizeBytes)
+        .readBlocks(volumePosition + index, sizeBytes)
         .thenCompose(
             part -> {
               part.readBytes(bytes, index, sizeBytes).release();

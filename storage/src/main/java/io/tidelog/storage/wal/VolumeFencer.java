@@ -42,13 +42,13 @@ public final class VolumeFencer {
               }
               CompletableFuture<Void> step;
               if (self == null) {
-                step = volume.register(epoch);
+                step = volume.registerKey(epoch);
               } else if (self.key() != epoch) {
                 step = volume.replaceKey(self.key(), epoch);
               } else if (holder == null) {
-                step = volume.acquire(epoch);
+                step = volume.acquireReservation(epoch);
               } else if (!self.holder()) {
-                step = volume.preempt(epoch, holder.key());
+                step = volume.preemptReservation(epoch, holder.key());
               } else {
                 return CompletableFuture.completedFuture(Outcome.RESERVED);
               }

@@ -16,7 +16,7 @@ public record WalMarkers(long stateStartPosition, long durablePosition) {
   public static CompletableFuture<WalMarkers> readMarkers(BlockVolume volume, WalLayout layout) {
     Ring ring = layout.markers();
     return volume
-        .read(0, (int) ring.getSizeBytes())
+        .readBlocks(0, (int) ring.getSizeBytes())
         .thenApply(
             blocks -> {
               try {
@@ -52,7 +52,7 @@ public record WalMarkers(long stateStartPosition, long durablePosition) {
             .directBuffer(BlockVolume.BLOCK_SIZE_BYTES)
             .writerIndex(BlockVolume.BLOCK_SIZE_BYTES);
     Frames.sealFrame(block, ring, position, value, 0, false);
-    return volume.write(position, block);
+    return volume.writeBlocks(position, block);
   }
 
   private static long getValue(ByteBuf blocks, Ring ring, int blockIndex) {

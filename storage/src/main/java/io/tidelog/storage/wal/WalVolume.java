@@ -70,7 +70,7 @@ public final class WalVolume {
     for (int index = 0; index < frame.writerIndex(); index += BlockVolume.MAX_IO_SIZE_BYTES) {
       int sizeBytes = Math.min(BlockVolume.MAX_IO_SIZE_BYTES, frame.writerIndex() - index);
       parts.add(
-          volume.write(
+          volume.writeBlocks(
               ring.toVolumePosition(position) + index, frame.retainedSlice(index, sizeBytes)));
     }
     frame.release();

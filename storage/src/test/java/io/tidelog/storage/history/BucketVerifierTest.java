@@ -52,7 +52,7 @@ class BucketVerifierTest {
     fixture.store.corruptObject(key, 0);
     assertOnlyProblem("key=" + key + ", partitionId=");
 
-    fixture.scheduler.await(fixture.store.deleteObjects(List.of(key)));
+    fixture.scheduler.awaitResult(fixture.store.deleteObjects(List.of(key)));
     assertOnlyProblem("Missing or truncated object: key=" + key);
   }
 

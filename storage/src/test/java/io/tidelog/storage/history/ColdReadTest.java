@@ -42,7 +42,10 @@ class ColdReadTest {
       fixture.scheduler.runFor(10_000);
     }
     HistoryFixture.verifyRead(
-        model, 1000, 2000, fixture.scheduler.await(fixture.startRead(reader, model, 1000, 100)));
+        model,
+        1000,
+        2000,
+        fixture.scheduler.awaitResult(fixture.startRead(reader, model, 1000, 100)));
     assertEquals(2, HistoryFixture.getCounter(reader, "object_requests", "index"));
     assertEquals(1, HistoryFixture.getCounter(reader, "object_requests", "read"));
 
@@ -50,7 +53,7 @@ class ColdReadTest {
     long timestamp = fixture.scheduler.getWallTimeMs() - 100_000;
     assertEquals(
         model.findOffset(timestamp, 0, 2000),
-        fixture.scheduler.await(
+        fixture.scheduler.awaitResult(
             searcher.history().findOffset(model.partitionId, timestamp, 0, 2000)));
     assertEquals(2, HistoryFixture.getCounter(searcher, "object_requests", "index"));
     assertEquals(1, HistoryFixture.getCounter(searcher, "object_requests", "read"));
@@ -68,11 +71,12 @@ class ColdReadTest {
         CorruptDataException.class,
         assertThrows(
                 CompletionException.class,
-                () -> fixture.scheduler.await(fixture.startRead(reader, model, 0, 1000)))
+                () -> fixture.scheduler.awaitResult(fixture.startRead(reader, model, 0, 1000)))
             .getCause());
     assertThrows(
         CompletionException.class,
-        () -> fixture.scheduler.await(reader.history().findOffset(model.partitionId, 0, 0, 5)));
+        () ->
+            fixture.scheduler.awaitResult(reader.history().findOffset(model.partitionId, 0, 0, 5)));
     assertTrue(HistoryFixture.getCounter(reader, "corrupt_blocks") > 0);
 
     fixture.store.corruptObject(key, position);
@@ -83,10 +87,10 @@ class ColdReadTest {
   void reportsAMissingObject() {
     fixture.appendBatches(model, 5, 100);
     fixture.uploadFlush();
-    fixture.scheduler.await(fixture.store.deleteObjects(fixture.store.getKeys()));
+    fixture.scheduler.awaitResult(fixture.store.deleteObjects(fixture.store.getKeys()));
     assertThrows(
         CompletionException.class,
-        () -> fixture.scheduler.await(fixture.startRead(reader, model, 0, 1000)));
+        () -> fixture.scheduler.awaitResult(fixture.startRead(reader, model, 0, 1000)));
     assertEquals(1, HistoryFixture.getCounter(reader, "corrupt_blocks"));
     assertTrue(
         fixture.runVerifier().problems().getLast().startsWith("Missing or truncated object"));
@@ -102,7 +106,10 @@ class ColdReadTest {
     fixture.scheduler.runFor(30_000);
     assertEquals(
         List.of(new AbortedTransaction(9, 0, 501)),
-        fixture.scheduler.await(fixture.startRead(reader, model, 0, 100)).abortedTransactions());
+        fixture
+            .scheduler
+            .awaitResult(fixture.startRead(reader, model, 0, 100))
+            .abortedTransactions());
   }
 
   @Test
@@ -123,7 +130,7 @@ class ColdReadTest {
     fixture.scheduler.runFor(30_000);
     assertEquals(
         Optional.empty(),
-        fixture.scheduler.await(reader.history().findOffset(model.partitionId, 0, 0, 1)));
+        fixture.scheduler.awaitResult(reader.history().findOffset(model.partitionId, 0, 0, 1)));
     assertEquals(0, fixture.getPartition(model).logStartOffset());
   }
 
@@ -135,7 +142,8 @@ class ColdReadTest {
     fixture.store.setLatencyMs(5, 20);
     long startTimeNs = fixture.scheduler.getTimeNs();
     for (long offset = 0; offset < model.endOffset; ) {
-      ReadResult result = fixture.scheduler.await(fixture.startRead(reader, model, offset, 2048));
+      ReadResult result =
+          fixture.scheduler.awaitResult(fixture.startRead(reader, model, offset, 2048));
       result.batches().release();
       offset = result.nextOffset();
     }
@@ -175,7 +183,10 @@ class ColdReadTest {
     long readCount = HistoryFixture.getCounter(tiny.members.getFirst(), "object_requests", "read");
 
     // The batches have half the cache's size, and twice its size with their overhead.
-    tiny.scheduler.await(tiny.startRead(tiny.members.getFirst(), model, 0, 1)).batches().release();
+    tiny.scheduler
+        .awaitResult(tiny.startRead(tiny.members.getFirst(), model, 0, 1))
+        .batches()
+        .release();
 
     assertEquals(
         readCount + 1,

@@ -88,7 +88,7 @@ final class FakeController implements ControllerClient, HistoryHost {
   }
 
   byte[] encodeSnapshot() {
-    return SNAPSHOTS.encode(state.createSnapshot());
+    return SNAPSHOTS.encodeValue(state.createSnapshot());
   }
 
   /** Replaces the broker's registration, and returns its brokerEpoch. */
@@ -145,9 +145,9 @@ final class FakeController implements ControllerClient, HistoryHost {
   }
 
   @Override
-  public CompletableFuture<CommandResult> submit(Command command) {
+  public CompletableFuture<CommandResult> submitCommand(Command command) {
     commandListener.accept(command);
-    byte[] encoded = COMMANDS.encode(command);
+    byte[] encoded = COMMANDS.encodeValue(command);
     maxCommandSizeBytes = Math.max(maxCommandSizeBytes, encoded.length);
     if (drawFault()) {
       scheduler.scheduleMs(5000 + random.nextInt(20_000), () -> applyCommand(encoded));
@@ -156,7 +156,7 @@ final class FakeController implements ControllerClient, HistoryHost {
   }
 
   @Override
-  public <R> CompletableFuture<R> query(Query<R> query) {
+  public <R> CompletableFuture<R> runQuery(Query<R> query) {
     queryCount++;
     return scheduleResponse(() -> state.answerQuery((HistoryQuery<R>) query));
   }
@@ -227,10 +227,11 @@ final class FakeController implements ControllerClient, HistoryHost {
   }
 
   private CommandResult applyCommand(byte[] encoded) {
-    CommandResult result = state.applyCommand((HistoryCommand) COMMANDS.decode(encoded), ++version);
+    CommandResult result =
+        state.applyCommand((HistoryCommand) COMMANDS.decodeValue(encoded), ++version);
     assertNotEquals(CommandResult.Status.INVALID, result.status(), result.message());
     if (drawFault()) {
-      state = new HistoryState(this, SNAPSHOTS.decode(encodeSnapshot()));
+      state = new HistoryState(this, SNAPSHOTS.decodeValue(encodeSnapshot()));
     }
     return result;
   }

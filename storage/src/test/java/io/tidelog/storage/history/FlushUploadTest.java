@@ -46,16 +46,16 @@ class FlushUploadTest {
     fixture.appendBatches(model, 5, 100);
     CompletableFuture<Long> upload = startUpload(writer, model.createSlice(0, 0, 5));
     fixture.controller.revokeWal(writer.walEpoch(), 1);
-    assertThrows(CompletionException.class, () -> fixture.scheduler.await(upload));
+    assertThrows(CompletionException.class, () -> fixture.scheduler.awaitResult(upload));
     assertEquals(0, fixture.getUploadedOffset(model));
   }
 
   @Test
   void servesEachBatchOnceAfterOverlappingUploads() {
     fixture.appendBatches(model, 60, 100);
-    fixture.scheduler.await(startUpload(writer, model.createSlice(0, 0, 25)));
-    fixture.scheduler.await(startUpload(writer, model.createSlice(0, 10, 60)));
-    fixture.scheduler.await(startUpload(writer, model.createSlice(0, 0, 40)));
+    fixture.scheduler.awaitResult(startUpload(writer, model.createSlice(0, 0, 25)));
+    fixture.scheduler.awaitResult(startUpload(writer, model.createSlice(0, 10, 60)));
+    fixture.scheduler.awaitResult(startUpload(writer, model.createSlice(0, 0, 40)));
     assertEquals(60, fixture.getUploadedOffset(model));
     fixture.verifyPartition(model);
     assertEquals(1, fixture.verifyBucket().unreferencedObjectCount());
@@ -64,7 +64,7 @@ class FlushUploadTest {
   @Test
   void ignoresASliceThatWouldLeaveAGap() {
     fixture.appendBatches(model, 20, 100);
-    fixture.scheduler.await(startUpload(writer, model.createSlice(0, 10, 20)));
+    fixture.scheduler.awaitResult(startUpload(writer, model.createSlice(0, 10, 20)));
     assertEquals(0, fixture.getUploadedOffset(model));
     assertEquals(0, fixture.verifyBucket().extentCount());
   }
@@ -81,12 +81,12 @@ class FlushUploadTest {
             model,
             10,
             0,
-            fixture.scheduler.await(
+            fixture.scheduler.awaitResult(
                 successor.history().readBatches(model.partitionId, 10, 20, 1 << 20, 0))));
     assertThrows(
         CompletionException.class,
         () ->
-            fixture.scheduler.await(
+            fixture.scheduler.awaitResult(
                 successor.history().readBatches(model.partitionId, 0, 20, 1 << 20, 0)));
 
     fixture.uploadFlush(writer);

@@ -78,7 +78,7 @@ class FormatFuzzTest {
         payload -> {
           List<IndexEntry> entries = IndexCodec.decodeEntries(payload);
           // Encoding throws if an entry is empty or out of order.
-          assertEquals(entries, IndexCodec.decodeEntries(IndexCodec.encode(entries)));
+          assertEquals(entries, IndexCodec.decodeEntries(IndexCodec.encodeEntries(entries)));
           entries.forEach(FormatFuzzTest::assertValidRange);
         });
   }
@@ -100,7 +100,7 @@ class FormatFuzzTest {
     fuzzDecoder(
         footers,
         payload ->
-            ObjectFooter.decode(payload)
+            ObjectFooter.decodeFooter(payload)
                 .entriesByPartitionId()
                 .values()
                 .forEach(entries -> entries.forEach(FormatFuzzTest::assertValidRange)));

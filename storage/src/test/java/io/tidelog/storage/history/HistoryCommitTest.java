@@ -42,7 +42,7 @@ class HistoryCommitTest {
     for (Command command : commits.reversed()) {
       assertEquals(
           CommandResult.Status.OK,
-          fixture.scheduler.await(fixture.controller.submit(command)).status());
+          fixture.scheduler.awaitResult(fixture.controller.submitCommand(command)).status());
     }
 
     assertArrayEquals(snapshot, fixture.controller.encodeSnapshot());

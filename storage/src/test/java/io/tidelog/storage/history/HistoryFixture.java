@@ -79,7 +79,7 @@ final class HistoryFixture {
     long brokerEpoch = controller.registerBroker(brokerId);
     var registry = new PrometheusRegistry();
     return new Member(
-        ObjectHistory.start(
+        ObjectHistory.startHistory(
             settings,
             scheduler,
             scheduler,
@@ -147,7 +147,7 @@ final class HistoryFixture {
   }
 
   void uploadFlush(Member member) {
-    scheduler.await(
+    scheduler.awaitResult(
         member
             .history()
             .uploadFlush(member.walEpoch(), member.walEpoch(), createSlices(member.walEpoch())));
@@ -224,17 +224,17 @@ final class HistoryFixture {
         .getKeys()
         .forEach(
             key ->
-                verifierScheduler.await(
+                verifierScheduler.awaitResult(
                     copy.putObject(key, new ByteArrayBody(store.getContent(key)))));
     ControllerClient frozen =
         new ControllerClient() {
           @Override
-          public CompletableFuture<CommandResult> submit(Command command) {
+          public CompletableFuture<CommandResult> submitCommand(Command command) {
             throw new AssertionError("The verifier submitted " + command);
           }
 
           @Override
-          public <R> CompletableFuture<R> query(Query<R> query) {
+          public <R> CompletableFuture<R> runQuery(Query<R> query) {
             return CompletableFuture.completedFuture(
                 query.getResultType().cast(controller.createSnapshot()));
           }

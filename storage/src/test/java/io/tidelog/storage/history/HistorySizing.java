@@ -122,13 +122,13 @@ public final class HistorySizing {
 
   Figures runSimulation() {
     List<List<SimulatedPartition>> fleet = assignPartitions();
-    int brokerCount = settings.get(BROKER_COUNT);
+    int brokerCount = settings.getValue(BROKER_COUNT);
     IntStream.range(0, brokerCount)
         .forEach(
             brokerId ->
                 startBroker(
                     brokerId, fleet.get((2 * brokerId + 1) * fleet.size() / (2 * brokerCount))));
-    long durationMs = settings.get(HOURS) * HOUR_MS;
+    long durationMs = settings.getValue(HOURS) * HOUR_MS;
     scheduler.runFor(durationMs * 3 / 4);
     Arrays.fill(store.putCountByKind, 0);
     Arrays.fill(store.writtenBytesByKind, 0);
@@ -233,17 +233,18 @@ public final class HistorySizing {
   private List<List<SimulatedPartition>> assignPartitions() {
     double[] weights =
         IntStream.rangeClosed(1, TOPIC_COUNT)
-            .mapToDouble(rank -> settings.get(ZIPF) ? 1.0 / rank : 1)
+            .mapToDouble(rank -> settings.getValue(ZIPF) ? 1.0 / rank : 1)
             .toArray();
-    double bytesPerMsAndWeight = settings.get(FLEET_RATE) / 1000.0 / Arrays.stream(weights).sum();
+    double bytesPerMsAndWeight =
+        settings.getValue(FLEET_RATE) / 1000.0 / Arrays.stream(weights).sum();
     List<List<SimulatedPartition>> fleet =
         Stream.<List<SimulatedPartition>>generate(ArrayList::new)
-            .limit(settings.get(FLEET_SIZE))
+            .limit(settings.getValue(FLEET_SIZE))
             .toList();
     double[] loads = new double[fleet.size()];
     for (int topic = 0; topic < TOPIC_COUNT; topic++) {
       long retentionMs =
-          settings.get(RETENTION_HOURS)
+          settings.getValue(RETENTION_HOURS)
               * HOUR_MS
               * RETENTION_SHARES_OF_168[topic % RETENTION_SHARES_OF_168.length]
               / 168;
@@ -290,12 +291,12 @@ public final class HistorySizing {
                         .map(extent -> blankPayload.slice(0, (int) extent.dataSizeBytes()))
                         .toList()),
             () -> brokerEpoch));
-    runners.getLast().start();
+    runners.getLast().startPolling();
     long intervalMs =
         Math.min(
             30_000,
             (long)
-                (settings.get(FLUSH_BYTES)
+                (settings.getValue(FLUSH_BYTES)
                     / owned.stream().mapToDouble(partition -> partition.bytesPerMs).sum()));
     var uploader = new FlushUploader(context, store);
     long startTimeMs = scheduler.getWallTimeMs();

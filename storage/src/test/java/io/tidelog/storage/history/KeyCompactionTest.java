@@ -202,7 +202,8 @@ class KeyCompactionTest {
     List<Visible> records = new ArrayList<>();
     for (long offset = 0; offset < model.endOffset; ) {
       ReadResult result =
-          fixture.scheduler.await(fixture.startRead(fixture.members.getLast(), model, offset, 500));
+          fixture.scheduler.awaitResult(
+              fixture.startRead(fixture.members.getLast(), model, offset, 500));
       List<ByteBuf> batches = new ArrayList<>();
       while (result.batches().isReadable()) {
         batches.add(

@@ -114,7 +114,7 @@ class MaintenanceTest {
     String committable = putObject(new ObjectId(walEpoch, 1000));
     String ofFutureEpoch = putObject(new ObjectId(1000, 0));
     String foreign = ObjectKeys.formatPrefix("test-cluster", 0) + "notes.txt";
-    fixture.scheduler.await(fixture.store.putObject(foreign, new ByteArrayBody(new byte[1])));
+    fixture.scheduler.awaitResult(fixture.store.putObject(foreign, new ByteArrayBody(new byte[1])));
     fixture.scheduler.runFor(200_000);
     assertEquals(Set.of(committable, ofFutureEpoch, foreign), Set.copyOf(fixture.store.getKeys()));
 
@@ -178,7 +178,7 @@ class MaintenanceTest {
 
   private String putObject(ObjectId objectId) {
     String key = ObjectKeys.formatKey("test-cluster", objectId);
-    fixture.scheduler.await(fixture.store.putObject(key, new ByteArrayBody(new byte[1])));
+    fixture.scheduler.awaitResult(fixture.store.putObject(key, new ByteArrayBody(new byte[1])));
     return key;
   }
 }

@@ -54,7 +54,8 @@ class ReadBackoffTest {
     long endTimeNs = fixture.scheduler.getTimeNs() + TimeUnit.SECONDS.toNanos(durationSeconds);
     long sizeBytes = 0;
     while (fixture.scheduler.getTimeNs() < endTimeNs) {
-      ReadResult result = fixture.scheduler.await(fixture.startRead(member, model, offset, 16_384));
+      ReadResult result =
+          fixture.scheduler.awaitResult(fixture.startRead(member, model, offset, 16_384));
       sizeBytes += result.batches().readableBytes();
       result.batches().release();
       offset = result.nextOffset() % model.endOffset;

@@ -22,14 +22,14 @@ class MarkerTruncationTest {
   @Test
   void undoesEpochsOfUnconfirmedMarkers() {
     applyBatch(createData(1));
-    state.confirm(1);
+    state.confirmOffsets(1);
     applyBatch(createMarker(2, 10));
     applyBatch(createData(2));
     applyBatch(createMarker(3, 11));
 
     state.truncateUnconfirmed();
 
-    PartitionState transferred = PartitionState.decode(state.encode());
+    PartitionState transferred = PartitionState.decodeState(state.encodeState());
     assertEquals(-1, transferred.getCoordinatorEpoch(PRODUCER_ID));
     assertTrue(transferred.hasOpenTransaction(PRODUCER_ID, (short) 1));
     var result = new AppendResult();
@@ -43,7 +43,7 @@ class MarkerTruncationTest {
     applyBatch(createMarker(2, 10));
     applyBatch(createData(2));
     applyBatch(createMarker(3, 11));
-    state.confirm(2);
+    state.confirmOffsets(2);
 
     state.truncateUnconfirmed();
 

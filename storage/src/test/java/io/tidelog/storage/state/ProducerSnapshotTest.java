@@ -45,7 +45,7 @@ class ProducerSnapshotTest {
         batches.add(batch);
       }
     }
-    table.truncate(offset - 500);
+    table.truncateBatches(offset - 500);
 
     ProducerTable.Snapshot snapshot = table.toSnapshot();
     ProducerTable copy = ProducerTable.fromSnapshot(snapshot);

@@ -31,7 +31,7 @@ class ArchiveTest {
     Programs.requirePrecondition(
         Files.exists(archive), archive + " is built by `./tidelog archive`");
     Path installation = Files.createDirectory(directory.resolve("with space"));
-    CommandRun.start(
+    CommandRun.startCommand(
             new ProcessBuilder("tar", "-xf", archive.toString(), "-C", installation.toString()))
         .assertExitCode(0);
     Path programs = Files.createDirectory(directory.resolve("bin"));
@@ -44,7 +44,7 @@ class ArchiveTest {
     runLauncher(0, "optimize");
     runLauncher(2, "broker", "--set", "node.id=0").assertErrorContains("is required");
 
-    try (TestCluster reservation = TestCluster.reserve()) {
+    try (TestCluster reservation = TestCluster.reserveCluster()) {
       runLauncher(0, reservation.createUpArguments("--detach", "--brokers", 2, "--controllers", 1));
       for (LocalNode node : reservation.getCluster().getNodes()) {
         assertTrue(
@@ -55,7 +55,7 @@ class ArchiveTest {
       var topic = new VerifiedTopic(reservation.getBootstrap(), "telemetry", 8);
       try (var _ = topic.startLoad(Duration.ofMillis(1))) {
         topic.waitForAcknowledgements(500);
-        broker.kill();
+        broker.killProcess();
         topic.waitForAcknowledgements(500);
       }
       topic.verifyRecords();
@@ -71,6 +71,6 @@ class ArchiveTest {
     var builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().put("PATH", directory.resolve("bin").toString());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    return CommandRun.start(builder).assertExitCode(expectedExitCode);
+    return CommandRun.startCommand(builder).assertExitCode(expectedExitCode);
   }
 }

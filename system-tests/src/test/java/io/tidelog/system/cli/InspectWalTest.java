@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class InspectWalTest {
   @Test
   void listsAcknowledgedRecordsWithoutDisturbingTheWriter() throws Exception {
-    try (var cluster = TestCluster.start(1, Map.of("flush.interval.ms", "3600000"));
+    try (var cluster = TestCluster.startCluster(1, Map.of("flush.interval.ms", "3600000"));
         var producer = KafkaClients.createProducer(cluster.getBootstrap(), Map.of())) {
       for (int index = 0; index < 7; index++) {
         producer.send(new ProducerRecord<>("telemetry", "value")).get();

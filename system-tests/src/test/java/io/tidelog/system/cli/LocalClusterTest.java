@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 
 /** Drives a local cluster through the command line alone. */
 class LocalClusterTest {
-  private final TestCluster reservation = TestCluster.reserve();
+  private final TestCluster reservation = TestCluster.reserveCluster();
   private final Path directory = reservation.getDirectory();
   private final String bootstrap = "127.0.0.1:" + reservation.getBasePort();
 
@@ -75,7 +75,7 @@ class LocalClusterTest {
   @Test
   void operatesTheClusterAndLeavesNoProcessAfterASignal() throws IOException {
     try (CommandRun up =
-        CommandRun.start(
+        CommandRun.startCommand(
             Map.of(), reservation.createUpArguments("--brokers", 2, "--controllers", 1))) {
       up.waitForOutput(bootstrap);
       var topic = new VerifiedTopic(bootstrap, "telemetry", 6);
@@ -83,7 +83,7 @@ class LocalClusterTest {
       assertStatusFields(readStatus());
       assertSecretsArePrivate();
 
-      reservation.getBroker(0).kill();
+      reservation.getBroker(0).killProcess();
       assertEquals("stopped", readStatus().at("/nodes/3/state").asText());
       topic.produceRecords(100);
       runCommand(0, "restart", "broker", 0, "--dir", directory);
@@ -145,7 +145,7 @@ class LocalClusterTest {
         .assertErrorContains("expected 1 or 3");
     runCommand(2, reservation.createUpArguments("--set", "broker/jvm.options=-Xss1m Xmx1g"))
         .assertErrorContains("start with '-'");
-    CommandRun.start(
+    CommandRun.startCommand(
             Map.of("TIDELOG_CONTROLLER_ADDRESSES", bootstrap), reservation.createUpArguments())
         .assertExitCode(2)
         .assertErrorContains("selects a remote cluster");
@@ -190,7 +190,8 @@ class LocalClusterTest {
     for (Setting<String> secret :
         List.of(RpcSettings.CLUSTER_SECRET, ObjectStoreSettings.SECRET_KEY)) {
       assertFalse(
-          visibleText.toString().contains(cluster.getClientSettings().get(secret)), secret.key());
+          visibleText.toString().contains(cluster.getClientSettings().getValue(secret)),
+          secret.key());
     }
   }
 

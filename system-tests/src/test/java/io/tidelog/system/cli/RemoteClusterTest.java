@@ -19,14 +19,14 @@ import org.junit.jupiter.api.Test;
 
 /** Operates a cluster with only the controllers' addresses and the secret. */
 class RemoteClusterTest {
-  @AutoClose private final TestCluster cluster = TestCluster.start(3, Map.of());
+  @AutoClose private final TestCluster cluster = TestCluster.startCluster(3, Map.of());
   private final Map<String, String> entries = cluster.getCluster().getClientEntries();
 
   @Test
   void movesRestartsAndShrinksUnderLoad() throws IOException {
     var topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 6);
     try (CommandRun unauthenticated =
-            CommandRun.start(
+            CommandRun.startCommand(
                 Map.of("TIDELOG_CLUSTER_SECRET", "incorrect"),
                 "status",
                 "--controllers",
@@ -60,7 +60,7 @@ class RemoteClusterTest {
     try (CommandRun restart = startCommand("restart", "broker", brokerId)) {
       waitUntilExited(broker);
       assertEquals("", restart.getOutput());
-      broker.start();
+      broker.startProcess();
       assertEquals(broker + " is ready.\n", restart.assertExitCode(0).getOutput());
       assertNotEquals(previousPid, broker.getPid());
     }
@@ -76,7 +76,7 @@ class RemoteClusterTest {
   }
 
   private CommandRun startCommand(Object... arguments) {
-    return CommandRun.start(
+    return CommandRun.startCommand(
         Map.of(
             "TIDELOG_CLUSTER_SECRET", entries.get("cluster.secret"),
             "TIDELOG_CONTROLLER_ADDRESSES", entries.get("controller.addresses")),

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class RollingRestartTest {
   @Test
   void failsNoSendWhileEveryNodeRestarts() {
-    try (TestCluster testCluster = TestCluster.start(3, 3, Map.of())) {
+    try (TestCluster testCluster = TestCluster.startCluster(3, 3, Map.of())) {
       LocalCluster cluster = testCluster.getCluster();
       var topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 24);
       try (var _ = topic.startLoad(Duration.ofMillis(4))) {

@@ -199,7 +199,7 @@ class AdminApiTest {
 
     try (WireClient client = FIXTURE.connectTo(0)) {
       ProduceResponseData response =
-          client.call(Batches.createProduceRequest("strict", records), 9);
+          client.callBroker(Batches.createProduceRequest("strict", records), 9);
       var result = Batches.getOnlyResult(response);
       assertEquals(Errors.INVALID_TIMESTAMP, Errors.forCode(result.errorCode()));
       assertEquals(
@@ -223,7 +223,8 @@ class AdminApiTest {
     }
 
     try (WireClient client = FIXTURE.connectTo(0)) {
-      FetchResponseData response = client.call(Batches.createFetchRequest("converted", 0, 1), 12);
+      FetchResponseData response =
+          client.callBroker(Batches.createFetchRequest("converted", 0, 1), 12);
       var partition = Batches.getOnlyResult(response);
       RecordBatch batch = ((MemoryRecords) partition.records()).firstBatch();
       assertEquals(List.of("value"), Batches.readValues(partition));
@@ -255,7 +256,9 @@ class AdminApiTest {
       waitUntil(
           "the coordinator applies the interval",
           () ->
-              client.<ConsumerGroupHeartbeatResponseData>call(heartbeat, 1).heartbeatIntervalMs()
+              client
+                      .<ConsumerGroupHeartbeatResponseData>callBroker(heartbeat, 1)
+                      .heartbeatIntervalMs()
                   == 1234);
     }
     awaitConfig(broker, "log.cleanup.policy", "delete");

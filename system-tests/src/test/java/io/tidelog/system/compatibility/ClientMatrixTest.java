@@ -58,8 +58,8 @@ class ClientMatrixTest {
         RUNS.put(
             client,
             new ClientRun(
-                client.start("produce", fixture.getBootstrap()),
-                client.start("consume", fixture.getBootstrap())));
+                client.startProgram("produce", fixture.getBootstrap()),
+                client.startProgram("consume", fixture.getBootstrap())));
       }
     }
     String[] topicNames =
@@ -75,7 +75,7 @@ class ClientMatrixTest {
       awaitProgress();
       fixture.moveTopics(1, topicNames);
       awaitProgress();
-      fixture.getBroker(1).kill();
+      fixture.getBroker(1).killProcess();
       awaitProgress();
     } finally {
       stopped.set(true);
@@ -143,7 +143,7 @@ class ClientMatrixTest {
               .write((value + "\n").getBytes(StandardCharsets.UTF_8));
           run.producer().getProcess().getOutputStream().flush();
         }
-        Polling.sleep(Duration.ofMillis(10));
+        Polling.sleepFor(Duration.ofMillis(10));
       }
       for (ClientRun run : RUNS.values()) {
         run.producer().getProcess().getOutputStream().close();

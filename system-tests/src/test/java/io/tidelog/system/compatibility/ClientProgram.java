@@ -51,7 +51,7 @@ enum ClientProgram {
   }
 
   /** {@code mode} is "produce" or "consume". */
-  CommandRun start(String mode, String bootstrap) {
+  CommandRun startProgram(String mode, String bootstrap) {
     String protocol = name().endsWith("KIP_848") ? "consumer" : "classic";
     // Without a flush, Java 4.4 can send EndTxn ahead of the records; see docs/compatibility.md.
     List<String> javaArguments =
@@ -118,6 +118,6 @@ enum ClientProgram {
                       name());
             });
     builder.environment().put("NODE_PATH", NODE_MODULES.toString());
-    return CommandRun.start(builder);
+    return CommandRun.startCommand(builder);
   }
 }

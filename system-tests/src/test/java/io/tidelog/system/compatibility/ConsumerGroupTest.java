@@ -130,7 +130,7 @@ class ConsumerGroupTest {
     int otherBrokerId = (pinCoordinator("old-fetch") + 1) % 3;
     try (WireClient client = FIXTURE.connectTo(otherBrokerId)) {
       OffsetFetchResponseData response =
-          client.call(buildOffsetFetch("old-fetch", List.of(0, 1)), 1);
+          client.callBroker(buildOffsetFetch("old-fetch", List.of(0, 1)), 1);
       assertEquals(
           List.of(Errors.NOT_COORDINATOR, Errors.NOT_COORDINATOR),
           response.topics().getFirst().partitions().stream()
@@ -149,13 +149,13 @@ class ConsumerGroupTest {
             .setRebalanceTimeoutMs(3_600_000);
     join.protocols().add(new JoinGroupRequestProtocol().setName("only"));
     try (WireClient client = FIXTURE.connectTo(pinCoordinator("pending"))) {
-      JoinGroupResponseData abandoned = client.call(join, 5);
-      JoinGroupResponseData assigned = client.call(join, 5);
+      JoinGroupResponseData abandoned = client.callBroker(join, 5);
+      JoinGroupResponseData assigned = client.callBroker(join, 5);
       assertEquals(Errors.MEMBER_ID_REQUIRED, Errors.forCode(abandoned.errorCode()));
 
       // The rebalance waits for pending members, so only the expiry can end it within the hour.
       JoinGroupResponseData joined =
-          client.call(join.setMemberId(assigned.memberId()).setSessionTimeoutMs(30_000), 5);
+          client.callBroker(join.setMemberId(assigned.memberId()).setSessionTimeoutMs(30_000), 5);
 
       assertEquals(
           List.of(assigned.memberId()),
@@ -164,7 +164,7 @@ class ConsumerGroupTest {
           "the pending member is unknown",
           () -> {
             HeartbeatResponseData response =
-                client.call(
+                client.callBroker(
                     new HeartbeatRequestData()
                         .setGroupId("pending")
                         .setMemberId(abandoned.memberId()),
@@ -243,15 +243,16 @@ class ConsumerGroupTest {
     commitOffsets("stale", Map.of(partition, new OffsetAndMetadata(1)));
     FIXTURE.moveTopics(1, Topic.CONSUMER_OFFSETS);
     try (WireClient formerOwner = FIXTURE.connectTo(1)) {
-      OffsetFetchResponseData before = formerOwner.call(buildOffsetFetch("stale", List.of(0)), 5);
+      OffsetFetchResponseData before =
+          formerOwner.callBroker(buildOffsetFetch("stale", List.of(0)), 5);
       assertEquals(1, before.topics().getFirst().partitions().getFirst().committedOffset());
-      FIXTURE.getBroker(1).pause();
+      FIXTURE.getBroker(1).pauseProcess();
       try {
         FIXTURE.awaitTakeover(1, Topic.CONSUMER_OFFSETS);
         commitDirectly("stale", 2);
         formerOwner.sendRequest(buildOffsetFetch("stale", List.of(0)), 5);
       } finally {
-        FIXTURE.getBroker(1).resume();
+        FIXTURE.getBroker(1).resumeProcess();
       }
 
       assertEquals(
@@ -291,7 +292,7 @@ class ConsumerGroupTest {
                 .anyMatch(
                     brokerId -> {
                       try (WireClient client = FIXTURE.connectTo(brokerId)) {
-                        OffsetCommitResponseData response = client.call(request, 8);
+                        OffsetCommitResponseData response = client.callBroker(request, 8);
                         return response.topics().getFirst().partitions().getFirst().errorCode()
                             == Errors.NONE.code();
                       }

@@ -72,7 +72,8 @@ class CoordinatorBackpressureTest {
                   .setCommittedMetadata("x".repeat(4000)));
     }
     OffsetCommitResponseData response =
-        client.call(new OffsetCommitRequestData().setGroupId(NAME).setTopics(List.of(topic)), 8);
+        client.callBroker(
+            new OffsetCommitRequestData().setGroupId(NAME).setTopics(List.of(topic)), 8);
     return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
   }
 }

@@ -55,7 +55,7 @@ public final class KafkaFixture implements AutoCloseable {
   public KafkaFixture(Map<String, String> overrides) {
     Map<String, String> settings = new HashMap<>(SETTINGS);
     settings.putAll(overrides);
-    cluster = TestCluster.start(BROKER_COUNT, settings);
+    cluster = TestCluster.startCluster(BROKER_COUNT, settings);
     bootstrap = cluster.getBootstrap();
     admin = cluster.createKafkaAdmin();
   }
@@ -110,9 +110,9 @@ public final class KafkaFixture implements AutoCloseable {
 
   /** Kills a broker, and starts it again once {@code topicName} has other leaders. */
   public void killAndReplaceBroker(int brokerId, String topicName) {
-    getBroker(brokerId).kill();
+    getBroker(brokerId).killProcess();
     awaitTakeover(brokerId, topicName);
-    getBroker(brokerId).restart();
+    getBroker(brokerId).restartProcess();
   }
 
   /**
@@ -149,7 +149,7 @@ public final class KafkaFixture implements AutoCloseable {
   int findCoordinator(FindCoordinatorRequest.CoordinatorType type, String key) {
     try (WireClient client = connectTo(0)) {
       FindCoordinatorResponseData response =
-          client.call(new FindCoordinatorRequestData().setKeyType(type.id()).setKey(key), 3);
+          client.callBroker(new FindCoordinatorRequestData().setKeyType(type.id()).setKey(key), 3);
       assertEquals(Errors.NONE, Errors.forCode(response.errorCode()));
       return response.nodeId();
     }
@@ -229,7 +229,7 @@ public final class KafkaFixture implements AutoCloseable {
         "broker " + brokerId + " reports the expected partitions of " + topicName,
         () -> {
           try (WireClient client = connectTo(brokerId)) {
-            MetadataResponseData response = client.call(request, 9);
+            MetadataResponseData response = client.callBroker(request, 9);
             return condition.test(response.topics().find(topicName).partitions());
           }
         });

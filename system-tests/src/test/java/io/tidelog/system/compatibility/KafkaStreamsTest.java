@@ -123,7 +123,7 @@ class KafkaStreamsTest {
       IntStream.range(0, RECORDS_PER_PHASE)
           .mapToObj(
               index -> {
-                Polling.sleep(Duration.ofMillis(2));
+                Polling.sleepFor(Duration.ofMillis(2));
                 return producer.send(
                     new ProducerRecord<>("events", "event-" + index, "key-" + index % KEY_COUNT));
               })

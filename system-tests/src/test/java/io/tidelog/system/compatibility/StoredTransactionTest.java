@@ -95,7 +95,7 @@ class StoredTransactionTest {
           "the extents up to the open transaction are in index pages",
           () -> {
             // Only new extents start a fold.
-            Polling.sleep(Duration.ofMillis(300));
+            Polling.sleepFor(Duration.ofMillis(300));
             writeTransactions(shortLived);
             return describeIndex().history().decodeRecentExtents().stream()
                 .allMatch(extent -> extent.startOffset() > openOffset);

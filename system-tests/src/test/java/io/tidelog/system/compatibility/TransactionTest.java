@@ -186,7 +186,7 @@ class TransactionTest {
             FIXTURE.connectTo(FIXTURE.findCoordinator(CoordinatorType.TRANSACTION, "legacy"));
         WireClient leader = FIXTURE.connectTo(0)) {
       InitProducerIdResponseData producer =
-          coordinator.call(
+          coordinator.callBroker(
               new InitProducerIdRequestData()
                   .setTransactionalId("legacy")
                   .setTransactionTimeoutMs(60_000),
@@ -207,7 +207,8 @@ class TransactionTest {
       for (int sequence = 0; sequence < 3; sequence++) {
         assertEquals(
             Map.of(Errors.NONE, 1),
-            new AddPartitionsToTxnResponse(coordinator.<AddPartitionsToTxnResponseData>call(add, 1))
+            new AddPartitionsToTxnResponse(
+                    coordinator.<AddPartitionsToTxnResponseData>callBroker(add, 1))
                 .errorCounts());
         assertEquals(Errors.NONE, produceLegacy(leader, producer, sequence));
         assertEquals(Errors.NONE, endLegacy(coordinator, end.setCommitted(sequence != 1)));
@@ -223,7 +224,7 @@ class TransactionTest {
   }
 
   private static Errors endLegacy(WireClient coordinator, EndTxnRequestData request) {
-    return Errors.forCode(coordinator.<EndTxnResponseData>call(request, 1).errorCode());
+    return Errors.forCode(coordinator.<EndTxnResponseData>callBroker(request, 1).errorCode());
   }
 
   private static Errors produceLegacy(
@@ -239,7 +240,7 @@ class TransactionTest {
                 String.valueOf(sequence).getBytes(StandardCharsets.UTF_8)));
     var request = Batches.createProduceRequest("legacy", records).setTransactionalId("legacy");
     return Errors.forCode(
-        Batches.getOnlyResult(leader.<ProduceResponseData>call(request, 7)).errorCode());
+        Batches.getOnlyResult(leader.<ProduceResponseData>callBroker(request, 7)).errorCode());
   }
 
   private static TransactionDescription describeTransaction(String transactionalId) {

@@ -40,7 +40,7 @@ public final class WireClient implements AutoCloseable {
     "unchecked",
     "TypeParameterUnusedInFormals"
   }) // The API key determines the type.
-  public <R extends ApiMessage> R call(ApiMessage request, int version) {
+  public <R extends ApiMessage> R callBroker(ApiMessage request, int version) {
     sendRequest(request, version);
     return (R) receiveResponse();
   }

@@ -14,7 +14,7 @@ final class ConsoleServer implements AutoCloseable {
   static final String READ_TOKEN = "read-token";
 
   final FakeFleet fleet = new FakeFleet();
-  private final PortRange ports = PortRange.acquire();
+  private final PortRange ports = PortRange.acquireRange();
   private final HttpEndpoint endpoint;
 
   ConsoleServer(Map<String, String> overrides) {

@@ -107,7 +107,7 @@ final class FakeFleet implements ConsoleBackend {
   public Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers) {
     long elapsedMs = System.currentTimeMillis() - startTimeMs;
     MetricSamples samples =
-        MetricSamples.parse(
+        MetricSamples.parseSamples(
             """
             tidelog_log_wal_capacity_bytes 3221225472
             tidelog_produce_bytes_total %d

@@ -47,7 +47,8 @@ class MonitoringTest {
   @BeforeAll
   static void startCluster() {
     cluster =
-        TestCluster.start(3, Map.of("flush.interval.ms", "500", "history.poll.interval.ms", "200"));
+        TestCluster.startCluster(
+            3, Map.of("flush.interval.ms", "500", "history.poll.interval.ms", "200"));
     topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 6);
   }
 
@@ -133,7 +134,7 @@ class MonitoringTest {
   }
 
   private static void runPromtool(String command, String subcommand, Path file) {
-    CommandRun.start(
+    CommandRun.startCommand(
             new ProcessBuilder(
                 Programs.requireProgram("promtool").toString(),
                 command,

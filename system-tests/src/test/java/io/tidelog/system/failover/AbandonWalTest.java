@@ -29,7 +29,7 @@ class AbandonWalTest {
       runAbandonWal(fixture, 1, wal.walEpoch(), "--confirm").assertErrorContains("still writes it");
 
       fixture.setVolumeStalled(wal, true);
-      fixture.getBroker(2).kill();
+      fixture.getBroker(2).killProcess();
       var _ = fixture.waitForRecoverer(wal, 2);
       runAbandonWal(fixture, 1, wal.walEpoch(), "--confirm").assertErrorContains("still exists");
       assertTrue(fixture.volumes.destroyVolume(wal.volumeId()));

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class AutoscaleTest {
   @Test
   void growsUnderLoadAndShrinksAfterIt() {
-    try (var cluster = TestCluster.reserve()) {
+    try (var cluster = TestCluster.reserveCluster()) {
       CommandRun.runCommand(
           0,
           cluster.createUpArguments(

@@ -60,7 +60,7 @@ class BacklogTakeoverTest {
             fixture.admin.describeCluster().brokers().get(victimId).unuploadedBytes()
                 >= backlogBytes);
     Wal wal = fixture.getWal(victimId).wal();
-    fixture.getBroker(victimId).kill();
+    fixture.getBroker(victimId).killProcess();
     fixture.waitUntilEvacuated(wal);
     Matcher matcher =
         Pattern.compile("Recovered walEpoch=" + wal.walEpoch() + " .* dataReadBytes=(\\d+)")

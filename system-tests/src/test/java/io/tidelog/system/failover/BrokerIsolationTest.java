@@ -36,13 +36,13 @@ class BrokerIsolationTest {
     try (var _ = topic.startLoad(SEND_INTERVAL)) {
       // That takes 3 s, in which the producer loses its bootstrap connection.
       waitUntil("1,500 records are acknowledged", () -> topic.getAcknowledgedCount() >= 1500);
-      FIXTURE.getBroker(2).pause();
+      FIXTURE.getBroker(2).pauseProcess();
       try {
         FIXTURE.waitUntilEvacuated(wal);
         waitUntil("the bootstrap port avoids the frozen broker", this::isBootstrapPortResponsive);
         waitForProgress(topic);
       } finally {
-        FIXTURE.getBroker(2).resume();
+        FIXTURE.getBroker(2).resumeProcess();
       }
       FIXTURE.restoreBrokers();
       FIXTURE.moveTopic("frozen", 2);
@@ -54,7 +54,7 @@ class BrokerIsolationTest {
 
   @Test
   void closesIdleBootstrapConnectionOfJavaClient() {
-    try (var client = new WireClient(Address.parse(FIXTURE.cluster.getBootstrap()))) {
+    try (var client = new WireClient(Address.parseAddress(FIXTURE.cluster.getBootstrap()))) {
       client.sendRequest(
           new ApiVersionsRequestData()
               .setClientSoftwareName("apache-kafka-java")

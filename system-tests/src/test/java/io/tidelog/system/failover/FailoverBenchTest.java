@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class FailoverBenchTest {
   @Test
   void measuresKillAndReadsBackTheBacklog() {
-    try (var cluster = TestCluster.reserve()) {
+    try (var cluster = TestCluster.reserveCluster()) {
       String arguments =
           "kill --runs 1 --brokers 2 --victim-partitions 4 --backlog-mb 5 --object-store-down -- "
               + "--partitions 8 --rate 0.1 --producers 1 --groups 1 --idle-producers 2 --warmup 0 --duration 3";

@@ -50,7 +50,7 @@ public final class FailoverFixture implements AutoCloseable, BeforeEachCallback,
   public FailoverFixture(int brokerCount, Map<String, String> overrides) {
     var settings = new HashMap<>(SETTINGS);
     settings.putAll(overrides);
-    cluster = TestCluster.start(brokerCount, settings);
+    cluster = TestCluster.startCluster(brokerCount, settings);
     admin = cluster.createClusterAdmin();
     volumes = new VolumeServiceAdmin(cluster.getCluster().getClientSettings());
     objects = cluster.createObjectServiceAdmin();
@@ -63,7 +63,7 @@ public final class FailoverFixture implements AutoCloseable, BeforeEachCallback,
 
   /** Restarts the stopped brokers, and waits until each has an OPEN WAL with its standbys. */
   public void restoreBrokers() {
-    cluster.getCluster().start();
+    cluster.getCluster().startCluster();
     int brokerCount = cluster.getCluster().getNodes(Role.BROKER).size();
     waitUntil(
         "every broker has an OPEN WAL with its standbys",
@@ -186,7 +186,7 @@ public final class FailoverFixture implements AutoCloseable, BeforeEachCallback,
   }
 
   private void reassignTopic(String name, int brokerId) {
-    admin.submit(
+    admin.submitCommand(
         new TopicCommand.ReassignPartitions(
             getPartitions(name).stream()
                 .collect(Collectors.toMap(Partition::partitionId, _ -> brokerId))));

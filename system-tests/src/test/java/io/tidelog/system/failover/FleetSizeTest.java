@@ -19,10 +19,10 @@ class FleetSizeTest {
       fixture.setObjectStoreAvailable(false);
       try (var _ = topic.startLoad(SEND_INTERVAL)) {
         waitForProgress(topic);
-        fixture.getBroker(0).kill();
+        fixture.getBroker(0).killProcess();
         fixture.restoreBrokers();
         waitForProgress(topic);
-        fixture.getBroker(0).restart();
+        fixture.getBroker(0).restartProcess();
         waitForProgress(topic);
       }
       topic.verifyRecords();
@@ -42,7 +42,7 @@ class FleetSizeTest {
       try (var _ = topic.startLoad(SEND_INTERVAL)) {
         waitForProgress(topic);
         fixture.admin.requestDrain(status.standbyBrokerIds());
-        fixture.getBroker(3).kill();
+        fixture.getBroker(3).killProcess();
         assertTrue(status.standbyBrokerIds().contains(fixture.waitForRecoverer(status.wal(), 3)));
         fixture.waitUntilEvacuated(status.wal());
         waitForProgress(topic);

@@ -49,7 +49,7 @@ class HandoffFailureTest {
       waitForProgress(topic);
       switch (step) {
         case ATTEMPT_BEGUN -> {
-          FIXTURE.getBroker(SOURCE_ID).pause();
+          FIXTURE.getBroker(SOURCE_ID).pauseProcess();
           beginAttempt(name, targetWal);
         }
         case STATE_SENT -> sendState(name, targetWal);
@@ -57,12 +57,12 @@ class HandoffFailureTest {
             waitUntil("the commit is submitted", () -> trySubmitCommit(name, targetWal));
         case COMMIT_APPLIED -> FIXTURE.moveTopic(name, TARGET_ID);
       }
-      FIXTURE.getBroker(victimId).kill();
-      FIXTURE.getBroker(SOURCE_ID).resume();
-      getController().resume();
+      FIXTURE.getBroker(victimId).killProcess();
+      FIXTURE.getBroker(SOURCE_ID).resumeProcess();
+      getController().resumeProcess();
       FIXTURE.setVolumeStalled(targetWal, false);
       FIXTURE.waitUntilEvacuated(victimWal);
-      FIXTURE.getBroker(victimId).start();
+      FIXTURE.getBroker(victimId).startProcess();
       waitForProgress(topic);
     }
     topic.verifyRecords();
@@ -75,7 +75,7 @@ class HandoffFailureTest {
             List.of(
                 new SupervisorCommand.Move(
                     partition.partitionId(), partition.walEpoch(), targetWal.walEpoch())));
-    waitUntil("the attempt begins", () -> FIXTURE.admin.submit(command).value() == 1);
+    waitUntil("the attempt begins", () -> FIXTURE.admin.submitCommand(command).value() == 1);
   }
 
   /** The target receives the state, and cannot store it. */
@@ -92,14 +92,14 @@ class HandoffFailureTest {
   private static boolean trySubmitCommit(String name, Wal targetWal) {
     double submittedCount = FIXTURE.getEventCount(SOURCE_ID, "handoff_submitted");
     sendState(name, targetWal);
-    getController().pause();
+    getController().pauseProcess();
     FIXTURE.setVolumeStalled(targetWal, false);
     boolean submitted =
         Polling.pollUntil(
             Duration.ofSeconds(2),
             () -> FIXTURE.getEventCount(SOURCE_ID, "handoff_submitted") > submittedCount);
     if (!submitted) {
-      getController().resume();
+      getController().resumeProcess();
     }
     return submitted;
   }

@@ -70,7 +70,7 @@ class MoveTest {
     VerifiedTopic topic = FIXTURE.createTopic("terminated", 8, 2);
     try (var _ = topic.startLoad(SEND_INTERVAL)) {
       waitForProgress(topic);
-      FIXTURE.getBroker(2).terminate();
+      FIXTURE.getBroker(2).terminateProcess();
       waitForProgress(topic);
     }
     topic.verifyRecords();

@@ -28,14 +28,14 @@ class TakeoverTest {
     try (var _ = topic.startLoad(SEND_INTERVAL)) {
       waitForProgress(topic);
       FIXTURE.setVolumeStalled(wal, true);
-      FIXTURE.getBroker(VICTIM_ID).kill();
+      FIXTURE.getBroker(VICTIM_ID).killProcess();
       int firstId = FIXTURE.waitForRecoverer(wal, VICTIM_ID);
-      FIXTURE.getBroker(firstId).kill();
+      FIXTURE.getBroker(firstId).killProcess();
       FIXTURE.setVolumeStalled(wal, false);
       FIXTURE.waitUntilEvacuated(wal);
       waitForProgress(topic);
       int secondId = FIXTURE.waitForRecoverer(wal, firstId);
-      FIXTURE.getBroker(secondId).kill();
+      FIXTURE.getBroker(secondId).killProcess();
       int thirdId = FIXTURE.waitForRecoverer(wal, secondId);
       waitUntil(
           "the third recoverer uses the committed end",
@@ -57,8 +57,8 @@ class TakeoverTest {
     FIXTURE.setObjectStoreAvailable(false);
     try (var _ = topic.startLoad(SEND_INTERVAL)) {
       waitForProgress(topic);
-      victimIds.forEach(id -> FIXTURE.getBroker(id).pause());
-      victimIds.forEach(id -> FIXTURE.getBroker(id).kill());
+      victimIds.forEach(id -> FIXTURE.getBroker(id).pauseProcess());
+      victimIds.forEach(id -> FIXTURE.getBroker(id).killProcess());
       FIXTURE.waitUntilEvacuated(status.wal());
       waitForProgress(topic);
     }

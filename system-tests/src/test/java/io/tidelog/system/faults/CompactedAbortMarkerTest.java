@@ -39,7 +39,7 @@ class CompactedAbortMarkerTest {
 
   @Test
   void omitsAbortedTransactionThatRemainsOnlyInTheHotCache() {
-    try (var cluster = TestCluster.start(2, SETTINGS);
+    try (var cluster = TestCluster.startCluster(2, SETTINGS);
         Admin admin = cluster.createKafkaAdmin();
         ClusterAdmin clusterAdmin = cluster.createClusterAdmin();
         var producer =
@@ -91,7 +91,7 @@ class CompactedAbortMarkerTest {
             .setMaxWaitMs(500)
             .setMinBytes(1)
             .setIsolationLevel(IsolationLevel.READ_COMMITTED.id());
-    return Batches.getOnlyResult(client.<FetchResponseData>call(request, 12));
+    return Batches.getOnlyResult(client.<FetchResponseData>callBroker(request, 12));
   }
 
   private static List<Long> listBatchOffsets(FetchResponseData.PartitionData partition) {

@@ -39,7 +39,7 @@ class FaultRunnerTest {
             Files.createDirectories(Path.of("target", "clusters")), "FaultRunnerTest-");
 
     try (CommandRun run =
-        CommandRun.start(Map.of(), "fault-test", "--faults", 8, "--output", directory)) {
+        CommandRun.startCommand(Map.of(), "fault-test", "--faults", 8, "--output", directory)) {
       assertTrue(run.getProcess().waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES), run::toString);
       run.assertExitCode(0);
     }

@@ -38,7 +38,8 @@ class SequenceGapTest {
     var records =
         MemoryRecords.withIdempotentRecords(
             Compression.NONE, 7L, (short) 0, sequence, new SimpleRecord(new byte[1]));
-    ProduceResponseData response = client.call(Batches.createProduceRequest(TOPIC, records), 9);
+    ProduceResponseData response =
+        client.callBroker(Batches.createProduceRequest(TOPIC, records), 9);
     return Errors.forCode(Batches.getOnlyResult(response).errorCode());
   }
 }

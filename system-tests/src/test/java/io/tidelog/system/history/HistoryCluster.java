@@ -77,7 +77,7 @@ final class HistoryCluster implements AfterAllCallback {
   HistoryCluster(Map<String, String> overrides) {
     Map<String, String> settings = new HashMap<>(SETTINGS);
     settings.putAll(overrides);
-    cluster = TestCluster.start(BROKER_COUNT, settings);
+    cluster = TestCluster.startCluster(BROKER_COUNT, settings);
     kafkaAdmin = cluster.createKafkaAdmin();
     clusterAdmin = cluster.createClusterAdmin();
     store = new S3ObjectStore(cluster.getCluster().getClientSettings(), "test", 8);

@@ -113,11 +113,11 @@ final class ObjectStoreFaultTest {
     setFaultProbabilities(1, ObjectFault.LOST_RESPONSE);
     HISTORY.produceRecords(partition, 0, 100, timeMs);
     TestCluster.waitUntil("a PUT is retried", () -> SERVICE.getUsage().putCount() >= putCount + 4);
-    owner.kill();
+    owner.killProcess();
     clearFaults();
 
     HISTORY.waitForUpload(partition);
-    owner.restart();
+    owner.restartProcess();
 
     TestCluster.waitUntil(
         "an orphan is deleted",

@@ -19,7 +19,7 @@ public final class PartitionIndexes {
 
   public static PartitionIndex describeIndex(ClusterAdmin admin, TopicPartition partition) {
     return admin
-        .query(new HistoryQuery.DescribeIndexes(List.of(getPartitionId(admin, partition))))
+        .runQuery(new HistoryQuery.DescribeIndexes(List.of(getPartitionId(admin, partition))))
         .indexes()
         .getFirst();
   }

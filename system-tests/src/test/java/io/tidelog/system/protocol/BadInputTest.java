@@ -134,7 +134,7 @@ class BadInputTest {
           WireClient.encodeRequest(
               header, createProduceRequest("fragmented", createBatch("value")))) {
         client.sendBytes(new byte[] {next});
-        Polling.sleep(Duration.ofMillis(1));
+        Polling.sleepFor(Duration.ofMillis(1));
       }
       assertAppended(
           0,
@@ -346,7 +346,9 @@ class BadInputTest {
   /** The first two are Produce and Fetch. */
   private static List<ApiVersionsResponseData.ApiVersion> listApis() {
     return List.copyOf(
-        VALID_CLIENT.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).apiKeys());
+        VALID_CLIENT
+            .<ApiVersionsResponseData>callBroker(new ApiVersionsRequestData(), 0)
+            .apiKeys());
   }
 
   private static void assertValidClientIsServed() {

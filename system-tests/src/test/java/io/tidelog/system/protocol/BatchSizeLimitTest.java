@@ -39,7 +39,8 @@ class BatchSizeLimitTest {
   void refusesAWalThatCannotStoreTheLargestDefaultBatch() {
     var settings = new Settings(Map.of(CAPACITY_KEY, Long.toString(MIN_CAPACITY_BYTES - 1)));
     assertThrows(
-        ConfigurationException.class, () -> settings.get(SupervisorSettings.WAL_CAPACITY_BYTES));
+        ConfigurationException.class,
+        () -> settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES));
     try (WireClient client = FIXTURE.createTopic("default", 1)) {
       assertAppended(0, produceBatch(client, "default", createBatch(DEFAULT_LIMIT_BYTES)));
     }

@@ -53,19 +53,20 @@ class ErrorCodeTest {
     try (WireClient client = FIXTURE.createTopic("ordered", 1)) {
       assertProduceError(
           Errors.UNKNOWN_TOPIC_OR_PARTITION,
-          client.call(
+          client.callBroker(
               createProduceRequest("absent", createBatch("value")).setAcks((short) 2),
               PRODUCE_VERSION));
       assertProduceError(
           Errors.INVALID_REQUIRED_ACKS,
-          client.call(
+          client.callBroker(
               createProduceRequest("ordered", createBatch("value")).setAcks((short) 2),
               PRODUCE_VERSION));
       assertProduceError(
           Errors.UNSUPPORTED_COMPRESSION_TYPE,
-          client.call(createProduceRequest("ordered", corruptZstd), 6));
+          client.callBroker(createProduceRequest("ordered", corruptZstd), 6));
       assertProduceError(
-          Errors.CORRUPT_MESSAGE, client.call(createProduceRequest("ordered", corruptZstd), 7));
+          Errors.CORRUPT_MESSAGE,
+          client.callBroker(createProduceRequest("ordered", corruptZstd), 7));
     }
   }
 
@@ -76,7 +77,7 @@ class ErrorCodeTest {
           .forEach(
               (type, expected) -> {
                 DescribeClusterResponseData response =
-                    client.call(
+                    client.callBroker(
                         new DescribeClusterRequestData().setEndpointType(type.byteValue()), 2);
                 assertError(expected, response.errorCode());
               });
@@ -97,12 +98,13 @@ class ErrorCodeTest {
             .setResourceType(ConfigResource.Type.TOPIC.id())
             .setResourceName(topic);
     DescribeConfigsResponseData configs =
-        client.call(new DescribeConfigsRequestData().setResources(List.of(configResource)), 4);
+        client.callBroker(
+            new DescribeConfigsRequestData().setResources(List.of(configResource)), 4);
     assertError(expected, configs.results().getFirst().errorCode());
 
     var partitionsTopic = new DescribeTopicPartitionsRequestData.TopicRequest().setName(topic);
     DescribeTopicPartitionsResponseData partitions =
-        client.call(
+        client.callBroker(
             new DescribeTopicPartitionsRequestData().setTopics(List.of(partitionsTopic)), 0);
     assertError(expected, partitions.topics().find(topic).errorCode());
 
@@ -113,7 +115,7 @@ class ErrorCodeTest {
             new DescribeProducersRequestData.TopicRequest()
                 .setName(topic)
                 .setPartitionIndexes(List.of(0)));
-    DescribeProducersResponseData producers = client.call(producersRequest, 0);
+    DescribeProducersResponseData producers = client.callBroker(producersRequest, 0);
     assertError(expected, producers.topics().getFirst().partitions().getFirst().errorCode());
   }
 

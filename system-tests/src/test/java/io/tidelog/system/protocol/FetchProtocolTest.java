@@ -80,7 +80,7 @@ class FetchProtocolTest {
     try (WireClient client = FIXTURE.moveTopic("cold", 1)) {
       var waiting =
           getOnlyResult(
-              client.<FetchResponseData>call(
+              client.<FetchResponseData>callBroker(
                   createFetchRequest("cold", 0, 1).setMinBytes(1).setMaxWaitMs(300),
                   FETCH_VERSION));
       assertError(Errors.NONE, waiting.errorCode());
@@ -173,7 +173,8 @@ class FetchProtocolTest {
     try (WireClient producer = FIXTURE.createTopic("session", 3);
         WireClient consumer = FIXTURE.connectTo(0)) {
       FetchResponseData full =
-          consumer.call(createFetchRequest("session", 0, 3).setSessionEpoch(0), FETCH_VERSION);
+          consumer.callBroker(
+              createFetchRequest("session", 0, 3).setSessionEpoch(0), FETCH_VERSION);
       assertEquals(Map.of(0, 0L, 1, 0L, 2, 0L), getHighWatermarks(full));
       assertNotEquals(0, full.sessionId());
 
@@ -186,17 +187,17 @@ class FetchProtocolTest {
               .setMaxWaitMs(60_000);
       consumer.sendRequest(incremental, FETCH_VERSION);
       assertAppended(0, producePartition(producer, "session", 0, createBatch("small")));
-      Polling.sleep(Duration.ofMillis(100));
+      Polling.sleepFor(Duration.ofMillis(100));
       assertAppended(0, producePartition(producer, "session", 2, createBatch("x".repeat(1000))));
       assertEquals(
           Map.of(0, 1L, 2, 1L), getHighWatermarks((FetchResponseData) consumer.receiveResponse()));
 
       assertError(
           Errors.INVALID_FETCH_SESSION_EPOCH,
-          consumer.<FetchResponseData>call(incremental, FETCH_VERSION).errorCode());
+          consumer.<FetchResponseData>callBroker(incremental, FETCH_VERSION).errorCode());
       assertError(
           Errors.FETCH_SESSION_ID_NOT_FOUND,
-          producer.<FetchResponseData>call(incremental, FETCH_VERSION).errorCode());
+          producer.<FetchResponseData>callBroker(incremental, FETCH_VERSION).errorCode());
     }
   }
 
@@ -222,7 +223,7 @@ class FetchProtocolTest {
       TestCluster.waitUntil(
           "the former owner names the new one",
           () -> {
-            FetchResponseData response = client.call(poll, 16);
+            FetchResponseData response = client.callBroker(poll, 16);
             return getOnlyResult(response).currentLeader().leaderId() == 1
                 && response.nodeEndpoints().find(1) != null;
           });
@@ -350,7 +351,7 @@ class FetchProtocolTest {
       assertEquals(
           1,
           client
-              .<FetchResponseData>call(createFetchRequest("grown", 0, 2), FETCH_VERSION)
+              .<FetchResponseData>callBroker(createFetchRequest("grown", 0, 2), FETCH_VERSION)
               .responses()
               .size());
     }
@@ -380,19 +381,20 @@ class FetchProtocolTest {
   private static FetchResponseData.PartitionData awaitRecords(
       WireClient client, FetchRequestData request) {
     return getOnlyResult(
-        client.<FetchResponseData>call(request.setMinBytes(1).setMaxWaitMs(80_000), FETCH_VERSION));
+        client.<FetchResponseData>callBroker(
+            request.setMinBytes(1).setMaxWaitMs(80_000), FETCH_VERSION));
   }
 
   private static PartitionProduceResponse producePartition(
       WireClient client, String topic, int index, MemoryRecords batch) {
     ProduceRequestData request = createProduceRequest(topic, batch);
     request.topicData().iterator().next().partitionData().getFirst().setIndex(index);
-    return getOnlyResult(client.<ProduceResponseData>call(request, PRODUCE_VERSION));
+    return getOnlyResult(client.<ProduceResponseData>callBroker(request, PRODUCE_VERSION));
   }
 
   private static int fetchSizeBytes(WireClient client, int maxBytes) {
     return client
-        .<FetchResponseData>call(
+        .<FetchResponseData>callBroker(
             createFetchRequest("wide", 0, 20).setMaxBytes(maxBytes), FETCH_VERSION)
         .responses()
         .getFirst()
@@ -424,7 +426,7 @@ class FetchProtocolTest {
                             .setCurrentLeaderEpoch(currentEpoch)
                             .setLeaderEpoch(epoch))));
     return client
-        .<OffsetForLeaderEpochResponseData>call(request, 4)
+        .<OffsetForLeaderEpochResponseData>callBroker(request, 4)
         .topics()
         .find(topic)
         .partitions()

@@ -56,7 +56,7 @@ class MetadataProtocolTest {
       assertEquals(5, refusal.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion());
       assertError(
           Errors.NONE,
-          client.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).errorCode());
+          client.<ApiVersionsResponseData>callBroker(new ApiVersionsRequestData(), 0).errorCode());
     }
   }
 
@@ -66,7 +66,7 @@ class MetadataProtocolTest {
       assertEquals(
           0,
           client
-              .<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0)
+              .<ApiVersionsResponseData>callBroker(new ApiVersionsRequestData(), 0)
               .apiKeys()
               .find(ApiKeys.PRODUCE.id)
               .minVersion());
@@ -85,7 +85,7 @@ class MetadataProtocolTest {
   void advertisesEveryApiDownToTheOldestVersionOfKafka() {
     try (WireClient client = FIXTURE.connectTo(0)) {
       for (var api :
-          client.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).apiKeys()) {
+          client.<ApiVersionsResponseData>callBroker(new ApiVersionsRequestData(), 0).apiKeys()) {
         ApiKeys apiKey = ApiKeys.forId(api.apiKey());
         // Version 0 of ListConfigResources is another API, for client metrics.
         assertTrue(
@@ -160,11 +160,12 @@ class MetadataProtocolTest {
   @Test
   void listsBrokersInItsFirstResponseAndKeepsTheBootstrapAddressMeanwhile() {
     LocalNode broker = FIXTURE.failover.getBroker(1);
-    broker.kill();
-    try (var client = new WireClient(Address.parse(FIXTURE.failover.cluster.getBootstrap()))) {
+    broker.killProcess();
+    try (var client =
+        new WireClient(Address.parseAddress(FIXTURE.failover.cluster.getBootstrap()))) {
       assertNotNull(fetchMetadata(client, "missing", false).brokers().find(0));
     }
-    broker.start();
+    broker.startProcess();
     TestCluster.waitUntil(
         "broker 1 answers",
         () -> {
@@ -185,9 +186,9 @@ class MetadataProtocolTest {
       identifyClient(javaClient, "apache-kafka-java");
       identifyClient(otherClient, "librdkafka");
       LocalNode frozen = FIXTURE.failover.getBroker(1);
-      frozen.pause();
+      frozen.pauseProcess();
       try {
-        FIXTURE.failover.admin.submit(
+        FIXTURE.failover.admin.submitCommand(
             new SupervisorCommand.FenceBroker(
                 1, FIXTURE.failover.admin.fetchView().brokers().get(1).brokerEpoch()));
         TestCluster.waitUntil(
@@ -201,7 +202,7 @@ class MetadataProtocolTest {
           assertNull(response.brokers().find(1));
         }
       } finally {
-        frozen.resume();
+        frozen.resumeProcess();
       }
     }
     FIXTURE.failover.restoreBrokers();
@@ -211,7 +212,7 @@ class MetadataProtocolTest {
     assertError(
         Errors.NONE,
         client
-            .<ApiVersionsResponseData>call(
+            .<ApiVersionsResponseData>callBroker(
                 new ApiVersionsRequestData()
                     .setClientSoftwareName(softwareName)
                     .setClientSoftwareVersion("1"),

@@ -71,7 +71,7 @@ class ProduceProtocolTest {
                   "versions",
                   MemoryRecords.withRecords(Compression.of(codec).build(), createRecords(value)));
           request.topicData().iterator().next().setTopicId(topicId);
-          var result = getOnlyResult(client.<ProduceResponseData>call(request, version));
+          var result = getOnlyResult(client.<ProduceResponseData>callBroker(request, version));
           if (codec == CompressionType.ZSTD && version < 7) {
             assertError(Errors.UNSUPPORTED_COMPRESSION_TYPE, result.errorCode());
           } else {
@@ -83,7 +83,7 @@ class ProduceProtocolTest {
       for (short version : ApiKeys.FETCH.allVersions()) {
         FetchRequestData request = createFetchRequest("versions", 0, 1);
         request.topics().getFirst().setTopicId(topicId);
-        var result = getOnlyResult(client.<FetchResponseData>call(request, version));
+        var result = getOnlyResult(client.<FetchResponseData>callBroker(request, version));
         assertEquals(expected, readValues(result), "version " + version);
         assertEquals(-1, result.preferredReadReplica());
         assertEquals(expected.size(), result.lastStableOffset());

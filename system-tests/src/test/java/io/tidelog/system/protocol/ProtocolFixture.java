@@ -71,7 +71,7 @@ final class ProtocolFixture implements AutoCloseable {
   static PartitionProduceResponse produceBatch(
       WireClient client, String topic, MemoryRecords batch) {
     return Batches.getOnlyResult(
-        client.<ProduceResponseData>call(
+        client.<ProduceResponseData>callBroker(
             Batches.createProduceRequest(topic, batch), PRODUCE_VERSION));
   }
 
@@ -87,7 +87,7 @@ final class ProtocolFixture implements AutoCloseable {
   static FetchResponseData.PartitionData fetchPartition(
       WireClient client, String topic, long offset) {
     return Batches.getOnlyResult(
-        client.<FetchResponseData>call(
+        client.<FetchResponseData>callBroker(
             Batches.createFetchRequest(topic, offset, 1), FETCH_VERSION));
   }
 
@@ -103,7 +103,7 @@ final class ProtocolFixture implements AutoCloseable {
 
   static ListOffsetsPartitionResponse listOffset(WireClient client, String topic, long timestamp) {
     return client
-        .<ListOffsetsResponseData>call(createOffsetRequest(topic, timestamp), 7)
+        .<ListOffsetsResponseData>callBroker(createOffsetRequest(topic, timestamp), 7)
         .topics()
         .getFirst()
         .partitions()
@@ -112,7 +112,7 @@ final class ProtocolFixture implements AutoCloseable {
 
   static MetadataResponseData fetchMetadata(
       WireClient client, String topic, boolean allowCreation) {
-    return client.call(
+    return client.callBroker(
         new MetadataRequestData()
             .setAllowAutoTopicCreation(allowCreation)
             .setTopics(List.of(new MetadataRequestTopic().setName(topic))),

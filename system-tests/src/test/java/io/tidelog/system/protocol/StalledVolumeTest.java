@@ -95,13 +95,13 @@ class StalledVolumeTest {
     TestCluster.waitUntil(
         "the transaction coordinator has initialized the producer",
         () -> {
-          client.call(
+          client.callBroker(
               new FindCoordinatorRequestData()
                   .setKeyType(CoordinatorType.TRANSACTION.id())
                   .setKey(NAME),
               3);
           response.set(
-              client.call(
+              client.callBroker(
                   new InitProducerIdRequestData()
                       .setTransactionalId(NAME)
                       .setTransactionTimeoutMs(60_000),

@@ -28,7 +28,8 @@ class TopicDeletionLimitTest {
       assertTrue(client.isClosedByServer());
     }
     try (WireClient client = fixture.connectTo(0)) {
-      DeleteTopicsResponseData response = client.call(createDeletion(MAX_UNKNOWN_ID_COUNT), 6);
+      DeleteTopicsResponseData response =
+          client.callBroker(createDeletion(MAX_UNKNOWN_ID_COUNT), 6);
       assertEquals(
           Collections.nCopies(MAX_UNKNOWN_ID_COUNT, Errors.UNKNOWN_TOPIC_ID),
           response.responses().stream().map(result -> Errors.forCode(result.errorCode())).toList());

@@ -143,7 +143,7 @@ class AuthenticationTest {
                         getPassword("alice")))
             .toString();
     String topic = "alice-kcat-" + mechanism;
-    CommandRun.start(
+    CommandRun.startCommand(
             new ProcessBuilder(
                 kcat,
                 "-F",
@@ -156,7 +156,7 @@ class AuthenticationTest {
         .assertExitCode(0);
     assertEquals(
         "one\ntwo\n",
-        CommandRun.start(
+        CommandRun.startCommand(
                 new ProcessBuilder(
                     kcat, "-F", configFile, "-G", topic, "-o", "beginning", "-c", "2", topic))
             .assertExitCode(0)
@@ -169,7 +169,7 @@ class AuthenticationTest {
       assertEquals(
           0,
           client
-              .<SaslHandshakeResponseData>call(
+              .<SaslHandshakeResponseData>callBroker(
                   new SaslHandshakeRequestData().setMechanism("PLAIN"), 0)
               .errorCode());
       byte[] token = createPlainRequest("alice", getPassword("alice")).authBytes();
@@ -190,7 +190,9 @@ class AuthenticationTest {
     try (WireClient client = SECURE.connectTo(0)) {
       apis =
           List.copyOf(
-              client.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).apiKeys());
+              client
+                  .<ApiVersionsResponseData>callBroker(new ApiVersionsRequestData(), 0)
+                  .apiKeys());
     }
     var names = new Namespace("alice-", System.currentTimeMillis());
     apis.parallelStream()
@@ -233,7 +235,7 @@ class AuthenticationTest {
       assertEquals(
           0,
           client
-              .<SaslHandshakeResponseData>call(
+              .<SaslHandshakeResponseData>callBroker(
                   new SaslHandshakeRequestData().setMechanism("PLAIN"), 1)
               .errorCode());
       var request =
@@ -241,13 +243,14 @@ class AuthenticationTest {
               .setAuthBytes(("admin\0alice\0" + getPassword("alice")).getBytes(UTF_8));
       assertEquals(
           Errors.SASL_AUTHENTICATION_FAILED.code(),
-          client.<SaslAuthenticateResponseData>call(request, 2).errorCode());
+          client.<SaslAuthenticateResponseData>callBroker(request, 2).errorCode());
     }
     try (WireClient client = SECURE.connectAs(0, "alice")) {
       assertEquals(
           Errors.ILLEGAL_SASL_STATE.code(),
           client
-              .<SaslAuthenticateResponseData>call(createPlainRequest("admin", ADMIN_PASSWORD), 2)
+              .<SaslAuthenticateResponseData>callBroker(
+                  createPlainRequest("admin", ADMIN_PASSWORD), 2)
               .errorCode());
     }
   }
@@ -256,7 +259,7 @@ class AuthenticationTest {
   void listsItsMechanismsToClientWithAnotherOne() {
     try (WireClient client = SECURE.connectTo(0)) {
       SaslHandshakeResponseData response =
-          client.call(new SaslHandshakeRequestData().setMechanism("GSSAPI"), 1);
+          client.callBroker(new SaslHandshakeRequestData().setMechanism("GSSAPI"), 1);
       assertEquals(Errors.UNSUPPORTED_SASL_MECHANISM.code(), response.errorCode());
       assertEquals(List.of("PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"), response.mechanisms());
       assertTrue(client.isClosedByServer());
@@ -298,7 +301,7 @@ class AuthenticationTest {
     try (var client = new WireClient(SECURE.cluster.getKafkaAddress(0))) {
       assertThrows(
           RuntimeException.class,
-          () -> client.call(createPlainRequest("alice", getPassword("alice")), 2));
+          () -> client.callBroker(createPlainRequest("alice", getPassword("alice")), 2));
     }
     try (WireClient client = SECURE.connectTo(0)) {
       client.sendBytes(ByteBuffer.allocate(Integer.BYTES).putInt(1 << 20).array());
@@ -316,8 +319,8 @@ class AuthenticationTest {
                     + getPassword("bob")
                     + "]")
             .contains("Completed"));
-    SECURE.cluster.getCluster().stop();
-    SECURE.cluster.getCluster().start();
+    SECURE.cluster.getCluster().stopCluster();
+    SECURE.cluster.getCluster().startCluster();
     SECURE.connectAs(0, "bob").close();
     assertEquals(
         List.of(new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 8192)),

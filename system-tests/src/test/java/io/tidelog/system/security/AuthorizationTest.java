@@ -84,16 +84,16 @@ class AuthorizationTest {
     try (WireClient admin = SECURE.connectAs(0, "admin");
         WireClient client = SECURE.connectAs(0, "unauthorized")) {
       var allTopics = new MetadataRequestData().setTopics(null);
-      state.recordResponse(allTopics, admin.call(allTopics, 12));
+      state.recordResponse(allTopics, admin.callBroker(allTopics, 12));
       List<String> failures = new ArrayList<>();
       for (var api :
-          client.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).apiKeys()) {
+          client.<ApiVersionsResponseData>callBroker(new ApiVersionsRequestData(), 0).apiKeys()) {
         ApiKeys apiKey = ApiKeys.forId(api.apiKey());
         for (short version = (short) Math.max(api.minVersion(), apiKey.oldestVersion());
             !OPEN_APIS.contains(apiKey) && version <= api.maxVersion();
             version++) {
           ApiMessage response =
-              client.call(
+              client.callBroker(
                   RequestGenerator.generateRequest(apiKey, version, version, 0, names, state),
                   version);
           // Before version 3, DescribeLogDirs has no error code, and lists nothing instead.
@@ -190,9 +190,9 @@ class AuthorizationTest {
     try (WireClient client = SECURE.connectAs(0, "former");
         WireClient admin = SECURE.connectAs(0, "admin")) {
       assertEquals(
-          0, Batches.getOnlyResult(client.<ProduceResponseData>call(write, 9)).errorCode());
+          0, Batches.getOnlyResult(client.<ProduceResponseData>callBroker(write, 9)).errorCode());
       FetchResponseData full =
-          client.call(Batches.createFetchRequest("revoked", 1, 1).setSessionEpoch(0), 12);
+          client.callBroker(Batches.createFetchRequest("revoked", 1, 1).setSessionEpoch(0), 12);
       assertEquals(0, Batches.getOnlyResult(full).errorCode());
 
       // A denial takes precedence over the ACLs that allow.
@@ -210,12 +210,12 @@ class AuthorizationTest {
               .all());
       assertEquals(
           Errors.TOPIC_AUTHORIZATION_FAILED.code(),
-          Batches.getOnlyResult(client.<ProduceResponseData>call(write, 9)).errorCode());
+          Batches.getOnlyResult(client.<ProduceResponseData>callBroker(write, 9)).errorCode());
       assertEquals(
-          1, Batches.getOnlyResult(admin.<ProduceResponseData>call(write, 9)).baseOffset());
+          1, Batches.getOnlyResult(admin.<ProduceResponseData>callBroker(write, 9)).baseOffset());
       var incremental =
           Batches.getOnlyResult(
-              client.<FetchResponseData>call(
+              client.<FetchResponseData>callBroker(
                   new FetchRequestData().setSessionId(full.sessionId()).setSessionEpoch(1), 12));
       assertEquals(Errors.TOPIC_AUTHORIZATION_FAILED.code(), incremental.errorCode());
       assertEquals(List.of(), Batches.readValues(incremental));
@@ -235,7 +235,7 @@ class AuthorizationTest {
                       .toList())
               .all());
       secure.allowOperations(admin, "writer", ResourceType.TOPIC, "allowed", AclOperation.WRITE);
-      secure.cluster.getCluster().getNode(Role.CONTROLLER, 0).kill();
+      secure.cluster.getCluster().getNode(Role.CONTROLLER, 0).killProcess();
       try (WireClient client = secure.connectAs(0, "writer")) {
         assertEquals(Errors.NONE, produceValue(client, "allowed"));
         assertEquals(Errors.TOPIC_AUTHORIZATION_FAILED, produceValue(client, "denied"));
@@ -318,7 +318,7 @@ class AuthorizationTest {
 
   private static Errors produceValue(WireClient client, String topic) {
     ProduceResponseData response =
-        client.call(Batches.createProduceRequest(topic, Batches.createBatch("value")), 9);
+        client.callBroker(Batches.createProduceRequest(topic, Batches.createBatch("value")), 9);
     return Errors.forCode(Batches.getOnlyResult(response).errorCode());
   }
 

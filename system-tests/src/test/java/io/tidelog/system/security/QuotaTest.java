@@ -73,12 +73,12 @@ class QuotaTest {
     try (WireClient client = SECURE.connectAs(0, "throttled");
         WireClient other = SECURE.connectAs(0, "admin")) {
       long startNs = System.nanoTime();
-      int throttleMs = client.<ProduceResponseData>call(request, 9).throttleTimeMs();
+      int throttleMs = client.<ProduceResponseData>callBroker(request, 9).throttleTimeMs();
       assertTrue(throttleMs >= 1500 && throttleMs <= 2500, "throttleMs=" + throttleMs);
-      assertEquals(0, other.<ProduceResponseData>call(request, 9).throttleTimeMs());
+      assertEquals(0, other.<ProduceResponseData>callBroker(request, 9).throttleTimeMs());
       setQuota(entity, "producer_byte_rate", null);
 
-      ProduceResponseData next = client.call(request, 9);
+      ProduceResponseData next = client.callBroker(request, 9);
       assertTrue(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) >= throttleMs);
       assertEquals(
           List.of(0, 2L), List.of(next.throttleTimeMs(), Batches.getOnlyResult(next).baseOffset()));

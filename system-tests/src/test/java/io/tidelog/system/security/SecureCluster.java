@@ -73,7 +73,7 @@ final class SecureCluster implements AutoCloseable {
           "kafka.tls.certificate.file", writeFile(server.getCertificatePathPEM()).toString());
       settings.put("kafka.tls.key.file", writeFile(server.getPrivateKeyPEM()).toString());
     }
-    cluster = TestCluster.start(brokerCount, settings);
+    cluster = TestCluster.startCluster(brokerCount, settings);
   }
 
   static SecureCluster startWithSasl(int brokerCount, boolean tls) {
@@ -200,7 +200,8 @@ final class SecureCluster implements AutoCloseable {
         TestCluster.waitUntil(
             broker + " is current",
             () ->
-                client.<MetadataResponseData>call(request, 9).topics().find(name).errorCode() == 0);
+                client.<MetadataResponseData>callBroker(request, 9).topics().find(name).errorCode()
+                    == 0);
       }
     }
   }
@@ -224,13 +225,14 @@ final class SecureCluster implements AutoCloseable {
     assertEquals(
         0,
         client
-            .<SaslHandshakeResponseData>call(
+            .<SaslHandshakeResponseData>callBroker(
                 new SaslHandshakeRequestData().setMechanism("PLAIN"), 1)
             .errorCode());
     assertEquals(
         0,
         client
-            .<SaslAuthenticateResponseData>call(createPlainRequest(user, getPassword(user)), 2)
+            .<SaslAuthenticateResponseData>callBroker(
+                createPlainRequest(user, getPassword(user)), 2)
             .errorCode());
     return client;
   }

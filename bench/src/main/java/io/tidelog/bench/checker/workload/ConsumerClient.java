@@ -9,7 +9,7 @@ import org.apache.kafka.common.TopicPartition;
 /** A group member of either client library, which never commits or resets an offset by itself. */
 interface ConsumerClient extends AutoCloseable {
   /** {@code rebalanceListener} runs within a poll, before any record of a new assignment. */
-  void subscribe(Set<String> topics, Runnable rebalanceListener);
+  void subscribeToTopics(Set<String> topics, Runnable rebalanceListener);
 
   /** Waits briefly, and returns the records of each partition that has any. */
   Map<TopicPartition, List<Event.Entry>> pollRecords();

@@ -24,7 +24,7 @@ final class GroupMember implements Actor {
     recorder = new PollRecorder(context, group, true, new HashMap<>());
     context.addSubscription(group, context.getRetainedPartitions());
     context.reportProgress(group + " commits", 0);
-    client.subscribe(
+    client.subscribeToTopics(
         context.getRetainedPartitions().stream()
             .map(TopicPartition::topic)
             .collect(Collectors.toSet()),

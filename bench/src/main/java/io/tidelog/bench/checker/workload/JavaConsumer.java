@@ -71,7 +71,7 @@ final class JavaConsumer implements ConsumerClient {
   }
 
   @Override
-  public void subscribe(Set<String> topics, Runnable rebalanceListener) {
+  public void subscribeToTopics(Set<String> topics, Runnable rebalanceListener) {
     consumer.subscribe(
         topics,
         new ConsumerRebalanceListener() {

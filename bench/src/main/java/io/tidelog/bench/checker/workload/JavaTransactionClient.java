@@ -64,7 +64,7 @@ final class JavaTransactionClient extends JavaProducer implements TransactionCli
   }
 
   @Override
-  public void abandon() {
+  public void closeWithoutWaiting() {
     getProducer().close(Duration.ZERO);
   }
 }

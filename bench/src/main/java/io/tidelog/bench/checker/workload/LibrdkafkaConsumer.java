@@ -57,7 +57,7 @@ final class LibrdkafkaConsumer implements ConsumerClient {
   }
 
   @Override
-  public void subscribe(Set<String> topics, Runnable rebalanceListener) {
+  public void subscribeToTopics(Set<String> topics, Runnable rebalanceListener) {
     this.rebalanceListener = rebalanceListener;
     MemorySegment list =
         library.createPartitionList(

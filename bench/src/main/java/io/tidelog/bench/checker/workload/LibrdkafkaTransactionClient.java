@@ -64,7 +64,7 @@ final class LibrdkafkaTransactionClient extends LibrdkafkaProducer implements Tr
   }
 
   @Override
-  public void abandon() {
+  public void closeWithoutWaiting() {
     close(Duration.ZERO);
   }
 

@@ -26,5 +26,5 @@ interface TransactionClient extends ProducerClient {
   boolean isEpochPerTransaction();
 
   /** Closes the producer without waiting for anything. */
-  void abandon();
+  void closeWithoutWaiting();
 }

@@ -142,7 +142,7 @@ final class TransactionWriter implements Actor {
 
   private void abandonProducer() {
     if (client != null) {
-      client.abandon();
+      client.closeWithoutWaiting();
       client = null;
     }
   }

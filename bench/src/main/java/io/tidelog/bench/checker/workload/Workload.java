@@ -51,7 +51,8 @@ public final class Workload {
   }
 
   /** Creates the run's own topics and starts its clients. */
-  public static Workload start(String bootstrap, ClientHistory history, WorkloadOptions options)
+  public static Workload startWorkload(
+      String bootstrap, ClientHistory history, WorkloadOptions options)
       throws InterruptedException {
     var workload = new Workload(bootstrap, history, options);
     workload.createTopics();

@@ -56,7 +56,7 @@ final class IoExecutor {
                           reply.accept(response);
                         }));
     if (faults.drawFault(VolumeFault.REORDERED_WRITE, target)) {
-      scheduler.schedule(random.nextLong(MAX_REORDERING_DELAY_NS), start);
+      scheduler.scheduleNs(random.nextLong(MAX_REORDERING_DELAY_NS), start);
     } else {
       start.run();
     }
@@ -64,7 +64,7 @@ final class IoExecutor {
 
   void executeRead(Target target, DeviceCommand.Read read, Consumer<VolumeResponse> reply) {
     // The delay comes first, so that throttled reads hold no buffers.
-    scheduler.schedule(
+    scheduler.scheduleNs(
         latencyModel.reserveDurationNs(target, read.sizeBytes(), scheduler.getTimeNs()),
         () -> {
           if (faults.drawFault(VolumeFault.READ_ERROR, target)) {
@@ -72,7 +72,7 @@ final class IoExecutor {
           } else {
             replyAtDeadline(
                 storage
-                    .read(target.volumeId(), read.position(), read.sizeBytes())
+                    .readBlocks(target.volumeId(), read.position(), read.sizeBytes())
                     .thenApply(VolumeResponse.DataRead::new),
                 scheduler.getTimeNs(),
                 reply);
@@ -88,14 +88,14 @@ final class IoExecutor {
     ByteBuf data = write.data();
     if (!faults.drawFault(VolumeFault.TORN_WRITE, target)) {
       return storage
-          .write(target.volumeId(), write.position(), data)
+          .writeBlocks(target.volumeId(), write.position(), data)
           .thenApply(_ -> new VolumeResponse.Completed());
     }
     var blockWrites = new ArrayList<CompletableFuture<Void>>();
     for (int offset = 0; offset < data.readableBytes(); offset += BlockVolume.BLOCK_SIZE_BYTES) {
       if (random.nextBoolean()) {
         blockWrites.add(
-            storage.write(
+            storage.writeBlocks(
                 target.volumeId(),
                 write.position() + offset,
                 data.slice(data.readerIndex() + offset, BlockVolume.BLOCK_SIZE_BYTES)));
@@ -114,7 +114,7 @@ final class IoExecutor {
         response -> {
           long remainingNs = deadlineNs - scheduler.getTimeNs();
           if (remainingNs > 0) {
-            scheduler.schedule(remainingNs, () -> reply.accept(response));
+            scheduler.scheduleNs(remainingNs, () -> reply.accept(response));
           } else {
             reply.accept(response);
           }

@@ -38,11 +38,12 @@ final class LatencyModel {
 
   LatencyModel(Settings settings, RandomGenerator random) {
     this.random = random;
-    meanLatencyNs = TimeUnit.MICROSECONDS.toNanos(settings.get(VolumeModelSettings.LATENCY_US));
-    volumeBytesPerSecond = settings.get(VolumeModelSettings.VOLUME_BYTES_PER_SECOND);
-    hostBytesPerSecond = settings.get(VolumeModelSettings.HOST_BYTES_PER_SECOND);
-    volumeIops = settings.get(VolumeModelSettings.VOLUME_IOPS);
-    hostIops = settings.get(VolumeModelSettings.HOST_IOPS);
+    meanLatencyNs =
+        TimeUnit.MICROSECONDS.toNanos(settings.getValue(VolumeModelSettings.LATENCY_US));
+    volumeBytesPerSecond = settings.getValue(VolumeModelSettings.VOLUME_BYTES_PER_SECOND);
+    hostBytesPerSecond = settings.getValue(VolumeModelSettings.HOST_BYTES_PER_SECOND);
+    volumeIops = settings.getValue(VolumeModelSettings.VOLUME_IOPS);
+    hostIops = settings.getValue(VolumeModelSettings.HOST_IOPS);
   }
 
   /** Charges an I/O to its volume and its host, and returns its duration from {@code timeNs}. */

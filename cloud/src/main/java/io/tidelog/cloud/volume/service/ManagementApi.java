@@ -37,11 +37,11 @@ final class ManagementApi {
     this.scheduler = scheduler;
     this.random = random;
     this.catalog = catalog;
-    callsPerSecond = settings.get(VolumeModelSettings.API_CALLS_PER_SECOND);
-    createMs = settings.get(VolumeModelSettings.CREATE_MS);
-    attachMinMs = settings.get(VolumeModelSettings.ATTACH_MIN_MS);
-    attachMaxMs = settings.get(VolumeModelSettings.ATTACH_MAX_MS);
-    hangsPerThousand = settings.get(VolumeModelSettings.ATTACH_HANGS_PER_THOUSAND);
+    callsPerSecond = settings.getValue(VolumeModelSettings.API_CALLS_PER_SECOND);
+    createMs = settings.getValue(VolumeModelSettings.CREATE_MS);
+    attachMinMs = settings.getValue(VolumeModelSettings.ATTACH_MIN_MS);
+    attachMaxMs = settings.getValue(VolumeModelSettings.ATTACH_MAX_MS);
+    hangsPerThousand = settings.getValue(VolumeModelSettings.ATTACH_HANGS_PER_THOUSAND);
     if (attachMinMs > attachMaxMs) {
       throw new ConfigurationException(
           "volume.attach.min.ms=%d exceeds volume.attach.max.ms=%d"

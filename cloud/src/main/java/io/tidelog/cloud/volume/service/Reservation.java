@@ -23,7 +23,7 @@ public record Reservation(Map<String, Long> keysByHostId, @Nullable String holde
     }
   }
 
-  Reservation register(String hostId, long key) {
+  Reservation registerKey(String hostId, long key) {
     if (keysByHostId.containsKey(hostId)) {
       verifyKey(hostId, key);
     }
@@ -35,14 +35,15 @@ public record Reservation(Map<String, Long> keysByHostId, @Nullable String holde
     return putKey(hostId, newKey);
   }
 
-  Reservation acquire(String hostId, long key) {
+  Reservation acquireReservation(String hostId, long key) {
     verifyKey(hostId, key);
     verifyWriteAccess(hostId);
     return new Reservation(keysByHostId, hostId);
   }
 
   /** Unregisters the other hosts that have {@code victimKey}. It never creates a reservation. */
-  Reservation preempt(String hostId, long key, long victimKey, boolean unknownVictimConflicts) {
+  Reservation preemptReservation(
+      String hostId, long key, long victimKey, boolean unknownVictimConflicts) {
     verifyKey(hostId, key);
     if (unknownVictimConflicts && !keysByHostId.containsValue(victimKey)) {
       throw createConflict(hostId, "no registrant has victimKey=" + victimKey);
@@ -53,7 +54,7 @@ public record Reservation(Map<String, Long> keysByHostId, @Nullable String holde
     return new Reservation(remainingKeys, holderPreempted ? hostId : holderHostId);
   }
 
-  Reservation unregister(String hostId) {
+  Reservation unregisterHost(String hostId) {
     var remainingKeys = new TreeMap<>(keysByHostId);
     remainingKeys.remove(hostId);
     return new Reservation(remainingKeys, hostId.equals(holderHostId) ? null : holderHostId);

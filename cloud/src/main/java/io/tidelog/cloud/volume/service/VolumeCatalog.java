@@ -39,9 +39,9 @@ final class VolumeCatalog {
     this.random = random;
     this.storage = storage;
     this.latencyModel = latencyModel;
-    maxHostsPerVolume = settings.get(VolumeModelSettings.MAX_HOSTS_PER_VOLUME);
-    maxVolumesPerHost = settings.get(VolumeModelSettings.MAX_VOLUMES_PER_HOST);
-    detachUnregisters = settings.get(VolumeModelSettings.DETACH_UNREGISTERS);
+    maxHostsPerVolume = settings.getValue(VolumeModelSettings.MAX_HOSTS_PER_VOLUME);
+    maxVolumesPerHost = settings.getValue(VolumeModelSettings.MAX_VOLUMES_PER_HOST);
+    detachUnregisters = settings.getValue(VolumeModelSettings.DETACH_UNREGISTERS);
     existingVolumes.forEach(
         state -> devices.put(state.volumeId(), new VolumeDevice(state, storage)));
   }
@@ -107,7 +107,9 @@ final class VolumeCatalog {
     VolumeDevice device = getDevice(volumeId);
     VolumeState state = device.getState().withoutAttachment(hostId);
     device.saveState(
-        detachUnregisters ? state.withReservation(state.reservation().unregister(hostId)) : state);
+        detachUnregisters
+            ? state.withReservation(state.reservation().unregisterHost(hostId))
+            : state);
     if (countAttachments(hostId) == 0) {
       latencyModel.removeHost(hostId);
     }

@@ -50,8 +50,8 @@ public final class VolumeService {
     catalog = new VolumeCatalog(settings, random, storage, latencyModel, existingVolumes);
     managementApi = new ManagementApi(settings, scheduler, random, catalog);
     ioExecutor = new IoExecutor(scheduler, random, storage, faults, latencyModel);
-    preemptDrainsWrites = settings.get(VolumeModelSettings.PREEMPT_DRAINS_WRITES);
-    unknownVictimConflicts = settings.get(VolumeModelSettings.UNKNOWN_VICTIM_CONFLICTS);
+    preemptDrainsWrites = settings.getValue(VolumeModelSettings.PREEMPT_DRAINS_WRITES);
+    unknownVictimConflicts = settings.getValue(VolumeModelSettings.UNKNOWN_VICTIM_CONFLICTS);
   }
 
   public FaultInjector getFaults() {
@@ -169,14 +169,16 @@ public final class VolumeService {
       case DeviceCommand.ReportReservation _ ->
           reply.accept(new VolumeResponse.Reported(reservation.createReport()));
       case DeviceCommand.Register(long key) ->
-          changeReservation(device, reservation.register(hostId, key), reply);
+          changeReservation(device, reservation.registerKey(hostId, key), reply);
       case DeviceCommand.ReplaceKey(long currentKey, long newKey) ->
           changeReservation(device, reservation.replaceKey(hostId, currentKey, newKey), reply);
       case DeviceCommand.Acquire(long key) ->
-          changeReservation(device, reservation.acquire(hostId, key), reply);
+          changeReservation(device, reservation.acquireReservation(hostId, key), reply);
       case DeviceCommand.Preempt(long key, long victimKey) ->
           changeReservation(
-              device, reservation.preempt(hostId, key, victimKey, unknownVictimConflicts), reply);
+              device,
+              reservation.preemptReservation(hostId, key, victimKey, unknownVictimConflicts),
+              reply);
     }
   }
 

@@ -12,8 +12,8 @@ public interface VolumeStorage {
   void deleteVolume(String volumeId) throws IOException;
 
   /** Durably writes the readable bytes of {@code data}, which the caller keeps until completion. */
-  CompletableFuture<Void> write(String volumeId, long position, ByteBuf data);
+  CompletableFuture<Void> writeBlocks(String volumeId, long position, ByteBuf data);
 
   /** The caller releases the result. */
-  CompletableFuture<ByteBuf> read(String volumeId, long position, int sizeBytes);
+  CompletableFuture<ByteBuf> readBlocks(String volumeId, long position, int sizeBytes);
 }

@@ -29,7 +29,7 @@ public final class CleanedOutput {
       Function<ObjectContent, CompletableFuture<Void>> writer) {
     this.builders = builders;
     this.writer = writer;
-    objectBytes = settings.get(HistorySettings.OBJECT_BYTES) / OBJECT_SIZE_DIVISOR;
+    objectBytes = settings.getValue(HistorySettings.OBJECT_BYTES) / OBJECT_SIZE_DIVISOR;
   }
 
   /** Writes the extents that have not been written yet. */

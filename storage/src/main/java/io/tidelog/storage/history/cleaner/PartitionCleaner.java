@@ -72,7 +72,7 @@ public final class PartitionCleaner {
     this.partitionId = partitionId;
     this.extents = extents;
     aborted = new AbortedRanges(extents);
-    extentBytes = context.settings().get(HistorySettings.EXTENT_BYTES);
+    extentBytes = context.settings().getValue(HistorySettings.EXTENT_BYTES);
   }
 
   /** Runs both passes. An unreadable extent leaves the partition as it is. */
@@ -89,7 +89,8 @@ public final class PartitionCleaner {
     }
     var offsets =
         new OffsetMap(
-            limitOffset - cleanOffset, context.settings().get(HistorySettings.CLEANER_MAP_BYTES));
+            limitOffset - cleanOffset,
+            context.settings().getValue(HistorySettings.CLEANER_MAP_BYTES));
     return mapKeys(offsets, cleanOffset, limitOffset)
         .thenCompose(
             mappedOffset ->

@@ -49,7 +49,7 @@ public final class ObjectBuilder {
   public PageReference addPage(long partitionId, List<? extends IndexEntry> entries) {
     var page =
         PageReference.summarizeEntries(
-            addBlock(BlockPayload.wrapBytes(IndexCodec.encode(entries))), entries);
+            addBlock(BlockPayload.wrapBytes(IndexCodec.encodeEntries(entries))), entries);
     listEntry(partitionId, page);
     return page;
   }
@@ -69,7 +69,8 @@ public final class ObjectBuilder {
   public ObjectContent finishObject() {
     int liveBytes = sizeBytes;
     BlockLocation footer =
-        addBlock(BlockPayload.wrapBytes(new ObjectFooter(kind, entriesByPartitionId).encode()));
+        addBlock(
+            BlockPayload.wrapBytes(new ObjectFooter(kind, entriesByPartitionId).encodeFooter()));
     return new ObjectContent(
         new LedgerEntry(objectId, sizeBytes + (long) ObjectFooter.SUFFIX_SIZE_BYTES, liveBytes),
         kind,

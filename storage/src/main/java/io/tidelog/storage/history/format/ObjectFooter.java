@@ -31,19 +31,19 @@ public record ObjectFooter(Kind kind, Map<Long, List<IndexEntry>> entriesByParti
   public static final int SUFFIX_SIZE_BYTES = 8;
   private static final int MAGIC = 0x544C4F42; // "TLOB"
 
-  byte[] encode() {
+  byte[] encodeFooter() {
     var writer = new VarintWriter();
     writer.writeUnsigned(kind.ordinal());
     entriesByPartitionId.forEach(
         (partitionId, entries) -> {
           writer.writeUnsigned(partitionId);
-          writer.writeBytes(IndexCodec.encode(entries));
+          writer.writeBytes(IndexCodec.encodeEntries(entries));
         });
     return writer.toByteArray();
   }
 
   /** Decodes a footer's payload, or throws {@link CorruptDataException}. */
-  public static ObjectFooter decode(byte[] payload) {
+  public static ObjectFooter decodeFooter(byte[] payload) {
     var reader = new VarintReader(payload);
     Kind kind = Kind.values()[(int) reader.readUnsigned(Kind.values().length - 1)];
     Map<Long, List<IndexEntry>> entries = new LinkedHashMap<>();

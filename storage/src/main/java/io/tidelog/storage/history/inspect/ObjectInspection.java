@@ -39,7 +39,7 @@ public record ObjectInspection(ObjectFooter footer, long ledgerEntryCount, List<
             sizeBytes,
             content.getLong(content.writerIndex() - ObjectFooter.SUFFIX_SIZE_BYTES));
     ObjectFooter footer =
-        ObjectFooter.decode(ByteBufUtil.getBytes(readPayload(content, footerLocation)));
+        ObjectFooter.decodeFooter(ByteBufUtil.getBytes(readPayload(content, footerLocation)));
     List<String> problems = new ArrayList<>();
     int endPosition = 0;
     for (var partition : footer.entriesByPartitionId().entrySet()) {

@@ -33,7 +33,7 @@ record RecordedObjects(
   static CompletableFuture<RecordedObjects> loadObjects(
       ControllerClient controller, BlockReader reader) {
     return controller
-        .query(new HistoryQuery.DescribeHistory())
+        .runQuery(new HistoryQuery.DescribeHistory())
         .thenCompose(snapshot -> readLedgers(snapshot, reader));
   }
 

@@ -60,7 +60,7 @@ public final class ObjectWriter {
   public CompletableFuture<Long> commitCommand(HistoryCommand command) {
     return context
         .controller()
-        .submit(command)
+        .submitCommand(command)
         .thenApply(
             result -> {
               if (result.status() != CommandResult.Status.OK) {

@@ -86,7 +86,8 @@ final class CompactionJob {
                                 .map(
                                     entry ->
                                         new PartitionExtents(
-                                            entry.getKey(), IndexCodec.encode(entry.getValue())))
+                                            entry.getKey(),
+                                            IndexCodec.encodeEntries(entry.getValue())))
                                 .toList())));
   }
 

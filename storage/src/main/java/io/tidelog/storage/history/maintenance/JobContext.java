@@ -30,7 +30,7 @@ record JobContext(
   }
 
   <T> T getSetting(Setting<T> setting) {
-    return history.settings().get(setting);
+    return history.settings().getValue(setting);
   }
 
   ObjectBuilder startObject(ObjectFooter.Kind kind) {

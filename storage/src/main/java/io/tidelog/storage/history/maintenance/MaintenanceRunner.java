@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs this broker's maintenance jobs, one at a time, which keeps its commits in sequence order. In
  * each cycle every queue gets one turn, so a job that keeps failing blocks no other. An idle broker
- * makes one query per poll interval. Confined to the scheduler, except for {@link #start} and
- * {@link #close}.
+ * makes one query per poll interval. Confined to the scheduler, except for {@link #startPolling}
+ * and {@link #close}.
  */
 public final class MaintenanceRunner {
   /** The metric label of this runner's requests. */
@@ -56,12 +56,12 @@ public final class MaintenanceRunner {
     this.extentLoader = extentLoader;
     this.brokerEpoch = brokerEpoch;
     policy = HistorySettings.readMaintenancePolicy(context.settings());
-    pollIntervalMs = context.settings().get(HistorySettings.POLL_INTERVAL_MS);
+    pollIntervalMs = context.settings().getValue(HistorySettings.POLL_INTERVAL_MS);
     startWallTimeMs = context.scheduler().getWallTimeMs();
     startTimeNs = context.scheduler().getTimeNs();
   }
 
-  public void start() {
+  public void startPolling() {
     context.scheduler().execute(this::finishCycle);
   }
 
@@ -94,7 +94,8 @@ public final class MaintenanceRunner {
         .onCompletion(
             context
                 .controller()
-                .query(new HistoryQuery.FindJob(epoch, timeMs, policy, List.copyOf(servedQueues))),
+                .runQuery(
+                    new HistoryQuery.FindJob(epoch, timeMs, policy, List.copyOf(servedQueues))),
             found -> {
               if (found.job() == null) {
                 finishCycle();

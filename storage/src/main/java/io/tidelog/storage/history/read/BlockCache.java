@@ -181,7 +181,7 @@ final class BlockCache {
       long timeNs = scheduler.getTimeNs();
       if (nextAdmissionTimeNs - timeNs > 0) {
         admissionScheduled = true;
-        scheduler.schedule(
+        scheduler.scheduleNs(
             nextAdmissionTimeNs - timeNs,
             () -> {
               admissionScheduled = false;

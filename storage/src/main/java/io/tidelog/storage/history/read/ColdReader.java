@@ -30,7 +30,7 @@ public final class ColdReader {
   public ColdReader(HistoryContext context, ObjectStore store) {
     this.context = context;
     rateLimit = new ReadRateLimit(context);
-    long capacityBytes = context.settings().get(HistorySettings.CACHE_COLD_BYTES);
+    long capacityBytes = context.settings().getValue(HistorySettings.CACHE_COLD_BYTES);
     long indexCapacityBytes = capacityBytes / 64;
     long pageCapacityBytes = capacityBytes / 8;
     pages =

@@ -85,7 +85,7 @@ final class HedgedReader {
         return;
       }
       finished = true;
-      timer.cancel();
+      timer.cancelTask();
       onSuccess.accept(payload);
     }
 
@@ -99,7 +99,7 @@ final class HedgedReader {
       if (finished) {
         return;
       }
-      timer.cancel();
+      timer.cancelTask();
       if (++failedCount == MAX_ATTEMPT_COUNT || ReadFailures.isMissing(failure)) {
         finished = true;
         onFailure.accept(failure);

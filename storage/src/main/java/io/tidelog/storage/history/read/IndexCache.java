@@ -75,7 +75,7 @@ final class IndexCache {
     List<CompletableFuture<PartitionIndex>> loads =
         partitionIds.stream().map(id -> requireNonNull(queuedLoads.remove(id))).toList();
     scheduler.onCompletion(
-        controller.query(new HistoryQuery.DescribeIndexes(partitionIds)),
+        controller.runQuery(new HistoryQuery.DescribeIndexes(partitionIds)),
         result -> {
           for (int index = 0; index < loads.size(); index++) {
             storeIndex(result.indexes().get(index));

@@ -30,13 +30,14 @@ final class ReadRateLimit {
   private long bytesPerSecond;
 
   ReadRateLimit(HistoryContext context) {
-    maxBytesPerSecond = context.settings().get(HistorySettings.READ_BYTES_PER_SECOND);
+    maxBytesPerSecond = context.settings().getValue(HistorySettings.READ_BYTES_PER_SECOND);
     minBytesPerSecond =
         Math.min(
-            maxBytesPerSecond, context.settings().get(HistorySettings.READ_MIN_BYTES_PER_SECOND));
+            maxBytesPerSecond,
+            context.settings().getValue(HistorySettings.READ_MIN_BYTES_PER_SECOND));
     maxLatencyNs =
         TimeUnit.MILLISECONDS.toNanos(
-            context.settings().get(HistorySettings.READ_BACKOFF_LATENCY_MS));
+            context.settings().getValue(HistorySettings.READ_BACKOFF_LATENCY_MS));
     gauge = context.metrics().readRateLimit();
     sampleTimeNs = context.scheduler().getTimeNs() - IDLE_TIMEOUT_NS;
   }

@@ -68,7 +68,7 @@ final class FlushPlanner {
    * Returns the commits, to be made in order. There is one unless the flush has very many entries.
    */
   List<Commit> planFlush(List<TailSlice> slices) {
-    int extentBytes = context.settings().get(HistorySettings.EXTENT_BYTES);
+    int extentBytes = context.settings().getValue(HistorySettings.EXTENT_BYTES);
     List<Commit> commits = new ArrayList<>();
     List<Run> runs = new ArrayList<>();
     int entryCount = 0;
@@ -107,8 +107,9 @@ final class FlushPlanner {
 
   private Commit planCommit(List<Run> runs) {
     int minObjectBytes =
-        context.settings().get(HistorySettings.OBJECT_BYTES) / ObjectPacker.MIN_OBJECT_SIZE_DIVISOR;
-    int smallExtentBytes = context.settings().get(HistorySettings.SMALL_EXTENT_BYTES);
+        context.settings().getValue(HistorySettings.OBJECT_BYTES)
+            / ObjectPacker.MIN_OBJECT_SIZE_DIVISOR;
+    int smallExtentBytes = context.settings().getValue(HistorySettings.SMALL_EXTENT_BYTES);
     long stagedBudgetBytes =
         Math.max(
             2L * minObjectBytes,
@@ -153,7 +154,7 @@ final class FlushPlanner {
                     new TailExtents(
                         run.slice().getPartitionId(),
                         run.slice().getLeaderEpoch(),
-                        IndexCodec.encode(
+                        IndexCodec.encodeEntries(
                             run.extents().stream()
                                 .map(extent -> requireNonNull(extents.get(extent)))
                                 .toList())))

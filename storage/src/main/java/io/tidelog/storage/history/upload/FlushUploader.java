@@ -32,7 +32,7 @@ public final class FlushUploader {
   public FlushUploader(HistoryContext context, ObjectStore store) {
     this.context = context;
     this.store = store;
-    objectBytes = context.settings().get(HistorySettings.OBJECT_BYTES);
+    objectBytes = context.settings().getValue(HistorySettings.OBJECT_BYTES);
     lastFlushStartTimeNs =
         context.scheduler().getTimeNs() - TimeUnit.MILLISECONDS.toNanos(DEFAULT_FLUSH_INTERVAL_MS);
   }

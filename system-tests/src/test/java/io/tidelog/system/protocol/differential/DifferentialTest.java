@@ -76,7 +76,7 @@ class DifferentialTest {
   @Test
   void answersAsKafkaDoes() {
     try (var cluster =
-            TestCluster.start(
+            TestCluster.startCluster(
                 1,
                 Map.of(
                     "kafka.acl.mode",

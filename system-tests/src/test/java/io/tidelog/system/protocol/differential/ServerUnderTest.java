@@ -69,7 +69,7 @@ final class ServerUnderTest implements AutoCloseable {
   private WireClient client;
 
   ServerUnderTest(String bootstrap) {
-    address = Address.parse(bootstrap);
+    address = Address.parseAddress(bootstrap);
     admin = Admin.create(Map.of("bootstrap.servers", bootstrap));
     observer = new WireClient(address);
     createAcls(
@@ -90,12 +90,12 @@ final class ServerUnderTest implements AutoCloseable {
       var request = new FindCoordinatorRequestData().setKey("key").setKeyType(keyType);
       TestCluster.waitUntil(
           "the coordinators exist",
-          () -> observer.<FindCoordinatorResponseData>call(request, 3).errorCode() == 0);
+          () -> observer.<FindCoordinatorResponseData>callBroker(request, 3).errorCode() == 0);
     }
   }
 
   ApiVersionsResponseData.ApiVersionCollection getApiVersions() {
-    return observer.<ApiVersionsResponseData>call(new ApiVersionsRequestData(), 0).apiKeys();
+    return observer.<ApiVersionsResponseData>callBroker(new ApiVersionsRequestData(), 0).apiKeys();
   }
 
   ServerState getState() {
@@ -160,10 +160,13 @@ final class ServerUnderTest implements AutoCloseable {
     TestCluster.waitUntil(
         "all markers are written",
         () ->
-            observer.<ListTransactionsResponseData>call(pending, 0).transactionStates().isEmpty());
+            observer
+                .<ListTransactionsResponseData>callBroker(pending, 0)
+                .transactionStates()
+                .isEmpty());
 
     var request = new MetadataRequestData().setTopics(null);
-    state.recordResponse(request, observer.call(request, 12));
+    state.recordResponse(request, observer.callBroker(request, 12));
   }
 
   /**
@@ -173,7 +176,7 @@ final class ServerUnderTest implements AutoCloseable {
     for (int attempt = 1; ; attempt++) {
       ApiMessage response;
       try {
-        response = client.call(request, version);
+        response = client.callBroker(request, version);
       } catch (UncheckedIOException e) {
         client.close();
         client = connectClient();
@@ -186,7 +189,7 @@ final class ServerUnderTest implements AutoCloseable {
         state.recordResponse(request, response);
         return response;
       }
-      Polling.sleep(RETRY_DELAY);
+      Polling.sleepFor(RETRY_DELAY);
     }
   }
 
