@@ -229,7 +229,7 @@ final class SimulatedBroker {
     }
 
     private void countRead(String methodName, Object[] arguments) {
-      if (methodName.equals("read") && (long) arguments[0] >= dataRingOffset) {
+      if (methodName.equals("readBlocks") && (long) arguments[0] >= dataRingOffset) {
         dataRingReadBytes += (int) arguments[1];
       }
     }
