@@ -69,6 +69,7 @@ final class ScenarioRunner implements Scenario.Figures {
   }
 
   void runScenario(Testbed target) {
+    target.waitUntilUploadsCatchUp();
     scenario.prepareRun(target);
     if (options.objectStoreDown) {
       target.setObjectStoreAvailable(false);

@@ -19,6 +19,7 @@ import io.tidelog.metadata.model.TopicView;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.storage.log.LogSettings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -119,6 +120,17 @@ final class Testbed implements AutoCloseable {
                       wal ->
                           wal.wal().phase() == Wal.Phase.OPEN && !wal.standbyBrokerIds().isEmpty());
         });
+  }
+
+  /** Without this, successive runs with the object store down would fill the WALs. */
+  void waitUntilUploadsCatchUp() {
+    long flushBytes = cluster.getClientSettings().getValue(LogSettings.FLUSH_BYTES);
+    Polling.waitUntil(
+        "no broker has more than flush.bytes=" + flushBytes + " to upload",
+        TIMEOUT,
+        () ->
+            admin.describeCluster().brokers().stream()
+                .allMatch(broker -> broker.unuploadedBytes() <= flushBytes));
   }
 
   void setObjectStoreAvailable(boolean available) {
