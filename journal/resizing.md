@@ -35,5 +35,51 @@ its first placement; a test with two such partitions on one broker stays at 20%.
 | Placing everything anew, the largest first | Not built: it moves nearly every partition |
 | A first pass that balances only the partitions above 10% of the mean, from brokers where they exceed 80% | Chosen. The ordinary passes then move small partitions out of the way |
 
-That fixed the test, but the next run with 120 processes still showed 14%. So this was at most one cause. The rest is not
-understood: the figure is the worst of 120 sums of ten reports from brokers that were short of CPU, and may be partly noise.
+That fixed the test, but the next run with 120 processes still showed 14%.
+
+## The second attempt
+
+On a machine without other jobs, one cycle of the same code gave 15% after 70 s, and write pauses of 7.2 s while the JVMs
+started, 4.2 s during the moves and 22.7 s in the drain. The runs below sampled each role's CPU and traced slow batches.
+Each row is one to three cycles, and the host took between 0.06 and 1.8 cores away, so small differences mean nothing.
+
+### Balance
+
+The 14% was not noise. Producers linger, so the hottest partition has 56% of a broker's bytes but 20 of its roughly 260
+batches a second. The planner traded one against the other: bytes were 14 to 18% off and batches 20%.
+
+| Change | Result |
+|---|---|
+| Weigh each rate by the square of its utilization, at least 0.2 | Real processes: bytes 9 to 13%, batches 30%. Kept, at that cost |
+| A least weight of 0.1 | No clear gain |
+| Plan sparse partitions with their mean. The guess was that the underestimated ones gather beside hot partitions | About 1 point: 6.9-8.1% to 5.8-7.0%. Kept |
+| Hot partitions up to 60% of a broker, not 80% | 5.9-8.9% to 5.8-7.0%. Kept |
+| Count partitions as hot from 4% | No gain |
+| A margin of 1% or 0.5%, not 2% | 6.1-6.5% and 5.2-6.2%. Kept 1% |
+
+Except in the first row, these are true rates in `SimulatedFleet` with Poisson arrivals, over three or four seeds. A window
+of 10 s adds 1.6% of noise per broker, and so about 4 points to the worst of 120.
+
+### Pauses
+
+| Finding | Change | Result |
+|---|---|---|
+| Ninety JVMs start at once. Each is a scheduler autogroup, so the load generator got 0.2 cores of the 0.9 it needs | `scale` initializes one broker per five cores at a time | The pause while they start: 5-7 s to 0.4 s |
+| Second standbys probably used up the attach API's burst | They wait 2 s after a required volume is created | With the row above, `scale` returns in 35 s, not 49 s |
+| Three plans during the joins made 44,000 moves in 2,500 transfers | One plan after the joins, which prefers a source's existing targets | 31,000 moves in 900 transfers |
+| A held request blocks its connection. A source paused some partitions all the time, so each of five pipelined requests waited for another pause | Three targets per round, then a gap | With the row above, the pause of the growth's moves: 7.1 s to 2.5-3.5 s |
+
+### What remains
+
+The ten cycles in docs/scaling.md were worse than the three diagnostic ones: five paused for 5.5 to 6.4 s, and one for
+35 s. The host took 0.6 to 1.1 cores away in them, against 0.1 to 0.3. They did not record which direction paused.
+
+- The leader's thread is 80 to 90% busy during the moves. Building and encoding updates is 48 to 56% of its time, because
+  each of 120 brokers hears of all 30,000 moves. A drain's commits take 0.5 s at the median and up to 2 s. Not tried:
+  encoding the routes once for all brokers, and a fleet-wide limit on the moves in progress.
+- In 3 of 16 drains, 25 to 120 brokers found their volumes stalled within two seconds and retired their WALs. The
+  evacuations then paused writes for 6.8, 22.7 and 35 s. A drain writes up to 1.6 GB/s to the one disk, and the volume
+  service syncs its state files under the lock of all volumes, which took up to 134 ms each. The trace of those syncs
+  caught no stall, so this cause is not proven. Not tried: the object service on another disk, and not retiring a WAL when
+  most of the fleet reports a stall.
+- A new JVM's first handoff blocks its log for 0.2 to 0.4 s, most often in the first call of a record's `equals`.
