@@ -45,7 +45,7 @@ Each row is one to three cycles, and the host took between 0.06 and 1.8 cores aw
 
 ### Balance
 
-The 14% was not noise. Producers linger, so the hottest partition has 56% of a broker's bytes but 20 of its roughly 260
+The 14% was not noise. Producers linger, so the hottest partition has 56% of a broker's bytes but 20 of its estimated 260
 batches a second. The planner traded one against the other: bytes were 14 to 18% off and batches 20%.
 
 | Change | Result |
@@ -77,7 +77,7 @@ The ten cycles in docs/scaling.md were worse than the three diagnostic ones: fiv
 - The leader's thread is 80 to 90% busy during the moves. Building and encoding updates is 48 to 56% of its time, because
   each of 120 brokers hears of all 30,000 moves. A drain's commits take 0.5 s at the median and up to 2 s. Not tried:
   encoding the routes once for all brokers, and a fleet-wide limit on the moves in progress.
-- In 3 of 16 drains, 25 to 120 brokers found their volumes stalled within two seconds and retired their WALs. The
+- In 3 of 16 drains, 25 to 120 brokers found their volumes stalled at about the same time and retired their WALs. The
   evacuations then paused writes for 6.8, 22.7 and 35 s. A drain writes up to 1.6 GB/s to the one disk, and the volume
   service syncs its state files under the lock of all volumes, which took up to 134 ms each. The trace of those syncs
   caught no stall, so this cause is not proven. Not tried: the object service on another disk, and not retiring a WAL when
