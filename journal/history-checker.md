@@ -122,9 +122,12 @@ Reviewed by a model that wrote none of them. None had hidden a wrong answer of t
 | `fd3021d`: `flush()` before a commit | See below | A race in the client. Java 2.8 no longer flushes |
 | `464ec07`: the coordinator is pinned | The earlier form passed once. No assertion changed, and these raw clients do not retry a legal `NOT_COORDINATOR` | Kept |
 | `b36a6ff`: the differential test uploads nothing | With uploads every 200 ms, 33 fetches in 4,066 requests differed: 31 were empty, and 2 a prefix of Kafka's records | Kept, as a documented difference. `FetchProtocolTest` now requires the hot bytes from repeated cold fetches |
+| `1ca5179`: the WAL fuzzer also tolerates `CorruptDataException` and `InvalidRecordException` | With the earlier pattern, 6 of 10,000 cases fail, all under a valid checksum (seeds 126, 139, 848, 1158, 1220, 1488). In each a parser refuses the changed bytes, the recoverer keeps running and counts `wal_corrupt`, and no wrong record is served | Kept. It hides no fault; index and null pointer exceptions still fail the test |
 
 Under a valid checksum, the fuzzer counts any other violation as wrong content. One such case in 250 was an unreadable
-log without a report: a segment number of -54 is taken for a trimmed segment and retried forever.
+log without a report: a segment number of -54 is taken for a trimmed segment and retried forever. At `1ca5179`, none of
+the 178 such cases in 2,000 was of that kind: 170 were wrong reads, 5 a wrong transferred state, and one each a lost write,
+an offset gap and a wrong last stable offset.
 
 **The Java 4.4 race** was forced by stopping the sender for 500 ms after `hasIncomplete()` had returned false. Apache Kafka
 4.4.0 and Tidelog gave the same results:
