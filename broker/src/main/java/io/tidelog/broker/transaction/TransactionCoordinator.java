@@ -26,7 +26,7 @@ import org.apache.kafka.common.protocol.Errors;
 final class TransactionCoordinator {
   private final LogAccess logAccess;
   private final ProducerIdPool producerIds;
-  private final TransactionRules rules;
+  private final TransactionTransitions rules;
   private final ShardTable<TransactionShard> shards;
   private final int maxTimeoutMs;
 
@@ -39,7 +39,7 @@ final class TransactionCoordinator {
     this.logAccess = logAccess;
     maxTimeoutMs = settings.getValue(ControlSettings.MAX_TRANSACTION_TIMEOUT_MS);
     producerIds = new ProducerIdPool(controller, scheduler);
-    rules = new TransactionRules(producerIds::takeId, scheduler::getWallTimeMs);
+    rules = new TransactionTransitions(producerIds::takeId, scheduler::getWallTimeMs);
     var context =
         new TransactionShard.Context(
             logAccess,
@@ -131,7 +131,8 @@ final class TransactionCoordinator {
                       request.transactionalId(), request.producer(), request.partitionIds())
                   : applyTransition(
                       request.transactionalId(),
-                      current -> TransactionRules.verifyProducer(current, request.producer()));
+                      current ->
+                          TransactionTransitions.verifyProducer(current, request.producer()));
             })
         .thenApply(
             record ->

@@ -34,13 +34,13 @@ final class TransactionShard implements ShardTable.Shard {
   record Context(
       LogAccess logAccess,
       Scheduler scheduler,
-      TransactionRules rules,
+      TransactionTransitions rules,
       ProducerIdPool producerIds,
       MarkerSender markerSender,
       int idExpirationMs,
       long maxStateBytes) {}
 
-  /** One of the {@link TransactionRules}, applied to a request. */
+  /** One of the {@link TransactionTransitions}, applied to a request. */
   @FunctionalInterface
   interface Transition {
     TransactionRecord applyToRecord(@Nullable TransactionRecord current);
@@ -91,7 +91,7 @@ final class TransactionShard implements ShardTable.Shard {
     if (current != null && current.state().isPrepared()) {
       return repeatAfter(awaitCompletion(transactionalId), transactionalId, transition);
     }
-    if (TransactionRules.mayNeedProducerId(current) && context.producerIds().isEmpty()) {
+    if (TransactionTransitions.mayNeedProducerId(current) && context.producerIds().isEmpty()) {
       return repeatAfter(context.producerIds().requestRefill(), transactionalId, transition);
     }
     TransactionRecord next;
@@ -244,7 +244,7 @@ final class TransactionShard implements ShardTable.Shard {
     timeoutsById.put(
         transactionalId,
         scheduler.scheduleMs(LogAccess.MAX_WAIT_MS, () -> abortTransaction(transactionalId)));
-    if (TransactionRules.mayNeedProducerId(current) && context.producerIds().isEmpty()) {
+    if (TransactionTransitions.mayNeedProducerId(current) && context.producerIds().isEmpty()) {
       context.producerIds().requestRefill();
       return;
     }

@@ -24,8 +24,8 @@ class TransactionShardTest {
 
   private final ManualScheduler tasks = new ManualScheduler();
   private final Scheduler scheduler = new OffsetClockScheduler();
-  private final TransactionRules rules =
-      new TransactionRules(PRODUCER::id, scheduler::getWallTimeMs);
+  private final TransactionTransitions rules =
+      new TransactionTransitions(PRODUCER::id, scheduler::getWallTimeMs);
   private final TransactionRecord empty =
       rules.initializeProducer(null, ProducerIdentity.NONE, TIMEOUT_MS);
   private long wallClockOffsetMs;

@@ -12,13 +12,13 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
-class TransactionRulesTest {
+class TransactionTransitionsTest {
   private static final ProducerIdentity FIRST = new ProducerIdentity(100, (short) 0);
   private static final ProducerIdentity SECOND = FIRST.incrementEpoch();
 
   private final AtomicLong nextProducerId = new AtomicLong(FIRST.id());
-  private final TransactionRules rules =
-      new TransactionRules(nextProducerId::getAndIncrement, () -> 5000);
+  private final TransactionTransitions rules =
+      new TransactionTransitions(nextProducerId::getAndIncrement, () -> 5000);
   private final TransactionRecord empty =
       rules.initializeProducer(null, ProducerIdentity.NONE, 1000);
   private final TransactionRecord ongoing = rules.addPartitions(empty, FIRST, List.of(9L, 3L));

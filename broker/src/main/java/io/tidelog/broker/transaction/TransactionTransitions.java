@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
  * PREPARE_*  --markers durable-->  COMPLETE_*  --initialize-->  EMPTY
  * </pre>
  */
-final class TransactionRules {
+final class TransactionTransitions {
   private final LongSupplier producerIds;
   private final LongSupplier wallClockMs;
 
   /**
    * {@code producerIds} is called only if {@link #mayNeedProducerId} holds, at most once each time.
    */
-  TransactionRules(LongSupplier producerIds, LongSupplier wallClockMs) {
+  TransactionTransitions(LongSupplier producerIds, LongSupplier wallClockMs) {
     this.producerIds = producerIds;
     this.wallClockMs = wallClockMs;
   }
