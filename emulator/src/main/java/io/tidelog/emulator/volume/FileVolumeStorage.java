@@ -98,20 +98,40 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
 
   @Override
   public void saveState(VolumeState state) throws IOException {
-    if (!channelsByVolumeId.containsKey(state.volumeId())) {
+    if (channelsByVolumeId.containsKey(state.volumeId())) {
+      VolumeStateFile.writeState(getStateFile(state.volumeId()), state);
+    } else {
+      createVolume(state);
+    }
+  }
+
+  /** A failed creation leaves no file, because each retry has another volume id. */
+  private void createVolume(VolumeState state) throws IOException {
+    try {
       try (var dataFile = new RandomAccessFile(getDataFile(state.volumeId()).toFile(), "rw")) {
         dataFile.setLength(state.capacityBytes());
         dataFile.getFD().sync();
       }
       Directories.syncDirectory(directory);
       openDataFile(state.volumeId());
+      VolumeStateFile.writeState(getStateFile(state.volumeId()), state);
+    } catch (IOException e) {
+      try (var _ = channelsByVolumeId.remove(state.volumeId())) {
+        // Only the last step can fail with a state file. It must not outlast its data file.
+        if (Files.deleteIfExists(getStateFile(state.volumeId()))) {
+          Directories.syncDirectory(directory);
+        }
+        Files.deleteIfExists(getDataFile(state.volumeId()));
+      } catch (IOException cleanupFailure) {
+        e.addSuppressed(cleanupFailure);
+      }
+      throw e;
     }
-    VolumeStateFile.writeState(directory.resolve(state.volumeId() + STATE_SUFFIX), state);
   }
 
   @Override
   public void deleteVolume(String volumeId) throws IOException {
-    Files.deleteIfExists(directory.resolve(volumeId + STATE_SUFFIX));
+    Files.deleteIfExists(getStateFile(volumeId));
     Directories.syncDirectory(directory);
     FileChannel channel = channelsByVolumeId.remove(volumeId);
     // Freeing gigabytes of blocks is slow, so it happens off the caller's thread.
@@ -204,6 +224,10 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   private void openDataFile(String volumeId) throws IOException {
     channelsByVolumeId.put(
         volumeId, FileChannel.open(getDataFile(volumeId), READ, WRITE, DSYNC, DirectIo.OPTION));
+  }
+
+  private Path getStateFile(String volumeId) {
+    return directory.resolve(volumeId + STATE_SUFFIX);
   }
 
   private Path getDataFile(String volumeId) {

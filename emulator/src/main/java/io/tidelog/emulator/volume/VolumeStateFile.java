@@ -45,6 +45,9 @@ final class VolumeStateFile {
         channel.write(content);
       }
       channel.force(true);
+    } catch (IOException e) {
+      Files.deleteIfExists(temporaryFile);
+      throw e;
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     Directories.syncDirectory(requireNonNull(file.getParent()));

@@ -1,6 +1,7 @@
 package io.tidelog.emulator.volume;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.tidelog.cloud.volume.service.Reservation;
 import io.tidelog.cloud.volume.service.VolumeState;
@@ -35,6 +36,23 @@ class FileVolumeStorageTest {
           readOpenFlags(directory.resolve("volumes/vol-0-1.data").toRealPath()).stream()
               .map(flags -> flags & O_DSYNC)
               .toList());
+    }
+  }
+
+  @Test
+  void leavesNoFileIfTheStateOfANewVolumeCannotBeWritten() throws IOException {
+    try (var loops = new ConnectionLoops(new Object());
+        var storage = new FileVolumeStorage(directory, loops)) {
+      var state =
+          new VolumeState("vol-0-1", "token", 1 << 20, Map.of(), new Reservation(Map.of(), null));
+      // A directory cannot be opened for writing.
+      Files.createDirectory(directory.resolve("volumes/vol-0-1.state.tmp"));
+
+      assertThrows(IOException.class, () -> storage.saveState(state));
+      assertEquals(List.of(), Directories.listFiles(directory.resolve("volumes")));
+
+      storage.saveState(state);
+      assertEquals(1 << 20, Files.size(directory.resolve("volumes/vol-0-1.data")));
     }
   }
 
