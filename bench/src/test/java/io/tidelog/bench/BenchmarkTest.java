@@ -4,13 +4,20 @@ import static io.tidelog.bench.BenchRuns.runBench;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.tidelog.bench.client.ClusterClient;
+import io.tidelog.bench.measure.RecordDigests;
 import io.tidelog.bench.measure.Violations.Kind;
 import io.tidelog.bench.nullserver.NullServer;
 import io.tidelog.bench.nullserver.RequestStatistics;
 import io.tidelog.common.settings.ConfigurationException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -168,6 +175,58 @@ final class BenchmarkTest {
   void lightClientsAcceptBootstrapWithListenerName() {
     try (var server = new NullServer(0, 2, (_, _, _) -> {})) {
       assertVerified(runBench("PLAINTEXT://" + server.getBootstrap(), "--client light"));
+    }
+  }
+
+  @Test
+  void returnsItsResultAlthoughAnotherProcessNeverFinishesVerifying() {
+    try (var server = new NullServer(0, 2, (_, _, _) -> {});
+        var cluster =
+            new ClusterClient(
+                BenchOptions.parseArguments().loadClientConfig(server.getBootstrap()),
+                Duration.ofMinutes(1));
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      var otherProcess = new RunCoordinator(cluster, "late", 1, 2);
+      CompletableFuture<BenchResult> result =
+          CompletableFuture.supplyAsync(
+              () -> runBench(server.getBootstrap(), "--client light --processes 2 --run-id late"),
+              executor);
+
+      List.of("listing", "topics", "idle producers", "clients")
+          .forEach(otherProcess::waitForProcesses);
+      RecordDigests _ = otherProcess.sumDigests(new RecordDigests(12));
+
+      assertTrue(result.join().verified(), result.join().violationExamples().toString());
+    }
+  }
+
+  @Test
+  void refusesMoreConnectionsThanTheLimitOfOpenFiles() {
+    assumeTrue(
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            && system.getMaxFileDescriptorCount() < 2_000_000,
+        "The limit of open files admits the largest load");
+    BenchOptions options =
+        BenchOptions.parseArguments(
+            "--producers=1", "--groups=1000", "--consumers=1000", "--idle-producers=1");
+    // The idle producers are the first clients, so a load that is not refused opens no connection.
+    var listener =
+        new Benchmark.Listener() {
+          @Override
+          public void onStep(String description) {
+            assertTrue(description.startsWith("Creating"), description);
+          }
+
+          @Override
+          public void onSample(BenchResult.Sample sample) {}
+        };
+    try (var server = new NullServer(0, 2, (_, _, _) -> {})) {
+      String message =
+          assertThrows(
+                  ConfigurationException.class,
+                  () -> Benchmark.runLoad(server.getBootstrap(), options, Map.of(), listener))
+              .getMessage();
+      assertTrue(message.contains("need 2000002 connections to 2 brokers"), message);
     }
   }
 

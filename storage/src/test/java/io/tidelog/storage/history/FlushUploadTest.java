@@ -106,6 +106,25 @@ class FlushUploadTest {
         "sizeBytes=" + fixture.controller.getMaxCommandSizeBytes());
   }
 
+  /** One connection uploads 27.5 MiB in half of the shortest interval, which is 1 s. */
+  @Test
+  void shrinksObjectsWhenFlushesAreFrequent() {
+    var large =
+        new HistoryFixture(
+            1,
+            1,
+            Map.of("history.poll.interval.ms", "100000000", "history.object.bytes", "134217728"));
+    PartitionModel partition = large.createPartition(Map.of());
+
+    large.appendBatches(partition, 96, 512 << 10);
+    large.uploadFlush();
+    assertEquals(1, large.verifyBucket().objectCount());
+
+    large.appendBatches(partition, 96, 512 << 10);
+    large.uploadFlush();
+    assertEquals(3, large.verifyBucket().objectCount());
+  }
+
   @Test
   void failsTheStreamOfAPutThatHasEnded() throws IOException {
     var builder = new ObjectBuilder(new ObjectId(1, 0), ObjectFooter.Kind.DATA);

@@ -1,0 +1,31 @@
+package io.tidelog.broker.network;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import org.junit.jupiter.api.Test;
+
+class RequestInputTest {
+  private static final int TLS_RECORD_SIZE_BYTES = 16 << 10;
+  private static final int TOTAL_SIZE_BYTES = 2 << 20;
+
+  /** TLS delivers its own buffers, so the connection reads into no shared one. */
+  @Test
+  void copiesALinearAmountWhileTlsRecordsQueueBehindACompleteRequest() {
+    var input = new RequestInput(null, new MemoryBudget(1 << 30), UnpooledByteBufAllocator.DEFAULT);
+    ByteBuf record = Unpooled.wrappedBuffer(new byte[TLS_RECORD_SIZE_BYTES]);
+    long copiedBytes = 0;
+    for (int sizeBytes = 0; sizeBytes < TOTAL_SIZE_BYTES; sizeBytes += TLS_RECORD_SIZE_BYTES) {
+      int previousCapacity = input.getBacklog().capacity();
+      boolean _ = input.keepRemainder(input.addReceived(record.duplicate()), 100);
+      copiedBytes += input.getBacklog().capacity() == previousCapacity ? 0 : sizeBytes;
+    }
+
+    assertEquals(TOTAL_SIZE_BYTES, input.getBacklog().readableBytes());
+    input.releaseBacklog();
+    assertTrue(copiedBytes <= 2 * TOTAL_SIZE_BYTES, "copiedBytes=" + copiedBytes);
+  }
+}

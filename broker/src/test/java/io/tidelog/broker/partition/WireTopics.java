@@ -1,0 +1,12 @@
+package io.tidelog.broker.partition;
+
+import io.tidelog.metadata.model.Topic;
+
+/** Creates topics for the tests of other packages. */
+public final class WireTopics {
+  private WireTopics() {}
+
+  public static WireTopic createTopic(Topic topic) {
+    return new WireTopic(topic);
+  }
+}

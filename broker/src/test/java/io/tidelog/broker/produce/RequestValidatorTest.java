@@ -1,0 +1,62 @@
+package io.tidelog.broker.produce;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.broker.partition.WireTopic;
+import io.tidelog.broker.partition.WireTopics;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.storage.api.Log;
+import java.lang.reflect.Proxy;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+class RequestValidatorTest {
+  private static final WireTopic TOPIC =
+      WireTopics.createTopic(new Topic(1, new UUID(1, 1), "telemetry", 1, Map.of()));
+
+  /** A log has no limit until its broker has a WAL, which can be after the first request. */
+  @Test
+  void appliesTheCurrentBatchLimitOfTheLogToEachRequest() {
+    var limitBytes = new AtomicInteger(Integer.MAX_VALUE);
+    var validator = new RequestValidator(createLog(limitBytes), 1 << 20);
+    MemoryRecords batch =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1000]));
+    assertEquals(Errors.NONE, validateBatch(validator, batch));
+
+    limitBytes.set(batch.sizeInBytes() - 1);
+    assertEquals(Errors.MESSAGE_TOO_LARGE, validateBatch(validator, batch));
+
+    limitBytes.set(batch.sizeInBytes());
+    assertEquals(Errors.NONE, validateBatch(validator, batch));
+  }
+
+  private static Errors validateBatch(RequestValidator validator, MemoryRecords batch) {
+    ByteBuf buffer = Unpooled.copiedBuffer(batch.buffer());
+    var entry = new ProduceEntry(TOPIC);
+    entry.resetFields(TOPIC, 0, 0, batch.sizeInBytes());
+    var request = new ProduceRequest();
+    request.version = ProduceRequest.MAX_VERSION;
+    request.entries[request.entryCount++] = entry;
+    validator.validateEntries(request, buffer, 0, false);
+    return entry.error;
+  }
+
+  private static Log createLog(AtomicInteger limitBytes) {
+    return (Log)
+        Proxy.newProxyInstance(
+            Log.class.getClassLoader(),
+            new Class<?>[] {Log.class},
+            (_, method, _) -> {
+              assertEquals("getMaxBatchSizeBytes", method.getName());
+              return limitBytes.get();
+            });
+  }
+}
