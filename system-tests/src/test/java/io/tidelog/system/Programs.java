@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -26,6 +27,14 @@ public final class Programs {
     Optional<Path> program = findProgram(name);
     requirePrecondition(program.isPresent(), name + " is not on PATH; .ci/run installs it");
     return program.orElseThrow();
+  }
+
+  /** Skips the test without user namespaces, also if CI is set: a CI host may forbid them. */
+  public static void assumeUserNamespaces() throws IOException, InterruptedException {
+    String command = "unshare --user --map-root-user --net --pid --fork --mount-proc true";
+    assumeTrue(
+        new ProcessBuilder(command.split(" ", -1)).start().waitFor() == 0,
+        "This machine forbids user namespaces");
   }
 
   /** Unless {@code condition} holds, skips the test, or fails it if the variable CI is set. */

@@ -5,6 +5,7 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.NodeId;
 import io.tidelog.common.settings.ConfigurationException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Parameters;
     name = "restart",
     description = "Restarts nodes one at a time, or starts stopped ones. A broker drains first.",
     footer =
-        "%nIn a remote cluster, only brokers can be restarted: each drains and exits, and its process manager must start it again.")
+        "%nIn a local cluster, --timeout limits the wait for each exit and for each start. A node that exits later stays stopped.%nIn a remote cluster, only brokers can be restarted: each drains and exits, and its process manager must start it again.")
 public final class RestartCommand implements Runnable {
   @Parameters(index = "0", paramLabel = "ROLE", description = "One of ${COMPLETION-CANDIDATES}.")
   private Role role = Role.BROKER;
@@ -40,17 +41,18 @@ public final class RestartCommand implements Runnable {
     if (all != ids.isEmpty()) {
       throw new ConfigurationException("Expected either the ids of " + role + "s or --all.");
     }
+    Duration timeout = timeoutOption.getTimeout();
     LocalCluster cluster = target.findLocalCluster();
     if (cluster != null) {
       target.requireNoSettings();
       restartNodes(
           all ? cluster.getNodes(role).stream().map(node -> node.getId().id()).toList() : ids,
-          id -> cluster.restartNode(role, id));
+          id -> cluster.restartNode(role, id, timeout));
     } else if (role == Role.BROKER) {
       try (var admin = new ClusterAdmin(target.loadSettings())) {
         restartNodes(
             all ? admin.listActiveBrokerIds() : ids,
-            id -> admin.restartBroker(id, timeoutOption.getTimeout(), System.err::println));
+            id -> admin.restartBroker(id, timeout, System.err::println));
       }
     } else {
       throw new ConfigurationException(

@@ -125,6 +125,11 @@ public final class UpCommand implements Runnable {
 
   private LocalCluster createCluster(
       ClusterDirectory directory, int initialBrokerCount, Map<String, String> settings) {
+    if (!removedKeys.isEmpty()) {
+      throw new ConfigurationException(
+          "Cannot --unset %s: %s holds no cluster. Omit --unset to create one."
+              .formatted(String.join(", ", removedKeys), directory.path()));
+    }
     return LocalCluster.createCluster(
         directory.path(),
         ClusterDefinition.of(

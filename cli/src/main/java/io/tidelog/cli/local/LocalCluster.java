@@ -166,7 +166,7 @@ public final class LocalCluster {
   /** Starts each node that is not running, and waits until all are ready. */
   public void startCluster() {
     directory.setStopped(false);
-    startNodes(getDefinition().listNodes(), Integer.MAX_VALUE);
+    startNodes(getDefinition().listNodes(), Integer.MAX_VALUE, LocalNode.READY_TIMEOUT);
   }
 
   /**
@@ -186,15 +186,18 @@ public final class LocalCluster {
     killAfterTimeout(nodes);
   }
 
-  /** Restarts a node, or starts it if it is not running. A drained broker joins the fleet again. */
-  public void restartNode(Role role, int id) {
+  /**
+   * Restarts a node, or starts it if it is not running. A drained broker joins the fleet again.
+   * {@code timeout} limits the wait for the exit, and then the wait for readiness.
+   */
+  public void restartNode(Role role, int id, Duration timeout) {
     directory.requireStarted();
     var node = new NodeId(role, id);
     if (role == Role.BROKER && directory.listLaunchedNodes().contains(node)) {
       directory.updateDefinition(definition -> definition.withBrokers(List.of(id)));
     }
-    getNode(role, id).terminateProcess();
-    startNodes(List.of(node), 1);
+    getNode(role, id).terminateProcess(timeout);
+    startNodes(List.of(node), 1, timeout);
   }
 
   public void scaleBrokers(int brokerCount) {
@@ -223,7 +226,8 @@ public final class LocalCluster {
     directory.updateDefinition(definition -> definition.withBrokers(targetIds));
     startNodes(
         targetIds.stream().map(id -> new NodeId(Role.BROKER, id)).toList(),
-        Math.max(MIN_LAUNCH_COUNT, Runtime.getRuntime().availableProcessors() / CORES_PER_LAUNCH));
+        Math.max(MIN_LAUNCH_COUNT, Runtime.getRuntime().availableProcessors() / CORES_PER_LAUNCH),
+        LocalNode.READY_TIMEOUT);
     if (currentIds.size() > brokerCount) {
       drainBrokers(currentIds.subList(brokerCount, currentIds.size()), drainTimeout);
     }
@@ -256,7 +260,7 @@ public final class LocalCluster {
     nodes.forEach(LocalNode::killProcess);
   }
 
-  private void startNodes(List<NodeId> ids, int maxLaunchCount) {
+  private void startNodes(List<NodeId> ids, int maxLaunchCount, Duration readyTimeout) {
     List<NodeId> stoppedIds =
         openNodes(ids).stream().filter(node -> !node.isRunning()).map(LocalNode::getId).toList();
     PortCheck.requireFreePorts(
@@ -269,7 +273,7 @@ public final class LocalCluster {
     var reporter = new ProgressReporter(progress);
     boolean isReady =
         Polling.pollUntil(
-            LocalNode.READY_TIMEOUT,
+            readyTimeout,
             () -> {
               for (LocalNode node : pendingNodes) {
                 // A process that was killed just before this call may have been counted as running.
@@ -289,9 +293,7 @@ public final class LocalCluster {
       throw new OperationException(
           "Nodes %s are not ready after %d s. See %s."
               .formatted(
-                  pendingNodes,
-                  LocalNode.READY_TIMEOUT.toSeconds(),
-                  pendingNodes.getFirst().getLogFile()));
+                  pendingNodes, readyTimeout.toSeconds(), pendingNodes.getFirst().getLogFile()));
     }
   }
 

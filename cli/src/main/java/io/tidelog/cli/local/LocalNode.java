@@ -118,9 +118,13 @@ public final class LocalNode {
 
   /** Sends SIGTERM, on which a broker drains, and waits for the exit. */
   public void terminateProcess() {
-    requestTermination();
-    waitUntilExited(
+    terminateProcess(
         EXIT_TIMEOUT.plusMillis(getSettings().getValue(ProcessSettings.SHUTDOWN_TIMEOUT_MS)));
+  }
+
+  void terminateProcess(Duration timeout) {
+    requestTermination();
+    waitUntilExited(timeout);
   }
 
   /** Sends SIGKILL and waits for the exit. */

@@ -110,6 +110,18 @@ class LocalClusterTest {
   }
 
   @Test
+  void restartStopsWaitingAtItsTimeout() {
+    runCommand(0, reservation.createUpArguments("--detach", "--brokers", 2, "--controllers", 1));
+    var topic = new VerifiedTopic(bootstrap, "telemetry", 8);
+    runCommand(0, "fault", "object-service", "--unavailable", true, "--dir", directory);
+    // Broker 0 cannot exit before it has uploaded its share of these records.
+    topic.produceRecords(100);
+
+    runCommand(1, "restart", "broker", 0, "--timeout", 1, "--dir", directory)
+        .assertErrorContains("Timed out after 1 s waiting until broker-0 has exited");
+  }
+
+  @Test
   void namesAPortInUseAndCreatesNothing() throws IOException {
     int port = new PortLayout(reservation.getBasePort()).getRpcPort(new NodeId(Role.BROKER, 2));
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
@@ -141,6 +153,8 @@ class LocalClusterTest {
   @Test
   void rejectsInvalidArgumentsAndCreatesNothing() {
     runCommand(2, reservation.createUpArguments("--brokrs", 2)).assertErrorContains("--brokers");
+    runCommand(2, reservation.createUpArguments("--detach", "--unset", "flush.interval.ms"))
+        .assertErrorContains("Cannot --unset flush.interval.ms");
     runCommand(2, reservation.createUpArguments("--controllers", 2))
         .assertErrorContains("expected 1 or 3");
     runCommand(2, reservation.createUpArguments("--set", "broker/jvm.options=-Xss1m Xmx1g"))

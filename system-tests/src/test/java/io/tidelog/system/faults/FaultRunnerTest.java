@@ -2,9 +2,9 @@ package io.tidelog.system.faults;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidelog.system.CommandRun;
+import io.tidelog.system.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,20 +20,7 @@ class FaultRunnerTest {
 
   @Test
   void survivesOneRoundOfFaults() throws IOException, InterruptedException {
-    assumeTrue(
-        new ProcessBuilder(
-                    "unshare",
-                    "--user",
-                    "--map-root-user",
-                    "--net",
-                    "--pid",
-                    "--fork",
-                    "--mount-proc",
-                    "true")
-                .start()
-                .waitFor()
-            == 0,
-        "This machine forbids user namespaces");
+    Programs.assumeUserNamespaces();
     Path directory =
         Files.createTempDirectory(
             Files.createDirectories(Path.of("target", "clusters")), "FaultRunnerTest-");

@@ -6,6 +6,7 @@ import static io.tidelog.system.protocol.Batches.getOnlyResult;
 import static io.tidelog.system.protocol.ProtocolFixture.PRODUCE_VERSION;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static io.tidelog.system.protocol.ProtocolFixture.fetchPartition;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
@@ -22,6 +23,8 @@ import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -81,6 +84,18 @@ class ErrorCodeTest {
                         new DescribeClusterRequestData().setEndpointType(type.byteValue()), 2);
                 assertError(expected, response.errorCode());
               });
+    }
+  }
+
+  @Test
+  void listsARepeatedUnknownTransactionStateFilterOnce() {
+    try (WireClient client = FIXTURE.connectTo(0)) {
+      ListTransactionsResponseData response =
+          client.callBroker(
+              new ListTransactionsRequestData()
+                  .setStateFilters(List.of("Absent", "Ongoing", "Absent")),
+              1);
+      assertEquals(List.of("Absent"), response.unknownStateFilters());
     }
   }
 
