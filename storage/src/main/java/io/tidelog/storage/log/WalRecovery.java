@@ -30,7 +30,10 @@ final class WalRecovery {
   record Result(
       long endPosition, Collection<WalTail> tails, long stateReadBytes, long dataReadBytes) {}
 
-  private static final int READ_PARALLELISM = 8;
+  // On a busy broker a read takes tens of milliseconds, so the number of round trips matters more
+  // than the bytes. See journal/takeover-time.md.
+  private static final int READ_PARALLELISM = 16;
+  private static final int STATE_READ_AHEAD_COUNT = 3;
 
   private final WalLayout layout;
   private final RingReader stateReader;
@@ -61,6 +64,7 @@ final class WalRecovery {
                     .stateReader
                     .scanFrames(
                         markers.stateStartPosition(),
+                        STATE_READ_AHEAD_COUNT,
                         new StateRecordReader(
                             recovery.layout.stateRing().getSizeBytes(), recovery::addRecord))
                     .thenCompose(
@@ -110,7 +114,7 @@ final class WalRecovery {
                     replayBatch(key, ring.getSegmentNumber(position), buffer, index));
     CompletableFuture<Long> end =
         committedEndPosition == Wal.UNKNOWN_END
-            ? dataReader.scanFrames(scanPosition, visitor)
+            ? dataReader.scanFrames(scanPosition, 1, visitor)
             : dataReader
                 .readFrames(scanPosition, committedEndPosition, visitor)
                 .thenApply(_ -> committedEndPosition);

@@ -3,6 +3,7 @@ package io.tidelog.storage.wal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.volume.BlockVolume;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -64,30 +65,46 @@ public final class RingReader {
   /**
    * Visits the frames from {@code startPosition} up to the first hole, and returns its position.
    * Fails if a frame in the same or the next segment states that the hole was durable.
+   *
+   * @param readAheadCount the segments after the current one that are being read, at least 1
    */
-  public CompletableFuture<Long> scanFrames(long startPosition, FrameVisitor visitor) {
-    return scanSegment(startPosition, readSegment(startPosition), visitor);
+  public CompletableFuture<Long> scanFrames(
+      long startPosition, int readAheadCount, FrameVisitor visitor) {
+    var reads = new ArrayDeque<CompletableFuture<ByteBuf>>();
+    reads.add(readSegment(startPosition));
+    return scanSegment(startPosition, reads, readAheadCount, visitor);
   }
 
+  /** {@code reads} has consecutive segments, the first from {@code startPosition}. */
   private CompletableFuture<Long> scanSegment(
-      long startPosition, CompletableFuture<ByteBuf> read, FrameVisitor visitor) {
-    long nextSegmentPosition = startPosition + ring.getRemainingBytes(startPosition);
-    return read.thenComposeAsync(
-        buffer -> {
-          CompletableFuture<ByteBuf> nextRead = readSegment(nextSegmentPosition);
-          long position = visitFrames(buffer, startPosition, visitor);
-          if (position == nextSegmentPosition) {
-            return scanSegment(position, nextRead, visitor);
-          }
-          checkNoFrameCoversHole(buffer, startPosition, position);
-          return nextRead.thenApplyAsync(
-              nextBuffer -> {
-                checkNoFrameCoversHole(nextBuffer, nextSegmentPosition, position);
-                return position;
-              },
-              executor);
-        },
-        executor);
+      long startPosition,
+      ArrayDeque<CompletableFuture<ByteBuf>> reads,
+      int readAheadCount,
+      FrameVisitor visitor) {
+    long segmentNumber = ring.getSegmentNumber(startPosition);
+    while (reads.size() <= readAheadCount) {
+      reads.add(readSegment(ring.getSegmentPosition(segmentNumber + reads.size())));
+    }
+    long nextSegmentPosition = ring.getSegmentPosition(segmentNumber + 1);
+    return reads
+        .removeFirst()
+        .thenComposeAsync(
+            buffer -> {
+              long position = visitFrames(buffer, startPosition, visitor);
+              if (position == nextSegmentPosition) {
+                return scanSegment(position, reads, readAheadCount, visitor);
+              }
+              checkNoFrameCoversHole(buffer, startPosition, position);
+              return reads
+                  .getFirst()
+                  .thenApplyAsync(
+                      nextBuffer -> {
+                        checkNoFrameCoversHole(nextBuffer, nextSegmentPosition, position);
+                        return position;
+                      },
+                      executor);
+            },
+            executor);
   }
 
   private long visitFrames(ByteBuf buffer, long startPosition, FrameVisitor visitor) {
