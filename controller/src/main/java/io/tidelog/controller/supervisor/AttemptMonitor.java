@@ -86,6 +86,14 @@ final class AttemptMonitor {
     return batch == null ? 0 : batch.attempts.size();
   }
 
+  /** Returns the attempts in progress whose source is writable. */
+  int countPlannedAttempts() {
+    return context.getFleet().getWals().stream()
+        .filter(Wal::isWritable)
+        .mapToInt(wal -> getAttemptCount(wal.walEpoch()))
+        .sum();
+  }
+
   /** Ignores a WAL that is not recovered yet: if its volume is lost, it never will be. */
   boolean isIdle() {
     return batchesBySourceWalEpoch.keySet().stream()

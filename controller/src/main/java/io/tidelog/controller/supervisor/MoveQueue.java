@@ -23,7 +23,11 @@ import java.util.stream.Collectors;
  * reassignments go first. Confined to the supervisor's scheduler.
  */
 final class MoveQueue {
-  private static final int MAX_COMMAND_MOVE_COUNT = 10_000;
+  /**
+   * No source begins a round while this many moves are in progress. A partition is paused until its
+   * commit, so further moves should wait here and not in the leader's queue.
+   */
+  private static final int MAX_FLEET_MOVE_COUNT = 1_024;
 
   /**
    * The number of transfers that a source runs at once. With more targets, its pauses would follow
@@ -101,6 +105,7 @@ final class MoveQueue {
   /** The moves of one command. */
   private final class Round {
     final List<Move> moves = new ArrayList<>();
+    private final int attemptCount = attempts.countPlannedAttempts();
     private final Set<Long> usedSources = new HashSet<>();
     private final Map<Long, Integer> incomingCounts = new HashMap<>();
 
@@ -111,7 +116,7 @@ final class MoveQueue {
               queue.clear();
             } else if (attempts.getAttemptCount(source) == 0
                 && !attempts.isSourceBackedOff(source)
-                && moves.size() < MAX_COMMAND_MOVE_COUNT
+                && attemptCount + moves.size() < MAX_FLEET_MOVE_COUNT
                 && usedSources.add(source)) {
               takeSourceMoves(queue, planned);
             }

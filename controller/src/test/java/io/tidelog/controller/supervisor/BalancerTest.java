@@ -186,6 +186,29 @@ class BalancerTest {
   }
 
   @Test
+  void limitsTheMovesInProgressWhileManyBrokersDrain() {
+    var fleet = new SimulatedFleet(1, 60, Map.of());
+    fleet.createTopic(18_000);
+    List<Integer> brokerIds = IntStream.range(20, 60).boxed().toList();
+    List<Long> walEpochs = brokerIds.stream().map(id -> fleet.getWal(id).walEpoch()).toList();
+    fleet.drainBrokers(brokerIds);
+
+    int maxAttemptCount = 0;
+    while (brokerIds.stream().anyMatch(id -> fleet.getPartitionCount(id) > 0)) {
+      fleet.scheduler.runFor(5);
+      maxAttemptCount =
+          Math.max(
+              maxAttemptCount,
+              walEpochs.stream()
+                  .mapToInt(epoch -> fleet.getAttemptedPartitions(epoch).size())
+                  .sum());
+    }
+    // The last source's round may exceed the limit.
+    assertTrue(
+        maxAttemptCount >= 1_024 && maxAttemptCount < 1_024 + 256, "count=" + maxAttemptCount);
+  }
+
+  @Test
   void takesOverBrokerWhileRebalancing400000Partitions() {
     var fleet = new SimulatedFleet(1, 10, Map.of());
     IntStream.range(0, 40).forEach(_ -> fleet.createTopic(10_000, 0, 1, 2, 3, 4, 5, 6, 7));

@@ -19,7 +19,8 @@ public sealed interface BrokerCommand extends Command {
 
   /**
    * Moves an ASSIGNED or OPEN WAL to RETIRED and aborts the attempts that target it. Unless {@code
-   * failed}, the volume is only slow, and this is refused while no other WAL can take partitions.
+   * failed}, the volume is only slow, and this is refused while no other WAL can take partitions or
+   * too many are being replaced.
    */
   record RetireWal(long walEpoch, boolean failed) implements BrokerCommand {}
 

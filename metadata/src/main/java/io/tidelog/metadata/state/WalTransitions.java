@@ -14,6 +14,12 @@ import io.tidelog.metadata.protocol.SupervisorCommand.AssignWal;
 
 /** The life cycle of WALs. */
 final class WalTransitions {
+  /**
+   * This many slow WALs, or a tenth of the fleet, are replaced at a time. A stall of most volumes
+   * has a common cause, and replacing them all outlasts it. See journal/resizing.md.
+   */
+  private static final int MIN_REPLACEMENT_LIMIT = 3;
+
   private final FleetTable fleet;
   private final PartitionTable partitions;
   private final HandoffTransitions handoffs;
@@ -71,9 +77,25 @@ final class WalTransitions {
           Status.UNAVAILABLE,
           "No WAL other than walEpoch=%d can take partitions",
           walEpoch);
+      long replacementCount = fleet.getWals().stream().filter(this::isBeingReplaced).count();
+      requireCondition(
+          failed
+              || replacementCount
+                  < Math.max(MIN_REPLACEMENT_LIMIT, fleet.getTargetWals().size() / 10),
+          Status.UNAVAILABLE,
+          "walEpoch=%d waits for replacementCount=%d retired WALs",
+          walEpoch,
+          replacementCount);
       handoffs.abortAttemptsTo(walEpoch);
       setPhase(wal, Wal.Phase.RETIRED);
     }
+  }
+
+  private boolean isBeingReplaced(Wal wal) {
+    return wal.phase() == Wal.Phase.RETIRED
+        && (!partitions.getOwnedIds(wal.walEpoch()).isEmpty()
+            || (fleet.isHolderInPhase(wal, Broker.Phase.ACTIVE)
+                && !fleet.hasWritableWal(wal.holderBrokerId())));
   }
 
   void revokeHeldWals(int brokerId) {

@@ -15,6 +15,7 @@ import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The life cycles of brokers, WALs and volumes. */
@@ -96,6 +97,21 @@ class FleetTransitionsTest {
     fixture.assertRefused(Status.UNAVAILABLE, new BrokerCommand.RetireWal(walEpoch, false));
     fixture.applyCommand(new BrokerCommand.RetireWal(walEpoch, true));
     assertEquals(Wal.Phase.RETIRED, fixture.getWal(walEpoch).phase());
+  }
+
+  @Test
+  void retiresOnlyThreeSlowWalsAtATime() {
+    List<Long> walEpochs = IntStream.range(3, 8).mapToObj(fixture::startBroker).toList();
+    walEpochs
+        .subList(0, 3)
+        .forEach(epoch -> fixture.applyCommand(new BrokerCommand.RetireWal(epoch, false)));
+
+    var fourthRetirement = new BrokerCommand.RetireWal(walEpochs.get(3), false);
+    fixture.assertRefused(Status.UNAVAILABLE, fourthRetirement);
+    fixture.fenceBroker(3);
+    fixture.applyCommand(fourthRetirement);
+    fixture.applyCommand(new BrokerCommand.RetireWal(walEpochs.get(4), true));
+    assertEquals(Wal.Phase.RETIRED, fixture.getWal(walEpochs.get(4)).phase());
   }
 
   @Test
