@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.local.StartupCache;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +44,7 @@ class ArchiveTest {
         programs.resolve("tidelog"), installation.resolve("tidelog-" + VERSION + "/tidelog"));
     assertEquals("tidelog " + VERSION + "\n", runLauncher(0, "--version").getOutput());
     runLauncher(0, "optimize");
+    assertCacheHasNoMachineCode(installation);
     runLauncher(2, "broker", "--set", "node.id=0").assertErrorContains("is required");
 
     try (TestCluster reservation = TestCluster.reserveCluster()) {
@@ -62,6 +65,24 @@ class ArchiveTest {
       runLauncher(0, "down", "--dir", reservation.getDirectory());
       assertFalse(reservation.getCluster().getNodes().stream().anyMatch(LocalNode::isRunning));
     }
+  }
+
+  /** Machine code is specific to the CPU on which an image was built. */
+  private static void assertCacheHasNoMachineCode(Path installation) throws IOException {
+    Path jar;
+    try (Stream<Path> files = Files.walk(installation)) {
+      jar = files.filter(file -> file.endsWith("tidelog.jar")).findAny().orElseThrow();
+    }
+    var builder =
+        new ProcessBuilder(
+            System.getProperty("java.home") + "/bin/java",
+            StartupCache.G1.getCollectorOption(),
+            "-XX:AOTCache=" + jar.resolveSibling("tidelog.aot"),
+            "-Xlog:aot+codecache+init");
+    builder.command().addAll(StartupCache.SHARED_OPTIONS);
+    builder.command().addAll(List.of("-jar", jar.toString(), "--version"));
+    String output = CommandRun.startCommand(builder).assertExitCode(0).getOutput();
+    assertTrue(output.contains("AOT Code Cache is empty"), output);
   }
 
   @CanIgnoreReturnValue
