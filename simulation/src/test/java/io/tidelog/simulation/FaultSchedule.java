@@ -112,6 +112,7 @@ final class FaultSchedule {
       case SupervisorCommand.AssignRecoverer assign -> triggerAction(assign.walEpoch());
       case BrokerCommand.CommitWalEnd commit -> triggerAction(commit.walEpoch());
       case BrokerCommand.CommitHandoffs commit -> triggerAction(commit.sourceWalEpoch());
+      case BrokerCommand.RetireSlowWal retire -> triggerAction(retire.walEpoch());
       case BrokerCommand.RetireWal retire -> triggerAction(retire.walEpoch());
       case SupervisorCommand.CompleteDrain drain -> {
         // A drained process exits, and a new one takes its id.

@@ -155,7 +155,7 @@ class TakeoverTest {
 
   @Test
   void evacuatesRetiredWalAndAssignsNewOne() {
-    fleet.submitCommand(new BrokerCommand.RetireWal(wal.walEpoch(), false));
+    fleet.submitCommand(new BrokerCommand.RetireSlowWal(wal.walEpoch()));
 
     assertTrue(fleet.runUntil(fleet::isAvailable) <= 100);
     fleet.runUntil(() -> fleet.isSettled() && fleet.computeImbalance() < 0.1);

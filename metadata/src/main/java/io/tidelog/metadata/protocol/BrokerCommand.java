@@ -19,10 +19,15 @@ public sealed interface BrokerCommand extends Command {
 
   /**
    * Moves an ASSIGNED or OPEN WAL to RETIRED and aborts the attempts that target it. Unless {@code
-   * failed}, the volume is only slow, and this is refused while no other WAL can take partitions or
-   * too many are being replaced.
+   * failed}, the volume is only slow, and this is refused while no other WAL can take partitions.
    */
   record RetireWal(long walEpoch, boolean failed) implements BrokerCommand {}
+
+  /**
+   * Like {@link RetireWal} without {@code failed}, but also refused while many WALs are being
+   * replaced.
+   */
+  record RetireSlowWal(long walEpoch) implements BrokerCommand {}
 
   /** Records the end of a REVOKED WAL, unless it has one. */
   record CommitWalEnd(long walEpoch, long holderEpoch, long endPosition) implements BrokerCommand {}

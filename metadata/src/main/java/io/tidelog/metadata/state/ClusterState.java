@@ -135,6 +135,8 @@ public final class ClusterState {
       case BrokerCommand.OpenWal(long walEpoch) -> new WalTransitions(tables).openWal(walEpoch);
       case BrokerCommand.RetireWal(long walEpoch, boolean failed) ->
           new WalTransitions(tables).retireWal(walEpoch, failed);
+      case BrokerCommand.RetireSlowWal(long walEpoch) ->
+          new WalTransitions(tables).retireSlowWal(walEpoch);
       case BrokerCommand.AbortHandoffs abort ->
           new HandoffTransitions(tables).abortHandoffs(abort.handoffs());
     }

@@ -77,18 +77,20 @@ final class WalTransitions {
           Status.UNAVAILABLE,
           "No WAL other than walEpoch=%d can take partitions",
           walEpoch);
-      long replacementCount = fleet.getWals().stream().filter(this::isBeingReplaced).count();
-      requireCondition(
-          failed
-              || replacementCount
-                  < Math.max(MIN_REPLACEMENT_LIMIT, fleet.getTargetWals().size() / 10),
-          Status.UNAVAILABLE,
-          "walEpoch=%d waits for replacementCount=%d retired WALs",
-          walEpoch,
-          replacementCount);
       handoffs.abortAttemptsTo(walEpoch);
       setPhase(wal, Wal.Phase.RETIRED);
     }
+  }
+
+  void retireSlowWal(long walEpoch) {
+    long replacementCount = fleet.getWals().stream().filter(this::isBeingReplaced).count();
+    requireCondition(
+        replacementCount < Math.max(MIN_REPLACEMENT_LIMIT, fleet.getTargetWals().size() / 10),
+        Status.UNAVAILABLE,
+        "walEpoch=%d waits for replacementCount=%d retired WALs",
+        walEpoch,
+        replacementCount);
+    retireWal(walEpoch, false);
   }
 
   private boolean isBeingReplaced(Wal wal) {

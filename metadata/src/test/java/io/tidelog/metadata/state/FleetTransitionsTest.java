@@ -95,6 +95,7 @@ class FleetTransitionsTest {
     fixture.applyCommand(new BrokerCommand.RetireWal(thirdWalEpoch, false));
 
     fixture.assertRefused(Status.UNAVAILABLE, new BrokerCommand.RetireWal(walEpoch, false));
+    fixture.assertRefused(Status.UNAVAILABLE, new BrokerCommand.RetireSlowWal(walEpoch));
     fixture.applyCommand(new BrokerCommand.RetireWal(walEpoch, true));
     assertEquals(Wal.Phase.RETIRED, fixture.getWal(walEpoch).phase());
   }
@@ -104,14 +105,24 @@ class FleetTransitionsTest {
     List<Long> walEpochs = IntStream.range(3, 8).mapToObj(fixture::startBroker).toList();
     walEpochs
         .subList(0, 3)
-        .forEach(epoch -> fixture.applyCommand(new BrokerCommand.RetireWal(epoch, false)));
+        .forEach(epoch -> fixture.applyCommand(new BrokerCommand.RetireSlowWal(epoch)));
 
-    var fourthRetirement = new BrokerCommand.RetireWal(walEpochs.get(3), false);
+    var fourthRetirement = new BrokerCommand.RetireSlowWal(walEpochs.get(3));
     fixture.assertRefused(Status.UNAVAILABLE, fourthRetirement);
     fixture.fenceBroker(3);
     fixture.applyCommand(fourthRetirement);
     fixture.applyCommand(new BrokerCommand.RetireWal(walEpochs.get(4), true));
     assertEquals(Wal.Phase.RETIRED, fixture.getWal(walEpochs.get(4)).phase());
+  }
+
+  /** A Raft log of 0.1.0 can hold such commands, and its replay must reach the same state. */
+  @Test
+  void appliesAnyNumberOfStoredRetirements() {
+    for (int brokerId = 3; brokerId < 8; brokerId++) {
+      long epoch = fixture.startBroker(brokerId);
+      fixture.applyCommand(new BrokerCommand.RetireWal(epoch, false));
+      assertEquals(Wal.Phase.RETIRED, fixture.getWal(epoch).phase());
+    }
   }
 
   @Test

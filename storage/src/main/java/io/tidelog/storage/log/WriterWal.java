@@ -262,7 +262,7 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
           LogSettings.STALL_TIMEOUT_MS.key(),
           wal.walEpoch());
       context.countEvent(LogEvent.WAL_STALLED);
-      context.submitCommand(new BrokerCommand.RetireWal(wal.walEpoch(), false), _ -> {});
+      context.submitCommand(new BrokerCommand.RetireSlowWal(wal.walEpoch()), _ -> {});
     }
   }
 
