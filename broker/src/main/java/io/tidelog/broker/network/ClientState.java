@@ -17,6 +17,7 @@ public final class ClientState {
   private static final long NOTICE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
 
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
+  private static final String LIBRDKAFKA_NAME = "librdkafka";
 
   private final InetSocketAddress address;
   private final AtomicBoolean refreshPending = new AtomicBoolean();
@@ -57,6 +58,12 @@ public final class ClientState {
 
   public boolean isJavaClient() {
     return information.softwareName().equals(JAVA_CLIENT_NAME);
+  }
+
+  /** Confluent's wrappers replace the software name, and append "-rdkafka-" to their version. */
+  public boolean isLibrdkafkaClient() {
+    return information.softwareName().equals(LIBRDKAFKA_NAME)
+        || information.softwareVersion().contains("-rdkafka-");
   }
 
   void markAsBootstrapConnection() {

@@ -1,6 +1,7 @@
 package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.ServedPartition;
 import io.tidelog.storage.api.AppendResult;
@@ -23,6 +24,7 @@ final class BatchAppender {
   }
 
   private final PartitionDirectory directory;
+  private final ClientState client;
   private final RefusalHistory refusals;
   private final AppendResult result = new AppendResult();
   private long remainingPauseNs;
@@ -30,7 +32,8 @@ final class BatchAppender {
   @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
   private long prefetchResult;
 
-  BatchAppender(PartitionDirectory directory, RefusalHistory refusals) {
+  BatchAppender(PartitionDirectory directory, ClientState client, RefusalHistory refusals) {
+    this.client = client;
     this.directory = directory;
     this.refusals = refusals;
   }
@@ -87,8 +90,10 @@ final class BatchAppender {
           return refuseEntry(entry, earlierError);
         }
         // After a leader change librdkafka can send a batch ahead of one that it is retrying, and
-        // before version 2.3 a sequence error is then fatal. Only a repeated gap gets that error.
-        if (leader.getLeaderEpoch() > 0 && !refusals.hasRefusal(entry)) {
+        // before version 2.3 a sequence error is then fatal. It can do so repeatedly, and closes a
+        // real gap by a new epoch without being told. Other clients get the error for a repetition.
+        if (leader.getLeaderEpoch() > 0
+            && (client.isLibrdkafkaClient() || !refusals.hasRefusal(entry))) {
           return refuseEntry(entry, Errors.NOT_ENOUGH_REPLICAS);
         }
         entry.setError(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);

@@ -37,7 +37,7 @@ final class ProduceProcessor implements RequestProcessor {
     this.validator = validator;
     this.operationPool = operationPool;
     wakeUpTask = connection::wakeUp;
-    appender = new BatchAppender(service.directory, refusals);
+    appender = new BatchAppender(service.directory, connection.getClient(), refusals);
     hints = new LeaderHints(service.directory);
   }
 
