@@ -32,6 +32,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -91,6 +92,18 @@ class BadInputTest {
 
   private static long validOffset;
 
+  /** Closes {@code clients} when a test fails too, since all tests share the connection limit. */
+  private record Connections(List<WireClient> clients) implements AutoCloseable {
+    static Connections openConnections(int count) {
+      return new Connections(Stream.generate(() -> FIXTURE.connectTo(0)).limit(count).toList());
+    }
+
+    @Override
+    public void close() {
+      clients.forEach(WireClient::close);
+    }
+  }
+
   @AfterEach
   void verifyBrokerServesAndReleasesBuffers() throws IOException {
     assertValidClientIsServed();
@@ -148,8 +161,9 @@ class BadInputTest {
   void boundsTheMemoryOfRequestsThatNeverEnd() throws Exception {
     byte[] start =
         ByteBuffer.allocate(6 << 20).putInt(MAX_REQUEST_BYTES).putShort(ApiKeys.PRODUCE.id).array();
-    List<WireClient> clients = Stream.generate(() -> FIXTURE.connectTo(0)).limit(30).toList();
-    try (var senders = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (var senders = Executors.newVirtualThreadPerTaskExecutor();
+        var connections = Connections.openConnections(30)) {
+      List<WireClient> clients = connections.clients();
       for (WireClient client : clients) {
         var _ = senders.submit(() -> client.sendBytes(start));
       }
@@ -164,7 +178,6 @@ class BadInputTest {
             usedBytes <= REQUEST_MEMORY_BYTES + MAX_REQUEST_BYTES + clients.size() * (256L << 10),
             "usedBytes=" + usedBytes);
       }
-      clients.forEach(WireClient::close);
     }
   }
 
@@ -178,26 +191,37 @@ class BadInputTest {
     }
     FetchRequestData request = Batches.createFetchRequest("unread", 0, 1);
     request.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(Integer.MAX_VALUE);
-    List<WireClient> clients = Stream.generate(() -> FIXTURE.connectTo(0)).limit(30).toList();
-    for (int round = 0; round < 10; round++) {
-      clients.forEach(client -> client.sendRequest(request, ProtocolFixture.FETCH_VERSION));
-      assertValidClientIsServed();
-      // The last large response may exceed the budget, and later ones have one batch.
-      double usedBytes = FIXTURE.getMetric(0, "tidelog_kafka_buffered_bytes");
-      assertTrue(
-          usedBytes <= RESPONSE_MEMORY_BYTES + (16 << 20) + clients.size() * (1L << 20),
-          "usedBytes=" + usedBytes);
+    try (var connections = Connections.openConnections(30)) {
+      List<WireClient> clients = connections.clients();
+      for (int round = 0; round < 10; round++) {
+        clients.forEach(client -> client.sendRequest(request, ProtocolFixture.FETCH_VERSION));
+        assertValidClientIsServed();
+        // The last large response may exceed the budget, and later ones have one batch.
+        double usedBytes = FIXTURE.getMetric(0, "tidelog_kafka_buffered_bytes");
+        assertTrue(
+            usedBytes <= RESPONSE_MEMORY_BYTES + (16 << 20) + clients.size() * (1L << 20),
+            "usedBytes=" + usedBytes);
+      }
     }
-    clients.forEach(WireClient::close);
   }
 
+  /** Network threads admit connections concurrently, so the last one need not be in excess. */
   @Test
-  void closesConnectionsBeyondTheLimit() {
-    List<WireClient> clients =
-        Stream.generate(() -> FIXTURE.connectTo(0)).limit(MAX_CONNECTION_COUNT + 10).toList();
-    assertTrue(clients.getLast().isClosedByServer());
-    assertValidClientIsServed();
-    clients.forEach(WireClient::close);
+  void closesConnectionsBeyondTheLimit() throws Exception {
+    int connectionCount = MAX_CONNECTION_COUNT + 10;
+    // VALID_CLIENT also counts toward the limit.
+    int excessCount = connectionCount + 1 - MAX_CONNECTION_COUNT;
+    try (var readers = Executors.newVirtualThreadPerTaskExecutor();
+        var connections = Connections.openConnections(connectionCount)) {
+      var results = new ExecutorCompletionService<Boolean>(readers);
+      for (WireClient client : connections.clients()) {
+        var _ = results.submit(client::isClosedByServer);
+      }
+      for (int closedCount = 0; closedCount < excessCount; closedCount++) {
+        assertTrue(results.take().get(), "closedCount=" + closedCount);
+      }
+      assertValidClientIsServed();
+    }
     TestCluster.waitUntil(
         "the connections are closed", () -> FIXTURE.getMetric(0, "tidelog_kafka_connections") < 10);
   }
