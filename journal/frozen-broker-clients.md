@@ -37,6 +37,11 @@ one. Other clients are left alone, since librdkafka reports every disconnect to 
 
 With both changes, the slowest acknowledgement in five runs was 1.37 to 1.67 s, down from the whole length of the freeze.
 
+## Cut off instead of frozen
+
+`failover-bench cut-off` gives the broker a network namespace and drops its packets. Its figures equal a freeze's to within
+0.3 s for Java producers, as expected: both are detected by missing heartbeats and a probe that times out.
+
 ## What remains
 
 A Java consumer's connection to a frozen coordinator is not closed by anything that another broker can say, so its

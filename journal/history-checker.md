@@ -35,6 +35,10 @@ change every 4,000 value ids, and the final read checks the last record of each.
 | 3 | `ABORTED_READ` in runs of 151 and 401 faults; in the second also two committed records missing | A broker whose volume fails hands off at its confirmed end. That undid unconfirmed transaction markers in the transaction index, but not their epochs in the producer table. The next owner dropped the repeated marker as a duplicate, and took the still open transaction for the producer's next one, which it therefore never added at the coordinator. The records shared the outcome of a later transaction | Truncation restores the producer's entry. `MarkerTruncationTest` |
 | 4 | `WRONG_COMPACTION`, after 12 faults on 2 cores; none of them was needed | A read from objects added the aborted transactions that the owner keeps for its hot cache. Once key compaction had removed such a marker, a `read_committed` consumer never saw the abort end, and skipped that producer's committed records | Uploaded offsets take aborted transactions only from the objects. `CompactedAbortMarkerTest` |
 | 5 | `NO_PROGRESS` after 152 faults: a controller with an empty disk never caught up | The leader took a snapshot just after sending one, and sent that too, 44 ms later. Ratis ends a reload by overwriting its flag for the next one, so the second snapshot was never loaded. Over 2,000 earlier faults had not met this | A follower refuses a snapshot until the previous one is loaded. `SnapshotInstallationTest` |
+| 6 | librdkafka 2.0.2 ended with a fatal sequence error again, after about 840 faults | It sent a batch ahead of 41 records that had timed out at a cut-off owner. Those were neither stored nor acknowledged, so the error was true. The fix for bug 2 covered only a connection's first gap | librdkafka gets the retriable error for every gap on a partition that has moved. It closes a real gap by itself, with a new epoch. `SequenceGapTest` |
+
+That the batch of bug 6 was sent twice follows from the broker's code, which has no other way to that error. The run had
+no librdkafka log, so the order of events inside the client is not known.
 
 Bug 3 was found by counting offsets: between two of another producer's transactions there was room for only one marker.
 A first guess for bug 2, that the broker had lost producer state, was wrong: the client's message put the earlier batch's

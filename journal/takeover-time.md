@@ -22,12 +22,27 @@ The floor for that is about 0.35 s at the volume's 500 MB/s. The code was also c
 The benchmark's idle producers have one batch each, which encodes in about 8 bytes. A producer with five batches takes
 about three times as much, so a fleet in which every producer is active lies between the two versions.
 
-## Still a miss beside 20 drains
+## Beside 20 drains
 
-With all changes, the kill with 2 GB of backlog and 20 drains takes 1.3 to 1.6 s, down from 2.4 to 2.7 s. The recoverer
-reads 43 to 47 MB of state there, against 13 to 20 MB in smaller runs, and spends 1 s on it. The guess that frequent offset
-commits fill the state ring was wrong: commits every 100 ms and every second both gave 18 MB. The next step is to count
-the ring's snapshots and descriptors separately, and then to replay while the next segment is being read.
+With those changes, the kill with 2 GB of backlog and 20 drains took 1.3 to 1.6 s, down from 2.4 to 2.7 s, and producers
+paused for 2.5 to 3.2 s. The recoverer read 43 to 47 MB of state there, against 13 to 20 MB in smaller runs.
+
+Two guesses were wrong. Frequent offset commits do not fill the state ring: commits every 100 ms and every second both
+gave 18 MB. Nor is the size the main cost. Counted separately, with a backlog of 0.3 GB, the ring had 6.5 to 9.5 MB of
+current snapshots and 3 to 11 MB of descriptors; the rest of the 16 to 30 MB was older snapshots and the reads past the end. On 16
+shared cores, reading took 150 to 330 ms, decoding 60 to 160 ms, the descriptors 20 to 50 ms and the records 40 to 60 ms. Without
+drains, a recovery with 2 GB of backlog took 475 ms in a new JVM and 160 to 290 ms afterwards.
+
+| Finding | Option | Outcome |
+|---|---|---|
+| The first takeover of a JVM is the slowest | A takeover under load in the training run of `optimize`, so that its classes are cached | Rejected. Six runs each on three 8-core machines: writable in 0.73-1.11 s without it and 0.77-1.49 s with it. `optimize` took 15 s longer. The cost is therefore not class loading |
+| The 20 draining brokers are new processes, and their optimizing compilers took 5 to 9 of 16 cores | They use only the quick compiler in `failover-bench` | Kept, as a correction of the method: on separate machines they take no core from the recoverer. The longest write pause went from 3.2-4.0 to 2.2-3.6 s; writable did not change clearly |
+| A takeover of 0.8 to 0.9 s paused Java producers for 1.4 to 1.5 s. They refresh at 0.1, 0.3, 0.7, 1.5 and 2.5 s while no leader epoch rises | Hold the Metadata response until the takeover ends | Not built: it would also hold the connection's Produce responses |
+| | Report leaderless partitions without an epoch, which resets the client's backoff | Chosen, for Java clients and 5 s. It costs up to ten Metadata requests a second from each client that waits |
+| A recovery made about 18 reads in sequence, each through the busy network thread | Three state segments ahead, and both data segments at once | Kept. Two runs each: 825 and 683 ms before, 691 and 571 ms after, for 7 to 11 MB more |
+
+The figures of ten runs are in [Failover](../docs/failover.md#measurements). The next steps are to send the states to the
+targets while the WAL's end is being committed, and to pass a producer table on without decoding it.
 
 ## Smaller changes
 
