@@ -69,17 +69,50 @@ of 10 s adds 1.6% of noise per broker, and so about 4 points to the worst of 120
 | Three plans during the joins made 44,000 moves in 2,500 transfers | One plan after the joins, which prefers a source's existing targets | 31,000 moves in 900 transfers |
 | A held request blocks its connection. A source paused some partitions all the time, so each of five pipelined requests waited for another pause | Three targets per round, then a gap | With the row above, the pause of the growth's moves: 7.1 s to 2.5-3.5 s |
 
-### What remains
+### What remained
 
-The ten cycles in docs/scaling.md were worse than the three diagnostic ones: five paused for 5.5 to 6.4 s, and one for
+Ten cycles at 0db5db4 were worse than the three diagnostic ones: five paused for 5.5 to 6.4 s, and one for
 35 s. The host took 0.6 to 1.1 cores away in them, against 0.1 to 0.3. They did not record which direction paused.
 
-- The leader's thread is 80 to 90% busy during the moves. Building and encoding updates is 48 to 56% of its time, because
-  each of 120 brokers hears of all 30,000 moves. A drain's commits take 0.5 s at the median and up to 2 s. Not tried:
-  encoding the routes once for all brokers, and a fleet-wide limit on the moves in progress.
+- The leader's thread was 80 to 90% busy during the moves. Building and encoding updates was 48 to 56% of its time, because
+  each of 120 brokers hears of all 30,000 moves. A drain's commits took 0.5 s at the median and up to 2 s. Not tried:
+  encoding the routes once for all brokers.
 - In 3 of 16 drains, 25 to 120 brokers found their volumes stalled at about the same time and retired their WALs. The
   evacuations then paused writes for 6.8, 22.7 and 35 s. A drain writes up to 1.6 GB/s to the one disk, and the volume
   service syncs its state files under the lock of all volumes, which took up to 134 ms each. The trace of those syncs
-  caught no stall, so this cause is not proven. Not tried: the object service on another disk, and not retiring a WAL when
-  most of the fleet reports a stall.
+  caught no stall, so this cause is not proven. Not tried: the object service on another disk.
 - A new JVM's first handoff blocks its log for 0.2 to 0.4 s, most often in the first call of a record's `equals`.
+
+## Two fleet-wide limits
+
+| Finding | Change |
+|---|---|
+| In a drain of 90 brokers, paused partitions waited in the leader's queue | No source begins a round while 1,024 planned moves are in progress (`MoveQueue`) |
+| A stall of most volumes has a common cause, and replacing every WAL outlasts it | At most 3 slow WALs, or a tenth of the fleet if that is more, are replaced at a time. A failed WAL does not wait (`WalTransitions`) |
+
+The two were measured only together, in one series of ten cycles with the command in docs/scaling.md. Each cell has the
+best, the fifth best and the worst cycle.
+
+| Figure | Before (0db5db4) | After (32b087d) |
+|---|---|---|
+| Growth: `scale` returns | 32, 35, 37 s | 33, 34, 36 s |
+| Growth: balanced | 48, 52, 65 s | 47, 48, 66 s |
+| At 120: partitions | 1.0, 1.3, 9.1% | 1.0, 1.1, 1.3% |
+| At 120: bytes in | 7.3, 8.3, 9.7% | 6.0, 7.7, 9.5% |
+| At 120: batches | 24, 27, 29% | 24, 26, 29% |
+| Shrinking: `scale` returns | 10, 19, 48 s | 8, 11, 23 s |
+| At 30: partitions | 0.6, 0.7, 1.0% | 0.6, 0.7, 1.0% |
+| At 30: bytes in | 2.9, 3.9, 5.4% (9 cycles) | 3.1, 7.6, 9.3% |
+| At 30: batches | 13, 15, 18% | 12, 15, 21% |
+| Longest write pause | 2.9, 5.5, 35 s | 1.5, 1.8, 6.4 s |
+| Longest consume pause | 3.4, 10, 46 s | 1.6, 2.3, 6.4 s |
+| Cycles balanced at 120 within 60 s | 8 | 9 |
+| Cycles without a write pause over 5 s | 4 | 9 |
+| Cores that the host took away | 0.6 to 1.1 | 0.14 to 0.24 |
+
+- The gain cannot all be credited to the limits. The series did not alternate, the second had a quieter host, and 13 other
+  commits lie between them. The leader's thread was not profiled again, and the direction of each pause was not recorded.
+- The common stall recurred once: all 120 brokers of the second cluster asked to retire their WALs within 30 s, in 247 log
+  lines. That cluster's longest write pause was 6.4 s, against 6.8, 22.7 and 35 s in the earlier stalls. The other two
+  clusters logged no stall.
+- The bytes at 30 brokers are less even. The window now begins earlier after the drain starts, but the cause was not examined.
