@@ -84,8 +84,8 @@ record ReadChecks(ObservedLog log, Violations violations) {
         acknowledgedStarts.addObservation(deletion.endNs(), deletion.beforeOffset());
       }
     }
-    queries.forEach(
-        query -> acknowledgedStarts.addObservation(query.endNs(), query.earliestOffset()));
+    var reportedStarts = new RunningMaximum();
+    queries.forEach(query -> reportedStarts.addObservation(query.endNs(), query.earliestOffset()));
     var finalQuery =
         new OffsetQuery(
             log.partition(), log.startOffset(), log.endOffset(), Long.MAX_VALUE, Long.MAX_VALUE);
@@ -100,6 +100,10 @@ record ReadChecks(ObservedLog log, Violations violations) {
             log.endOffset());
       }
       long minStartOffset = acknowledgedStarts.getMaximumBefore(query.startNs());
+      // Retention goes on after the final read, whose own query is in queries with its true times.
+      if (!query.equals(finalQuery)) {
+        minStartOffset = Math.max(minStartOffset, reportedStarts.getMaximumBefore(query.startNs()));
+      }
       long maxStartOffset = Math.max(0, requestedStarts.getMaximumBefore(query.endNs()));
       if (query.earliestOffset() < minStartOffset || query.earliestOffset() > maxStartOffset) {
         violations.addViolation(

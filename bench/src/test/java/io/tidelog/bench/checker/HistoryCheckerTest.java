@@ -317,6 +317,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsRetentionAfterTheFinalRead() {
+    addValidLog();
+    history.addEvent(new Event.Expiration(PARTITION, 100, 20));
+    history.addEvent(new OffsetQuery(PARTITION, 0, 3, 30, 40));
+    history.addEvent(new OffsetQuery(PARTITION, 1, 3, 50, 60));
+    assertAnomalies();
+  }
+
+  @Test
   void detectsExpiredRecordThatReappears() {
     addLogWithoutFirstRecord();
     history.addEvent(new Event.Expiration(PARTITION, 100, 20));

@@ -7,20 +7,19 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Knows which nodes a fault currently controls, and reports any other node that has exited.
  * Thread-safe.
  */
 final class NodeMonitor {
-  /** A retired node logs its retirement within this many final lines. */
-  private static final int RETIREMENT_LINE_COUNT = 5;
-
   private final List<LocalNode> nodes;
   private final ClientHistory history;
 
@@ -69,17 +68,30 @@ final class NodeMonitor {
   synchronized void restartExitedNodes() {
     for (LocalNode node : nodes) {
       if (!claimedIds.contains(node.getId()) && !node.isRunning()) {
-        String logTail = node.readLogTail();
         // A drained broker exits by design.
-        if (logTail.lines().toList().reversed().stream()
-            .limit(RETIREMENT_LINE_COUNT)
-            .anyMatch(line -> line.contains("Retired " + Role.BROKER))) {
+        if (hasRetired(node)) {
           retirementCount++;
         } else {
-          history.addFailure(Anomaly.NODE_CRASH, node + " exited:\n" + logTail + "\n");
+          history.addFailure(Anomaly.NODE_CRASH, node + " exited:\n" + node.readLogTail() + "\n");
         }
         node.startProcess();
       }
+    }
+  }
+
+  /**
+   * Returns whether the node's last life cycle event, apart from an orderly stop, is its
+   * retirement.
+   */
+  private static boolean hasRetired(LocalNode node) {
+    try (Stream<String> lines = Files.lines(node.getLogFile(), StandardCharsets.ISO_8859_1)) {
+      return lines
+          .filter(line -> line.contains(" NodeProcess - ") && !line.endsWith(" - Stopped"))
+          .reduce((_, later) -> later)
+          .filter(line -> line.contains("Retired " + Role.BROKER))
+          .isPresent();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
