@@ -80,16 +80,23 @@ final class NodeMonitor {
   }
 
   /**
-   * Returns whether the node's last life cycle event, apart from an orderly stop, is its
-   * retirement.
+   * Returns whether the process {@code pid}, and not an earlier one, retired and stopped in order.
    */
+  static boolean hasRetired(Stream<String> logLines, long pid) {
+    List<String> events =
+        logLines
+            .filter(line -> line.contains(" NodeProcess - "))
+            .dropWhile(line -> !line.contains(" pid=" + pid + ","))
+            .toList()
+            .reversed();
+    return events.size() > 2
+        && events.get(0).endsWith(" - Stopped")
+        && events.get(1).contains(" - Retired " + Role.BROKER);
+  }
+
   private static boolean hasRetired(LocalNode node) {
     try (Stream<String> lines = Files.lines(node.getLogFile(), StandardCharsets.ISO_8859_1)) {
-      return lines
-          .filter(line -> line.contains(" NodeProcess - ") && !line.endsWith(" - Stopped"))
-          .reduce((_, later) -> later)
-          .filter(line -> line.contains("Retired " + Role.BROKER))
-          .isPresent();
+      return hasRetired(lines, node.readLastPid());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -14,6 +14,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -47,6 +48,11 @@ public final class LocalNode {
 
   public @Nullable Long getPid() {
     return pidFile.findProcess().map(ProcessHandle::pid).orElse(null);
+  }
+
+  /** Returns the pid of the last launched process, which may have exited. */
+  public long readLastPid() throws IOException {
+    return Long.parseLong(Files.readAllLines(pidFile.path()).getFirst());
   }
 
   public boolean isRunning() {
