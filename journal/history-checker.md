@@ -46,7 +46,7 @@ failure 6 ms before, less than its retry backoff, so that batch could not have b
 
 ## Runs
 
-All on a shared 32-core machine with a load average of 25 to 130. "Fixes" lists those in the build.
+These were on a shared 32-core machine with a load average of 25 to 130. "Fixes" lists those in the build.
 
 | Seed | Faults | Variant | Fixes | Result |
 |---|---|---|---|---|
@@ -68,6 +68,25 @@ All on a shared 32-core machine with a load average of 25 to 130. "Fixes" lists 
 | 12 | 1,000 | At `2c2d54c` | All | Passed |
 | 10 | 207 | Only faults of brokers; librdkafka 2.14.1 with debug logs | All | Passed |
 | 12 | 301 | With the three checks under "Gaps in the checker" | All | Passed |
+
+The later runs each had an 8-core machine.
+
+| Commit | Seed and faults | Result |
+|---|---|---|
+| `1ca5179` | 21: 1,001; 22: 1,003 | Passed |
+| `d6911e0` | 12: 1,002 | Passed |
+| `d6911e0` | 23: 849 | Bug 6 |
+| `8d23409` | 23: 1,002; 25, with only faults of brokers and volumes: 1,001 | Passed |
+| `8d23409` | 12: 1,000; 24: 1,000 | One false report each, below |
+
+**A false `NODE_CRASH`.** A drained broker retired and stopped in order, but four lines from the group coordinator moved its
+retirement out of the last five lines of its log, which were all that the test read. The first correction read the whole
+log; its review found that a crash in the next start would then pass. The test now requires the process with the last pid to
+log its retirement and its stop (`NodeMonitorTest`).
+
+**A false `WRONG_START_OFFSET`.** The new check that deleted records stay deleted took the final read for the last event, but
+retention and the offset queries go on after it. That read's own query is recorded with its true times and is still checked.
+A second review found this as strict.
 
 In rounds with 8 to 10 faults at a time the cluster is mostly unavailable, so those faults meet few writes. Rounds with
 1 to 4 are the ones that reach races.
