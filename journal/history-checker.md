@@ -79,6 +79,7 @@ The later runs each had an 8-core machine.
 | `8d23409` | 23: 1,002; 25, with only faults of brokers and volumes: 1,001 | Passed |
 | `8d23409` | 12: 1,000; 24: 1,000 | One false report each, below |
 | `96f9fa3` | 12: 1,002; 23: 1,000; 24: 1,001 | Passed |
+| `e1b1e29` | 12: 1,002 | Passed |
 
 **A false `NODE_CRASH`.** A drained broker retired and stopped in order, but four lines from the group coordinator moved its
 retirement out of the last five lines of its log, which were all that the test read. The first correction read the whole
