@@ -27,6 +27,12 @@ public interface ObjectStore extends AutoCloseable {
 
   CompletableFuture<Void> putObject(String key, ObjectBody body);
 
+  /**
+   * Stores the object only if {@code key} does not exist, and fails with ALREADY_EXISTS otherwise.
+   * The existing object may be that of the caller's own earlier attempt.
+   */
+  CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body);
+
   /** Reads exactly {@code sizeBytes} from {@code position}. The caller releases the result. */
   CompletableFuture<ByteBuf> readRange(String key, long position, int sizeBytes);
 

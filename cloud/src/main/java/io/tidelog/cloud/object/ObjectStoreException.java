@@ -10,6 +10,8 @@ public final class ObjectStoreException extends RuntimeException {
   public enum Kind {
     /** The key does not exist. */
     NOT_FOUND,
+    /** The key of a conditional put exists. */
+    ALREADY_EXISTS,
     /** The range is not within the object. */
     INVALID_RANGE,
     /** The store asked for a lower request rate. */

@@ -25,17 +25,22 @@ final class ObjectUpload extends Transfer<Void> {
       ThreadLocal.withInitial(() -> new byte[CHUNK_BYTES]);
 
   private final InputStream body;
+  private final boolean onlyIfAbsent;
   private long remainingBytes;
 
-  ObjectUpload(String key, ObjectStore.ObjectBody body) {
+  ObjectUpload(String key, ObjectStore.ObjectBody body, boolean onlyIfAbsent) {
     super(HttpMethod.PUT, key, body.getSizeBytes());
     this.body = body.openStream();
+    this.onlyIfAbsent = onlyIfAbsent;
     remainingBytes = sizeBytes;
   }
 
   @Override
   void sendRequest(Channel channel, HttpRequest request) {
     request.headers().set("Content-Type", "application/octet-stream");
+    if (onlyIfAbsent) {
+      request.headers().set("If-None-Match", "*");
+    }
     HttpUtil.setContentLength(request, sizeBytes);
     var _ = channel.write(request);
     sendNextChunk(channel);

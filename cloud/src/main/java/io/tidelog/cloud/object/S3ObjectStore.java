@@ -33,7 +33,12 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
-    return transfers.startTransfer(new ObjectUpload(key, body));
+    return transfers.startTransfer(new ObjectUpload(key, body, false));
+  }
+
+  @Override
+  public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
+    return transfers.startTransfer(new ObjectUpload(key, body, true));
   }
 
   @Override

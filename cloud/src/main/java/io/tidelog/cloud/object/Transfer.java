@@ -133,6 +133,9 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
     if (errorCode.equals("NoSuchKey")) {
       return Kind.NOT_FOUND;
     }
+    if (statusCode == HttpResponseStatus.PRECONDITION_FAILED.code()) {
+      return Kind.ALREADY_EXISTS;
+    }
     if (statusCode == HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE.code()) {
       return Kind.INVALID_RANGE;
     }

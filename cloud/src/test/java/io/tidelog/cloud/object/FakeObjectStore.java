@@ -112,16 +112,29 @@ public final class FakeObjectStore implements ObjectStore {
   }
 
   @Override
-  public synchronized CompletableFuture<Void> putObject(String key, ObjectBody body) {
+  public CompletableFuture<Void> putObject(String key, ObjectBody body) {
+    return submitPut(key, body, false);
+  }
+
+  @Override
+  public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
+    return submitPut(key, body, true);
+  }
+
+  private synchronized CompletableFuture<Void> submitPut(
+      String key, ObjectBody body, boolean onlyIfAbsent) {
     if (drawFault(Fault.LATE_PUT)) {
       byte[] content = readBody(body);
-      scheduler.scheduleMs(TIMEOUT_MS + random.nextLong(600_000), () -> storeObject(key, content));
+      scheduler.scheduleMs(
+          TIMEOUT_MS + random.nextLong(600_000), () -> storeObject(key, content, onlyIfAbsent));
       return failAfter(TIMEOUT_MS, Kind.UNAVAILABLE, Fault.LATE_PUT);
     }
     // The body is read at completion, which exposes callers that release it early.
     return submitRequest(
         () -> {
-          storeObject(key, readBody(body));
+          if (!storeObject(key, readBody(body), onlyIfAbsent)) {
+            throw new ObjectStoreException(Kind.ALREADY_EXISTS, "An object has key=" + key, null);
+          }
           return null;
         });
   }
@@ -196,10 +209,14 @@ public final class FakeObjectStore implements ObjectStore {
     return new ObjectPage(objects, objects.size() == PAGE_SIZE ? objects.getLast().key() : null);
   }
 
-  private synchronized void storeObject(String key, byte[] content) {
+  private synchronized boolean storeObject(String key, byte[] content, boolean onlyIfAbsent) {
+    if (onlyIfAbsent && contentByKey.containsKey(key)) {
+      return false;
+    }
     putCount++;
     writtenBytes += content.length;
     contentByKey.put(key, content);
+    return true;
   }
 
   public static byte[] readBody(ObjectBody body) {

@@ -103,6 +103,17 @@ public abstract class ObjectStoreContract {
   }
 
   @Test
+  public void keepsExistingObjectOnConditionalPut() {
+    awaitResult(getStore().putObjectIfAbsent(prefix + "a", new ByteArrayBody(createContent(100))));
+    assertFailure(
+        Kind.ALREADY_EXISTS,
+        () ->
+            awaitResult(
+                getStore().putObjectIfAbsent(prefix + "a", new ByteArrayBody(createContent(7)))));
+    assertArrayEquals(createContent(100), readRange("a", 0, 100));
+  }
+
+  @Test
   public void preservesReservedCharactersInKeys() {
     String key = "a b+c%2F&<d>=é~*";
     putObject(key, createContent(5));

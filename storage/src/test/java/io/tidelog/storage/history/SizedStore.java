@@ -36,6 +36,11 @@ final class SizedStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
+    throw new UnsupportedOperationException("The history makes no conditional put");
+  }
+
+  @Override
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
     ObjectFooter.Kind kind = ((ObjectContent.Body) body).getKind();
     boolean index = kind == ObjectFooter.Kind.LEAF_PAGES || kind == ObjectFooter.Kind.ROOT_PAGES;
