@@ -18,8 +18,8 @@
     <module>controller</module>
     <module>simulation</module>
     <module>broker</module>
-    <module>bench</module>
     <module>cli</module>
+    <module>tools</module>
     <module>system-tests</module>
   </modules>
 

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-cli</artifactId>
+      <artifactId>tidelog-tools</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

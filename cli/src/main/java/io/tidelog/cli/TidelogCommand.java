@@ -1,36 +1,30 @@
 package io.tidelog.cli;
 
-import io.tidelog.bench.BenchException;
-import io.tidelog.bench.checker.CheckCommand;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.command.AbandonWalCommand;
-import io.tidelog.cli.command.BenchCommand;
 import io.tidelog.cli.command.ConsoleCommand;
-import io.tidelog.cli.command.DemoCommand;
 import io.tidelog.cli.command.DownCommand;
 import io.tidelog.cli.command.DrainCommand;
-import io.tidelog.cli.command.FaultCommand;
 import io.tidelog.cli.command.InspectWalCommand;
 import io.tidelog.cli.command.MoveCommand;
 import io.tidelog.cli.command.RestartCommand;
 import io.tidelog.cli.command.ScaleCommand;
 import io.tidelog.cli.command.StatusCommand;
 import io.tidelog.cli.command.UpCommand;
+import io.tidelog.cli.config.OptionalModule;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsReference;
-import io.tidelog.cli.failover.FailoverBenchCommand;
-import io.tidelog.cli.faults.FaultTestCommand;
 import io.tidelog.cli.history.HistoryCommands;
 import io.tidelog.cli.node.NodeCommand;
 import io.tidelog.cli.node.OptimizeCommand;
 import io.tidelog.cli.quorum.QuorumCommands;
-import io.tidelog.cli.scenario.ScenarioCommand;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -45,29 +39,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "tidelog",
     header = "A Kafka-protocol log whose brokers have no disks.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      UpCommand.class,
-      DownCommand.class,
-      StatusCommand.class,
-      ScaleCommand.class,
-      DrainCommand.class,
-      MoveCommand.class,
-      InspectWalCommand.class,
-      AbandonWalCommand.class,
-      RestartCommand.class,
-      HistoryCommands.class,
-      QuorumCommands.class,
-      FaultCommand.class,
-      FaultTestCommand.class,
-      FailoverBenchCommand.class,
-      CheckCommand.class,
-      ConsoleCommand.class,
-      BenchCommand.class,
-      DemoCommand.class,
-      ScenarioCommand.class,
-      OptimizeCommand.class,
-      SettingsReference.class
-    },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:Success",
@@ -75,12 +46,29 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "2:An invalid argument or setting, or a port in use"
     },
     footer =
-        "%nIn a checkout, `tidelog test` runs the linters and all tests, and `tidelog archive` builds the archive.")
+        "%n`tidelog help COMMAND` describes a command. In a checkout, `tidelog test` runs the linters and all tests, and `tidelog archive` builds the archive.")
 public final class TidelogCommand {
   /** Read by the logging library whenever it creates a logger. */
   public static final String LOG_LEVEL_PROPERTY = "org.slf4j.simpleLogger.log.io.tidelog";
 
   private static final int HELP_WIDTH = 100;
+
+  private static final List<Class<?>> OPERATOR_COMMANDS =
+      List.of(
+          StatusCommand.class,
+          ConsoleCommand.class,
+          ScaleCommand.class,
+          DrainCommand.class,
+          MoveCommand.class,
+          HistoryCommands.class,
+          QuorumCommands.class,
+          InspectWalCommand.class,
+          AbandonWalCommand.class,
+          SettingsReference.class,
+          OptimizeCommand.class);
+
+  private static final List<Class<?>> LOCAL_CLUSTER_COMMANDS =
+      List.of(UpCommand.class, DownCommand.class, RestartCommand.class);
 
   private TidelogCommand() {}
 
@@ -98,20 +86,37 @@ public final class TidelogCommand {
    */
   private static CommandLine createCommands(String name) {
     var root = new CommandLine(CommandSpec.create().name("tidelog"));
-    for (Class<?> type : TidelogCommand.class.getAnnotation(Command.class).subcommands()) {
-      if (type.getAnnotation(Command.class).name().equals(name)) {
-        return root.addSubcommand(type);
-      }
-    }
     for (Role role : Role.values()) {
       if (role.toString().equals(name)) {
-        return root.addSubcommand(name, createNodeCommand(role));
+        return root.addSubcommand(createNodeCommand(role));
       }
     }
-    root = new CommandLine(new TidelogCommand());
-    for (Role role : List.of(Role.values()).reversed()) {
-      root.addSubcommand(role.toString(), createNodeCommand(role));
-    }
+    return findCommand(OPERATOR_COMMANDS, name)
+        .or(() -> findCommand(LOCAL_CLUSTER_COMMANDS, name))
+        .or(() -> findCommand(loadToolCommands(), name))
+        .map(root::addSubcommand)
+        .orElseGet(TidelogCommand::createAllCommands);
+  }
+
+  private static Optional<Class<?>> findCommand(List<Class<?>> types, String name) {
+    return types.stream()
+        .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+        .findFirst();
+  }
+
+  private static List<Class<?>> loadToolCommands() {
+    return OptionalModule.TOOLS.loadProvider(CommandProvider.class).listCommands();
+  }
+
+  private static CommandLine createAllCommands() {
+    var root = new CommandLine(new TidelogCommand());
+    var groups = new CommandGroups(root);
+    groups.addGroup("Operating a cluster", OPERATOR_COMMANDS);
+    groups.addGroup(
+        "Running a node",
+        List.of(Role.values()).reversed().stream().map(TidelogCommand::createNodeCommand).toList());
+    groups.addGroup("Running a local cluster", LOCAL_CLUSTER_COMMANDS);
+    groups.addGroup("Testing and measuring", loadToolCommands());
     return root;
   }
 
@@ -119,6 +124,7 @@ public final class TidelogCommand {
     var command = new CommandLine(new NodeCommand(role));
     command
         .getCommandSpec()
+        .name(role.toString())
         .usageMessage()
         .description("Runs one " + role.toString().replace('-', ' ') + " in the foreground.");
     return command;
@@ -179,7 +185,6 @@ public final class TidelogCommand {
   private static int reportFailure(Exception exception, CommandLine command) throws Exception {
     if (!(exception instanceof ConfigurationException
         || exception instanceof OperationException
-        || exception instanceof BenchException
         || exception instanceof UncheckedIOException)) {
       throw exception;
     }

@@ -14,7 +14,7 @@ public final class DirectoryOption {
       description = "The directory of the local cluster. Default: .tidelog")
   private @Nullable Path path;
 
-  boolean isSpecified() {
+  public boolean isSpecified() {
     return path != null;
   }
 
@@ -28,7 +28,7 @@ public final class DirectoryOption {
   }
 
   /** Opens the cluster, which reports progress on standard error. */
-  LocalCluster openCluster() {
+  public LocalCluster openCluster() {
     return LocalCluster.openCluster(getDirectory().path()).withProgress(System.err::println);
   }
 }

@@ -1,6 +1,6 @@
 package io.tidelog.cli.local;
 
-import io.tidelog.bench.OptionChecks;
+import io.tidelog.cli.config.OptionChecks;
 import io.tidelog.cli.config.Role;
 
 /// The ports of a local cluster, as offsets from its base port. A node has four consecutive ports.

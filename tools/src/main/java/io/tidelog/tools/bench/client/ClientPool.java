@@ -1,0 +1,46 @@
+package io.tidelog.tools.bench.client;
+
+import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.RunMetrics;
+import io.tidelog.tools.bench.traffic.Traffic;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** The producers and consumers of one process. */
+public interface ClientPool extends AutoCloseable {
+  /**
+   * What the clients work on.
+   *
+   * @param mayConsume false while the consumers must wait, to limit the rate of a replay
+   */
+  record Assignment(
+      Traffic workload,
+      RunMetrics metrics,
+      List<GroupLedger> groups,
+      int consumersPerGroup,
+      int commitIntervalMs,
+      BooleanSupplier mayConsume) {
+    /** Returns one consumer's share of the partitions under manual assignment. */
+    public List<Integer> getConsumerIndexes(GroupLedger group, int consumerNumber) {
+      List<Integer> consumedIndexes = group.getConsumedIndexes();
+      return IntStream.range(0, consumedIndexes.size())
+          .filter(index -> index % consumersPerGroup == consumerNumber)
+          .mapToObj(consumedIndexes::get)
+          .toList();
+    }
+  }
+
+  /** Starts the clients, and returns once they are ready for the load. */
+  void startClients();
+
+  /** Starts sending, and returns at once. */
+  void startLoad(long startTimeNs, long durationNs);
+
+  /** Returns whether the load has ended, and every send has been acknowledged or has failed. */
+  boolean isLoadFinished();
+
+  /** Stops the clients, and waits for the commits in flight. */
+  @Override
+  void close();
+}

@@ -1,0 +1,161 @@
+package io.tidelog.tools.bench.measure;
+
+import io.tidelog.tools.bench.measure.Violations.Kind;
+import io.tidelog.tools.bench.traffic.TelemetryRecord;
+import io.tidelog.tools.bench.traffic.Traffic;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and records what the consumers of one group receive and commit. Thread-safe. */
+public final class GroupLedger {
+  private final String groupId;
+  private final int groupIndex;
+  private final Traffic workload;
+  private final RunMetrics metrics;
+  private final List<Integer> consumedIndexes;
+  private final RecordDigests delivered;
+  private final AtomicLongArray nextOffsets;
+  private final AtomicLongArray committedOffsets;
+  private final AtomicLong redeliveredCount = new AtomicLong();
+
+  public GroupLedger(
+      String groupId,
+      int groupIndex,
+      Traffic workload,
+      RunMetrics metrics,
+      List<Integer> consumedIndexes,
+      long[] startOffsets) {
+    this.consumedIndexes = consumedIndexes;
+    this.groupId = groupId;
+    this.groupIndex = groupIndex;
+    this.workload = workload;
+    this.metrics = metrics;
+    delivered = new RecordDigests(startOffsets.length);
+    nextOffsets = new AtomicLongArray(startOffsets);
+    committedOffsets = new AtomicLongArray(startOffsets.length);
+  }
+
+  public String getGroupId() {
+    return groupId;
+  }
+
+  /** Returns the partitions that this process consumes for the group. */
+  public List<Integer> getConsumedIndexes() {
+    return consumedIndexes;
+  }
+
+  public long getNextOffset(int partitionIndex) {
+    return nextOffsets.get(partitionIndex);
+  }
+
+  /** Returns the next offset of every consumed partition, in the form of a commit. */
+  public Map<TopicPartition, OffsetAndMetadata> getPositions() {
+    return consumedIndexes.stream()
+        .collect(
+            Collectors.toMap(
+                workload.layout()::getPartition,
+                index -> new OffsetAndMetadata(getNextOffset(index))));
+  }
+
+  public long getDeliveredCount() {
+    return delivered.getTotalRecordCount();
+  }
+
+  /** Returns how many records were received again, which a rebalance may cause. */
+  public long getRedeliveredCount() {
+    return redeliveredCount.get();
+  }
+
+  public void recordDelivery(
+      int partitionIndex,
+      long offset,
+      @Nullable ByteBuffer key,
+      @Nullable ByteBuffer value,
+      long nowNs) {
+    long expectedOffset = nextOffsets.getAndAccumulate(partitionIndex, offset + 1, Math::max);
+    if (offset > expectedOffset) {
+      addViolation(
+          Kind.OFFSET_GAP,
+          partitionIndex,
+          "received offset " + offset + ", expected " + expectedOffset);
+    }
+    if (!TelemetryRecord.isValid(key, value, partitionIndex) || value == null) {
+      addViolation(Kind.CORRUPT, partitionIndex, "offset " + offset);
+    } else if (offset < expectedOffset) {
+      redeliveredCount.incrementAndGet();
+    } else {
+      delivered.addRecord(partitionIndex, offset, TelemetryRecord.getChecksum(value));
+      metrics.deliveries().addBytes(value.remaining());
+      if (TelemetryRecord.getSourceId(value) == workload.sourceId()) {
+        long intendedTimeNs = TelemetryRecord.getIntendedTimeNs(value);
+        metrics.deliveries().recordLatency(nowNs - intendedTimeNs);
+        metrics
+            .consumerPauses()
+            .recordCompletion(
+                groupIndex * nextOffsets.length() + partitionIndex, intendedTimeNs, nowNs);
+      }
+    }
+  }
+
+  /** Records an acknowledged commit, whose first attempt began at {@code startTimeNs}. */
+  public void recordCommit(Map<TopicPartition, OffsetAndMetadata> offsets, long startTimeNs) {
+    offsets.forEach(
+        (partition, committed) ->
+            committedOffsets.set(workload.layout().getIndex(partition), committed.offset()));
+    metrics.commitPauses().recordCompletion(groupIndex, startTimeNs, System.nanoTime());
+  }
+
+  public void recordError(Object error) {
+    metrics.violations().addViolation(Kind.CLIENT_ERROR, "group " + groupId + ": " + error);
+  }
+
+  /** Checks that the group has received everything below {@code endOffset}. */
+  public void verifyPosition(int partitionIndex, long endOffset) {
+    if (getNextOffset(partitionIndex) < endOffset) {
+      addViolation(
+          Kind.UNDELIVERED,
+          partitionIndex,
+          "stopped at offset " + getNextOffset(partitionIndex) + " of " + endOffset);
+    }
+  }
+
+  /** Compares the content; a difference in the count is reported by the other checks. */
+  public void verifyContent(int partitionIndex, RecordDigests acknowledged) {
+    if (delivered.getRecordCount(partitionIndex) == acknowledged.getRecordCount(partitionIndex)
+        && delivered.getHashSum(partitionIndex) != acknowledged.getHashSum(partitionIndex)) {
+      addViolation(
+          Kind.MOVED,
+          partitionIndex,
+          "the digest of offsets and checksums differs from the acknowledged one");
+    }
+  }
+
+  public void verifyCommit(int partitionIndex, @Nullable OffsetAndMetadata stored) {
+    if ((stored == null ? 0 : stored.offset()) < committedOffsets.get(partitionIndex)) {
+      addViolation(
+          Kind.LOST_COMMIT,
+          partitionIndex,
+          "committed " + committedOffsets.get(partitionIndex) + ", read back " + stored);
+    }
+  }
+
+  private void addViolation(Kind kind, int partitionIndex, String description) {
+    metrics
+        .violations()
+        .addViolation(
+            kind,
+            "group "
+                + groupId
+                + ", "
+                + workload.layout().getPartition(partitionIndex)
+                + ": "
+                + description);
+  }
+}

@@ -1,0 +1,23 @@
+package io.tidelog.tools.bench.measure;
+
+/** What the clients of one process report to. Thread-safe. */
+public record RunMetrics(
+    Violations violations,
+    RecordDigests acknowledged,
+    LatencyRecorder acknowledgements,
+    LatencyRecorder deliveries,
+    PauseTracker writePauses,
+    PauseTracker consumerPauses,
+    PauseTracker commitPauses) {
+  public static RunMetrics createMetrics(
+      int partitionCount, int groupCount, Violations violations) {
+    return new RunMetrics(
+        violations,
+        new RecordDigests(partitionCount),
+        new LatencyRecorder(),
+        new LatencyRecorder(),
+        new PauseTracker(partitionCount),
+        new PauseTracker(partitionCount * groupCount),
+        new PauseTracker(groupCount));
+  }
+}

@@ -1,0 +1,184 @@
+package io.tidelog.tools.bench.protocol;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.common.Address;
+import io.tidelog.rpc.Transport;
+import io.tidelog.tools.bench.client.ClientPool;
+import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.RunMetrics;
+import io.tidelog.tools.bench.measure.Violations;
+import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.client.ClusterClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Protocol-level producers and consumers on a few event loops. Offsets are committed through the
+ * admin client.
+ */
+public final class LightClientPool implements ClientPool {
+  private static final int IDLE_PRODUCER_BATCH_BYTES = 1024;
+
+  private final ClusterClient cluster;
+  private final Assignment assignment;
+  private final Duration fetchInterval;
+  private final EventLoopGroup eventLoops;
+  private final List<EventLoop> loops;
+  private final LeaderDirectory directory;
+  private final List<ProducerDriver> drivers = new ArrayList<>();
+  private final ScheduledExecutorService committers;
+  private CompletableFuture<Void> load = CompletableFuture.completedFuture(null);
+
+  public LightClientPool(
+      ClusterClient cluster, Assignment assignment, int threadCount, Duration fetchInterval) {
+    this.fetchInterval = fetchInterval;
+    this.cluster = cluster;
+    this.assignment = assignment;
+    // The last loop decodes metadata, which would delay the clients of any other.
+    eventLoops = Transport.createGroup("bench-light", threadCount + 1);
+    loops = Stream.generate(eventLoops::next).limit(threadCount).toList();
+    List<Address> bootstrap =
+        Arrays.stream(cluster.getBootstrap().split(",", -1))
+            .map(String::strip)
+            .map(url -> new Address(Utils.getHost(url), Utils.getPort(url)))
+            .toList();
+    directory = new LeaderDirectory(eventLoops.next(), bootstrap, assignment.workload().layout());
+    committers =
+        Executors.newScheduledThreadPool(
+            Math.min(assignment.groups().size(), 16),
+            Thread.ofPlatform().daemon().name("bench-commit-", 0).factory());
+  }
+
+  /** Leaves the state of {@code producerIdCount} more producers in every partition. */
+  public static void writeIdleProducers(
+      ClusterClient cluster, Traffic workload, int producerIdCount, int threadCount) {
+    int partitionCount = workload.layout().getPartitionCount();
+    var violations = new Violations();
+    var idleWorkload =
+        new Traffic(
+            ~workload.sourceId(),
+            workload.layout(),
+            workload.recordSizes(),
+            0,
+            workload.bytesPerSecondFromSecond(),
+            threadCount,
+            IDLE_PRODUCER_BATCH_BYTES,
+            0,
+            CompressionType.NONE);
+    var assignment =
+        new Assignment(
+            idleWorkload,
+            RunMetrics.createMetrics(partitionCount, 0, violations),
+            List.of(),
+            1,
+            1,
+            () -> true);
+    try (var pool = new LightClientPool(cluster, assignment, threadCount, Duration.ZERO)) {
+      pool.startClients();
+      for (int remainingCount = producerIdCount;
+          remainingCount > 0;
+          remainingCount -= threadCount) {
+        pool.waitForDrivers(
+            "Writing with idle producers",
+            pool.drivers.subList(0, Math.min(remainingCount, threadCount)),
+            driver -> driver.sendToEveryPartition().thenCompose(_ -> driver.initProducers()));
+      }
+    }
+    if (!violations.getExamples().isEmpty()) {
+      throw new OperationException(
+          "Writing with idle producers failed: " + violations.getExamples().getFirst(), null);
+    }
+  }
+
+  @Override
+  public void startClients() {
+    cluster.startStep("Loading metadata").waitUntil(directory::loadLeaders);
+    int producerCount = assignment.workload().producerCount();
+    for (int index = 0; index < Math.min(loops.size(), producerCount); index++) {
+      drivers.add(
+          new ProducerDriver(
+              loops.get(index),
+              directory,
+              assignment.workload(),
+              assignment.metrics(),
+              Math.ceilDiv(producerCount - index, loops.size())));
+    }
+    waitForDrivers("Initializing the producers", drivers, ProducerDriver::initProducers);
+    int consumerCount = 0;
+    for (GroupLedger group : assignment.groups()) {
+      for (int number = 0; number < assignment.consumersPerGroup(); number++) {
+        EventLoop loop = loops.get(loops.size() - 1 - consumerCount++ % loops.size());
+        List<Integer> partitionIndexes = assignment.getConsumerIndexes(group, number);
+        loop.execute(
+            () ->
+                new LightConsumer(loop, directory, assignment, group, fetchInterval)
+                    .assignPartitions(partitionIndexes));
+      }
+      var _ =
+          committers.scheduleWithFixedDelay(
+              () -> commitPositions(group),
+              0,
+              assignment.commitIntervalMs(),
+              TimeUnit.MILLISECONDS);
+    }
+  }
+
+  @Override
+  public void startLoad(long startTimeNs, long durationNs) {
+    load =
+        CompletableFuture.allOf(
+            drivers.stream()
+                .map(driver -> driver.sendLoad(startTimeNs, durationNs))
+                .toArray(CompletableFuture[]::new));
+  }
+
+  @Override
+  public boolean isLoadFinished() {
+    return load.isDone();
+  }
+
+  @Override
+  public void close() {
+    Transport.closeGroup(eventLoops);
+
+    committers.close();
+  }
+
+  private void waitForDrivers(
+      String step,
+      List<ProducerDriver> selectedDrivers,
+      Function<ProducerDriver, CompletableFuture<Void>> action) {
+    cluster
+        .startStep(step)
+        .retryCall(
+            () ->
+                CompletableFuture.allOf(
+                    selectedDrivers.stream().map(action).toArray(CompletableFuture[]::new)));
+  }
+
+  private void commitPositions(GroupLedger group) {
+    long startTimeNs = System.nanoTime();
+    Map<TopicPartition, OffsetAndMetadata> offsets = group.getPositions();
+    try {
+      cluster.commitOffsets(group.getGroupId(), offsets);
+      group.recordCommit(offsets, startTimeNs);
+    } catch (OperationException e) {
+      group.recordError(e);
+    }
+  }
+}

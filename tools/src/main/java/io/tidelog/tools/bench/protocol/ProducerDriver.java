@@ -1,0 +1,133 @@
+package io.tidelog.tools.bench.protocol;
+
+import io.netty.channel.EventLoop;
+import io.tidelog.tools.bench.measure.RunMetrics;
+import io.tidelog.tools.bench.traffic.ArrivalSchedule;
+import io.tidelog.tools.bench.traffic.RecordGenerator;
+import io.tidelog.tools.bench.traffic.TelemetryRecord;
+import io.tidelog.tools.bench.traffic.Traffic;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Feeds the light producers of one event loop. Its methods may be called from any thread. */
+final class ProducerDriver {
+  /** Above this, records wait, and their latency still counts from their intended time. */
+  private static final long MAX_BUFFERED_BYTES = 64 << 20;
+
+  private static final long POLL_INTERVAL_NS = 1_000_000;
+
+  /** Limits how long a backlog of due records keeps the loop from its sockets. */
+  private static final int MAX_RECORDS_PER_TASK = 1000;
+
+  private final EventLoop loop;
+  private final Traffic workload;
+  private final RecordGenerator generator;
+  private final List<LightProducer> producers;
+  private final SplittableRandom random = new SplittableRandom();
+
+  private long bufferedBytes;
+
+  ProducerDriver(
+      EventLoop loop,
+      LeaderDirectory directory,
+      Traffic workload,
+      RunMetrics metrics,
+      int producerCount) {
+    this.loop = loop;
+    this.workload = workload;
+    generator = new RecordGenerator(workload);
+    producers =
+        Stream.generate(
+                () ->
+                    new LightProducer(
+                        loop, directory, workload, metrics, change -> bufferedBytes += change))
+            .limit(producerCount)
+            .toList();
+  }
+
+  /** Gives each producer a new producer id. */
+  CompletableFuture<Void> initProducers() {
+    return CompletableFuture.allOf(
+        producers.stream()
+            .map(
+                producer -> {
+                  var result = new CompletableFuture<Void>();
+                  loop.execute(() -> producer.initProducerId(result));
+                  return result;
+                })
+            .toArray(CompletableFuture[]::new));
+  }
+
+  /**
+   * Sends this driver's share of the load. The future completes when every record has an outcome.
+   */
+  CompletableFuture<Void> sendLoad(long startTimeNs, long durationNs) {
+    var schedule =
+        new ArrivalSchedule(
+            workload,
+            (double) producers.size() / workload.producerCount(),
+            startTimeNs,
+            durationNs);
+    var completion = new CompletableFuture<Void>();
+    loop.execute(() -> sendDueRecords(schedule, completion));
+    return completion;
+  }
+
+  /** Sends one record of the smallest size from each producer to each partition. */
+  CompletableFuture<Void> sendToEveryPartition() {
+    var completion = new CompletableFuture<Void>();
+    loop.execute(
+        () -> {
+          for (LightProducer producer : producers) {
+            for (int partitionIndex = 0;
+                partitionIndex < workload.layout().getPartitionCount();
+                partitionIndex++) {
+              long nowNs = System.nanoTime();
+              generator.generateRecord(nowNs, partitionIndex, TelemetryRecord.MIN_SIZE_BYTES);
+              producer.appendRecord(generator, nowNs);
+            }
+          }
+          completeWhenFlushed(completion);
+        });
+    return completion;
+  }
+
+  private void sendDueRecords(ArrivalSchedule schedule, CompletableFuture<Void> completion) {
+    long nowNs = System.nanoTime();
+    for (int count = 0;
+        count < MAX_RECORDS_PER_TASK
+            && schedule.hasNext(nowNs)
+            && schedule.getIntendedTimeNs() - nowNs <= 0
+            && bufferedBytes < MAX_BUFFERED_BYTES;
+        count++) {
+      generator.generateRecord(schedule.getIntendedTimeNs());
+      producers
+          .get(random.nextInt(producers.size()))
+          .appendRecord(generator, schedule.getIntendedTimeNs());
+      schedule.drawNextArrival();
+    }
+    if (schedule.hasNext(nowNs)) {
+      long delayNs =
+          bufferedBytes < MAX_BUFFERED_BYTES
+              ? schedule.getIntendedTimeNs() - System.nanoTime()
+              : POLL_INTERVAL_NS;
+      var _ =
+          loop.schedule(() -> sendDueRecords(schedule, completion), delayNs, TimeUnit.NANOSECONDS);
+    } else {
+      completeWhenFlushed(completion);
+    }
+  }
+
+  private void completeWhenFlushed(CompletableFuture<Void> completion) {
+    if (bufferedBytes == 0) {
+      completion.complete(null);
+    } else {
+      var _ =
+          loop.schedule(
+              () -> completeWhenFlushed(completion), POLL_INTERVAL_NS, TimeUnit.NANOSECONDS);
+    }
+  }
+}

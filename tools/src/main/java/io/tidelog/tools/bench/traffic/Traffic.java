@@ -1,0 +1,32 @@
+package io.tidelog.tools.bench.traffic;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.tools.client.TopicLayout;
+import java.util.NavigableMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.record.internal.CompressionType;
+
+/**
+ * The traffic of one generator process.
+ *
+ * @param sourceId a random number that marks this process's records
+ * @param topicSkew the Zipf exponent of topic popularity
+ * @param bytesPerSecondFromSecond the offered rate of values, by the second at which it begins
+ */
+public record Traffic(
+    int sourceId,
+    TopicLayout layout,
+    RecordSizes recordSizes,
+    double topicSkew,
+    NavigableMap<Integer, Double> bytesPerSecondFromSecond,
+    int producerCount,
+    int batchBytes,
+    int lingerMs,
+    CompressionType compression) {
+  public double getBytesPerSecond(long elapsedNs) {
+    return requireNonNull(
+            bytesPerSecondFromSecond.floorEntry((int) TimeUnit.NANOSECONDS.toSeconds(elapsedNs)))
+        .getValue();
+  }
+}

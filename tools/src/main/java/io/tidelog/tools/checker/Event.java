@@ -1,0 +1,119 @@
+package io.tidelog.tools.checker;
+
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+
+/** An operation or observation of a client. Times are from {@link ClientHistory#getTimeNs}. */
+public sealed interface Event {
+  /** The transaction id of an operation outside any transaction. */
+  long NO_TRANSACTION = -1;
+
+  /** What the client was told. A FAILED operation must never take effect. */
+  enum Outcome {
+    SUCCEEDED,
+    FAILED,
+    UNKNOWN
+  }
+
+  /** A record as a consumer received it. {@code valueId} is negative if its content is invalid. */
+  record Entry(long offset, long valueId) {}
+
+  /**
+   * One record. Value ids are unique, and increase in each producer's order of sending.
+   *
+   * @param offset negative if the client reported none
+   */
+  record Send(
+      String producer,
+      boolean idempotent,
+      TopicPartition partition,
+      long valueId,
+      long transactionId,
+      long startNs,
+      long endNs,
+      Outcome outcome,
+      long offset)
+      implements Event {}
+
+  /** A transaction, which is FAILED if it was aborted or its commit was never requested. */
+  record Transaction(long transactionId, long commitRequestNs, Outcome outcome) implements Event {}
+
+  /** Declares that {@code reader} must have received every committed record when the run ends. */
+  record Subscription(String reader, List<TopicPartition> partitions) implements Event {}
+
+  /**
+   * The records of one partition in one poll.
+   *
+   * @param reader a consumer, or the group of which it is a member
+   * @param position the offset at which the consumer had to continue, or -1 after a rebalance
+   */
+  record Poll(
+      String reader,
+      TopicPartition partition,
+      boolean committedOnly,
+      long timeNs,
+      long position,
+      List<Entry> entries)
+      implements Event {}
+
+  /**
+   * A commit of a group's position.
+   *
+   * @param transactionId the transaction that contains the commit, or {@link #NO_TRANSACTION}
+   * @param resent whether the client may have abandoned an attempt, which can take effect later
+   */
+  record OffsetCommit(
+      String group,
+      TopicPartition partition,
+      long offset,
+      long transactionId,
+      long startNs,
+      long endNs,
+      Outcome outcome,
+      boolean resent)
+      implements Event {}
+
+  /** A group's position as the cluster reported it, or -1 for none. */
+  record OffsetFetch(String group, TopicPartition partition, long offset, long startNs, long endNs)
+      implements Event {}
+
+  /** The earliest and the latest offset of a partition, as the cluster reported them. */
+  record OffsetQuery(
+      TopicPartition partition, long earliestOffset, long latestOffset, long startNs, long endNs)
+      implements Event {}
+
+  /** A request to delete the records below {@code beforeOffset}. */
+  record Deletion(
+      TopicPartition partition, long beforeOffset, long startNs, long endNs, Outcome outcome)
+      implements Event {}
+
+  /** Declares that a partition keeps only the last record of each key. */
+  record KeyCompaction(TopicPartition partition) implements Event {}
+
+  /** Declares a partition's retention.bytes. */
+  record SizeLimit(TopicPartition partition, long sizeBytes) implements Event {}
+
+  /** A change of retention.ms, after which records up to {@code maxValueId} may be deleted. */
+  record Expiration(TopicPartition partition, long maxValueId, long startNs) implements Event {}
+
+  /** A move of all partitions after the final reads, and the bytes that brokers received. */
+  record IdleMove(int partitionCount, long receivedBytes) implements Event {}
+
+  /** A whole partition, read by a new consumer after the faults and the writes have ended. */
+  record FinalRead(
+      TopicPartition partition,
+      boolean committedOnly,
+      long startOffset,
+      long endOffset,
+      List<Entry> entries)
+      implements Event {}
+
+  /** A period with moves and drains but without faults. */
+  record FaultFreePeriod(long startNs, long endNs) implements Event {}
+
+  /** An injected fault, from its start until it was healed. */
+  record Fault(String type, String description, long startNs, long endNs) implements Event {}
+
+  /** A violation that needs no analysis, such as a crash or an exception in a client. */
+  record Failure(Anomaly anomaly, String description, long timeNs) implements Event {}
+}

@@ -1,0 +1,168 @@
+package io.tidelog.tools.client;
+
+import io.tidelog.common.settings.ConfigurationException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The administrative calls of a run. Thread-safe; calls block and retry up to the step timeout. */
+public final class ClusterClient implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(15);
+
+  /**
+   * Apache Kafka limits the records of one controller operation, and the size of one offset commit.
+   */
+  private static final int MAX_PARTITIONS_PER_REQUEST = 2000;
+
+  private final Map<String, Object> config;
+  private final Duration stepTimeout;
+  private final Admin admin;
+
+  public ClusterClient(Map<String, Object> config, Duration stepTimeout) {
+    this.config = config;
+    this.stepTimeout = stepTimeout;
+    try {
+      admin = Admin.create(config);
+    } catch (KafkaException e) {
+      throw new ConfigurationException(
+          "Invalid --bootstrap or --client-config: "
+              + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+    }
+  }
+
+  /** Returns the settings that every Java client of the run gets. */
+  public Map<String, Object> getConfig() {
+    return config;
+  }
+
+  public String getBootstrap() {
+    return String.valueOf(config.get("bootstrap.servers"));
+  }
+
+  public Deadline startStep(String step) {
+    return new Deadline(step, stepTimeout);
+  }
+
+  public int countBrokers() {
+    return new Deadline("Connecting to " + getBootstrap(), CONNECT_TIMEOUT)
+        .retryCall(() -> admin.describeCluster().nodes())
+        .size();
+  }
+
+  /** Creates those of the topics that do not exist. */
+  public void createTopics(
+      Map<String, Integer> partitionCountByName, Map<String, String> topicConfigs) {
+    Deadline deadline = startStep("Creating topics");
+    List<NewTopic> topics =
+        partitionCountByName.entrySet().stream()
+            .map(
+                entry ->
+                    new NewTopic(entry.getKey(), Optional.of(entry.getValue()), Optional.empty())
+                        .configs(topicConfigs))
+            .toList();
+    int groupSize = Math.max(1, MAX_PARTITIONS_PER_REQUEST / topics.getFirst().numPartitions());
+    for (List<NewTopic> group : topics.stream().gather(Gatherers.windowFixed(groupSize)).toList()) {
+      deadline.retryCall(
+          () ->
+              CompletableFuture.allOf(
+                  admin.createTopics(group).values().values().stream()
+                      .map(ClusterClient::ignoreExistingTopic)
+                      .toArray(CompletableFuture[]::new)));
+    }
+  }
+
+  private static CompletableFuture<Void> ignoreExistingTopic(KafkaFuture<Void> creation) {
+    return creation
+        .toCompletionStage()
+        .toCompletableFuture()
+        .exceptionallyCompose(
+            error ->
+                Errors.maybeUnwrapException(error) instanceof TopicExistsException
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /** Returns the names of the form {@code prefix-NUMBER}, in order. */
+  public List<String> listTopics(String prefix) {
+    return startStep("Listing topics").retryCall(() -> admin.listTopics().names()).stream()
+        .filter(
+            name ->
+                name.startsWith(prefix + "-")
+                    && name.substring(prefix.length() + 1).matches("\\d{4,}"))
+        .sorted()
+        .toList();
+  }
+
+  public TopicLayout describeTopics(List<String> names) {
+    Map<String, TopicDescription> topics =
+        startStep("Describing topics").retryCall(() -> admin.describeTopics(names).allTopicNames());
+    var layout = new TopicLayout();
+    new TreeMap<>(topics)
+        .forEach(
+            (name, topic) -> layout.addTopic(name, topic.topicId(), topic.partitions().size()));
+    return layout;
+  }
+
+  public void deleteTopics(List<String> names) {
+    startStep("Deleting topics").retryCall(() -> admin.deleteTopics(names).all());
+  }
+
+  /**
+   * Returns an array in which each of {@code partitionIndexes} has its offset, or -1 if no record
+   * matches {@code spec}.
+   */
+  public long[] listOffsets(TopicLayout layout, List<Integer> partitionIndexes, OffsetSpec spec) {
+    Map<TopicPartition, OffsetSpec> request =
+        partitionIndexes.stream().collect(Collectors.toMap(layout::getPartition, _ -> spec));
+    long[] offsets = new long[layout.getPartitionCount()];
+    startStep("Listing offsets")
+        .retryCall(() -> admin.listOffsets(request).all())
+        .forEach((partition, result) -> offsets[layout.getIndex(partition)] = result.offset());
+    return offsets;
+  }
+
+  /** Commits for a group that has no members. */
+  public void commitOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> offsets) {
+    Deadline deadline = startStep("Committing offsets of group " + groupId);
+    offsets.keySet().stream()
+        .gather(Gatherers.windowFixed(MAX_PARTITIONS_PER_REQUEST))
+        .forEach(
+            partitions -> {
+              Map<TopicPartition, OffsetAndMetadata> request =
+                  partitions.stream()
+                      .collect(Collectors.toMap(partition -> partition, offsets::get));
+              deadline.retryCall(() -> admin.alterConsumerGroupOffsets(groupId, request).all());
+            });
+  }
+
+  public Map<TopicPartition, OffsetAndMetadata> readCommittedOffsets(
+      String groupId, Collection<TopicPartition> partitions) {
+    var request = Map.of(groupId, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions));
+    return startStep("Reading offsets of group " + groupId)
+        .retryCall(
+            () -> admin.listConsumerGroupOffsets(request).partitionsToOffsetAndMetadata(groupId));
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+}

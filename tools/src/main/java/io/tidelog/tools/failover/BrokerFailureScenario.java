@@ -1,0 +1,211 @@
+package io.tidelog.tools.failover;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.local.NodeId;
+import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.emulator.volume.VolumeServiceAdmin;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.tools.bench.BenchResult;
+import io.tidelog.tools.harness.VirtualNetwork;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Kills, freezes or cuts off the last broker that is not draining, or stalls its volume. */
+final class BrokerFailureScenario implements Scenario {
+  /** What happens to the broker. */
+  enum Fault {
+    KILL,
+    FREEZE,
+    CUT_OFF,
+    STALL
+  }
+
+  /** Longer than any target, so that the end of the fault cannot be what resumes a client. */
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(6);
+
+  /** The drains have begun their moves by then. */
+  private static final Duration DRAIN_LEAD_TIME = Duration.ofMillis(100);
+
+  private static final String VICTIM_HOST = "victim";
+
+  private final ScenarioOptions options;
+  private final Fault fault;
+  private final int victimId;
+  private @Nullable Backlog backlog;
+  private @Nullable VirtualNetwork network;
+
+  BrokerFailureScenario(ScenarioOptions options, Fault fault) {
+    this.options = options;
+    this.fault = fault;
+    victimId = options.brokerCount - 1;
+  }
+
+  /**
+   * The draining brokers are new processes in each run. The optimizing compilers of 20 would take 5
+   * to 9 cores from the others during the event, which separate machines rule out.
+   */
+  @Override
+  public Map<String, String> getSettings() {
+    Map<String, String> settings = new HashMap<>(Scenario.super.getSettings());
+    for (int brokerId : listDrainingIds()) {
+      settings.put(
+          new NodeId(Role.BROKER, brokerId) + "/" + ProcessSettings.JVM_OPTIONS.key(),
+          "-XX:TieredStopAtLevel=1");
+    }
+    return settings;
+  }
+
+  @Override
+  public String getLoadArguments() {
+    return "--duration 10";
+  }
+
+  @Override
+  public boolean needsSandbox() {
+    return fault == Fault.CUT_OFF;
+  }
+
+  @Override
+  public void configureCluster(LocalCluster cluster) throws IOException {
+    if (fault == Fault.CUT_OFF) {
+      NodeId victim = cluster.getNode(Role.BROKER, victimId).getId();
+      network = new VirtualNetwork();
+      network.assignHosts(
+          cluster, node -> node.getId().equals(victim) ? VICTIM_HOST : VirtualNetwork.CLIENTS);
+    }
+  }
+
+  @Override
+  public void prepareRun(Testbed testbed) {
+    int brokerCount = options.brokerCount + options.drainingCount;
+    testbed.cluster.scaleBrokers(brokerCount);
+    testbed.waitUntilSettled(brokerCount);
+    List<Long> victimPartitionIds = assignPartitions(testbed, brokerCount);
+    if (options.backlogMb > 0) {
+      testbed.setObjectStoreAvailable(false);
+      backlog =
+          Backlog.writeRecords(
+              testbed.getBootstrap(),
+              testbed.toTopicPartitions(victimPartitionIds),
+              options.backlogMb * 1_000_000L);
+    }
+  }
+
+  @Override
+  public void runEvent(Testbed testbed, Figures figures) {
+    ClusterStatus status = testbed.admin.describeCluster();
+    Wal wal =
+        status.wals().stream()
+            .map(ClusterStatus.WalStatus::wal)
+            .filter(held -> held.holderBrokerId() == victimId && held.isWritable())
+            .findFirst()
+            .orElseThrow();
+    figures.addFigure(
+        "unuploaded data of the broker, MB",
+        status.brokers().get(victimId).unuploadedBytes() / 1e6);
+    testbed.setObjectStoreAvailable(!options.objectStoreDown);
+    if (options.drainingCount > 0) {
+      testbed.admin.requestDrain(listDrainingIds());
+      Polling.sleepFor(DRAIN_LEAD_TIME);
+    }
+    LocalNode victim = testbed.cluster.getNode(Role.BROKER, victimId);
+    try (var volumes = new VolumeServiceAdmin(testbed.cluster.getClientSettings())) {
+      long startTimeNs = System.nanoTime();
+      Runnable endFault = injectFault(victim, volumes, wal);
+      figures.addFigure(
+          "failure to all partitions writable, ms",
+          Testbed.measureUntil(
+              startTimeNs, "every partition has a new owner", () -> isEvacuated(testbed, wal)));
+      Polling.sleepFor(FAULT_DURATION);
+      endFault.run();
+    }
+  }
+
+  @Override
+  public void finishRun(Testbed testbed, BenchResult result, Figures figures) {
+    if (backlog != null) {
+      long startTimeNs = System.nanoTime();
+      backlog.verifyRecords();
+      figures.addFigure("reading back the backlog, s", (System.nanoTime() - startTimeNs) / 1e9);
+      backlog.deleteRecords();
+    }
+    testbed.setObjectStoreAvailable(true);
+    if (options.drainingCount > 0) {
+      testbed.cluster.drainBrokers(listDrainingIds());
+    }
+  }
+
+  /** Returns the task that ends the fault. The next run restarts a killed broker. */
+  private Runnable injectFault(LocalNode victim, VolumeServiceAdmin volumes, Wal wal) {
+    return switch (fault) {
+      case KILL -> {
+        ProcessHandle.of(requireNonNull(victim.getPid())).ifPresent(ProcessHandle::destroyForcibly);
+        yield () -> {};
+      }
+      case FREEZE -> {
+        victim.pauseProcess();
+        yield victim::resumeProcess;
+      }
+      case CUT_OFF -> {
+        List<String> hosts = List.of(VICTIM_HOST, VirtualNetwork.CLIENTS);
+        yield requireNonNull(network).dropPackets(hosts, hosts);
+      }
+      case STALL -> {
+        volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), 1);
+        yield () -> volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), 0);
+      }
+    };
+  }
+
+  private List<Integer> listDrainingIds() {
+    return IntStream.range(0, options.drainingCount)
+        .mapToObj(index -> options.brokerCount + index)
+        .toList();
+  }
+
+  /** Gives the victim an even sample of the loaded partitions, and returns that sample. */
+  private List<Long> assignPartitions(Testbed testbed, int brokerCount) {
+    List<Long> partitionIds = testbed.listLoadedPartitions();
+    if (options.victimPartitionCount > partitionIds.size()) {
+      throw new ConfigurationException(
+          "--victim-partitions exceeds the load's " + partitionIds.size() + " partitions.");
+    }
+    Map<Long, Integer> brokerIds = new HashMap<>();
+    List<Long> victimPartitionIds = new ArrayList<>();
+    for (int index = 0; index < partitionIds.size(); index++) {
+      long partitionId = partitionIds.get(index);
+      if ((long) victimPartitionIds.size() * partitionIds.size()
+          <= (long) index * options.victimPartitionCount) {
+        victimPartitionIds.add(partitionId);
+        brokerIds.put(partitionId, victimId);
+      } else {
+        int rank = (index - victimPartitionIds.size()) % (brokerCount - 1);
+        brokerIds.put(partitionId, rank < victimId ? rank : rank + 1);
+      }
+    }
+    testbed.listPartitions(Topic::isInternal).forEach(id -> brokerIds.put(id, victimId));
+    testbed.assignPartitions(brokerIds);
+    return victimPartitionIds;
+  }
+
+  private static boolean isEvacuated(Testbed testbed, Wal wal) {
+    return testbed.admin.describeCluster().wals().stream()
+        .noneMatch(
+            status -> status.wal().walEpoch() == wal.walEpoch() && status.partitionCount() > 0);
+  }
+}

@@ -1,0 +1,131 @@
+package io.tidelog.tools.failover;
+
+import io.tidelog.cli.config.SettingsOptions;
+import io.tidelog.cli.local.ClusterDefinition;
+import io.tidelog.cli.local.ClusterDirectory;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.tools.failover.BrokerFailureScenario.Fault;
+import io.tidelog.tools.harness.Sandbox;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Measures at the client how long moves, failures and resizing interrupt a new local cluster. */
+@Command(
+    name = "failover-bench",
+    description =
+        "Starts a cluster, repeats a move, a failure or a resize under verified load, and reports the clients' pauses.",
+    footer =
+        "%nProgress goes to standard error. The exit code is 1 if verification fails. cut-off needs Linux 6.6, user namespaces and iproute2.")
+@SuppressWarnings("NullAway.Init") // picocli sets the specification.
+public final class FailoverBenchCommand implements Callable<Integer> {
+  private static final int CONTROLLER_COUNT = 3;
+
+  @Spec private CommandSpec specification;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "EVENT",
+      description =
+          "move, kill, freeze, cut-off, stall, kill-controller, freeze-controller or resize.")
+  private String eventName = "";
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "BENCH_OPTION",
+      description = "After --, options of `tidelog bench`, such as --rate or --client.")
+  private List<String> loadArguments = new ArrayList<>();
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Creates the cluster in DIR and keeps it there, stopped.")
+  private Path directory = Path.of("");
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The cluster uses ports P to P+999. Default: ${DEFAULT-VALUE}")
+  private int basePort = 21_000;
+
+  @Option(names = "--runs", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}")
+  private int runCount = 10;
+
+  @Mixin private ScenarioOptions options = new ScenarioOptions();
+  @Mixin private SettingsOptions settingsOptions = new SettingsOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    // A client logs each refused batch, which would lengthen its pause.
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+    options.validateOptions();
+    if (runCount < 1) {
+      throw new ConfigurationException("Invalid --runs " + runCount + ": expected at least 1.");
+    }
+    if (eventName.equals("cut-off") && options.drainingCount > 0) {
+      throw new ConfigurationException("cut-off does not support --draining.");
+    }
+    Scenario scenario = createScenario();
+    var runner = new ScenarioRunner(scenario, options, loadArguments);
+    if (scenario.needsSandbox() && !Sandbox.isInside()) {
+      return Sandbox.repeatInside(
+          specification, ManagementFactory.getRuntimeMXBean().getInputArguments());
+    }
+    LocalCluster cluster = createCluster(scenario);
+    scenario.configureCluster(cluster);
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopCluster, "shutdown"));
+    cluster.startCluster();
+    try (var testbed = new Testbed(cluster)) {
+      testbed.waitUntilSettled(options.brokerCount);
+      runner.prepareCluster(testbed);
+      for (int number = 1; number <= runCount; number++) {
+        System.err.println("Run " + number + " of " + runCount);
+        runner.runScenario(testbed);
+      }
+    } finally {
+      System.out.print(runner.formatFigures());
+    }
+    System.out.println("Every acknowledged record was verified, and no send failed.");
+    return 0;
+  }
+
+  private Scenario createScenario() {
+    return switch (eventName) {
+      case "move" -> new MoveScenario(options);
+      case "kill" -> new BrokerFailureScenario(options, Fault.KILL);
+      case "freeze" -> new BrokerFailureScenario(options, Fault.FREEZE);
+      case "cut-off" -> new BrokerFailureScenario(options, Fault.CUT_OFF);
+      case "stall" -> new BrokerFailureScenario(options, Fault.STALL);
+      case "kill-controller" -> new ControllerFailureScenario(options, false);
+      case "freeze-controller" -> new ControllerFailureScenario(options, true);
+      case "resize" -> new ResizeScenario(options);
+      default ->
+          throw new ConfigurationException(
+              "Unknown EVENT '" + eventName + "'. `tidelog failover-bench --help` lists them.");
+    };
+  }
+
+  private LocalCluster createCluster(Scenario scenario) {
+    if (new ClusterDirectory(directory).hasCluster()) {
+      throw new ConfigurationException(
+          "--dir " + directory + " already holds a cluster. This command creates its own.");
+    }
+    Map<String, String> settings = new HashMap<>(scenario.getSettings());
+    settings.putAll(ClusterDefinition.loadSettings(settingsOptions));
+    return LocalCluster.createCluster(
+        directory, ClusterDefinition.of(basePort, options.brokerCount, CONTROLLER_COUNT, settings));
+  }
+}

@@ -1,0 +1,47 @@
+package io.tidelog.tools.failover;
+
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.tools.bench.BenchResult;
+import java.time.Duration;
+import java.util.List;
+
+/** Moves one busy partition in each second, so that each of the load's samples covers one move. */
+record MoveScenario(ScenarioOptions options) implements Scenario {
+  private static final int MOVE_COUNT = 20;
+  private static final Duration OFFSET_IN_SECOND = Duration.ofMillis(200);
+
+  @Override
+  public String getLoadArguments() {
+    return "--duration " + (1 + MOVE_COUNT);
+  }
+
+  @Override
+  public void runEvent(Testbed testbed, Figures figures) {
+    long startTimeNs = System.nanoTime();
+    List<Long> partitionIds = testbed.listLoadedPartitions();
+    for (int index = 0; index < MOVE_COUNT; index++) {
+      Duration delay =
+          OFFSET_IN_SECOND.plusSeconds(index).minusNanos(System.nanoTime() - startTimeNs);
+      Polling.sleepFor(delay.isNegative() ? Duration.ZERO : delay);
+      figures.addFigure(
+          "request to commit of each move, ms",
+          testbed.measureMove(
+              partitionIds.get(index % partitionIds.size()),
+              options.brokerCount,
+              System.nanoTime()));
+    }
+  }
+
+  @Override
+  public void finishRun(Testbed testbed, BenchResult result, Figures figures) {
+    result.timeline().stream()
+        .filter(sample -> !sample.warmup())
+        .skip(1)
+        .forEach(
+            sample -> {
+              figures.addFigure("write pause of each move, ms", sample.longestPauseMs().write());
+              figures.addFigure(
+                  "slowest acknowledgement of each move, ms", sample.acknowledgementMs().max());
+            });
+  }
+}

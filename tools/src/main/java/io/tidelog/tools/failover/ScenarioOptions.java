@@ -1,0 +1,61 @@
+package io.tidelog.tools.failover;
+
+import io.tidelog.common.settings.ConfigurationException;
+import picocli.CommandLine.Option;
+
+/** The size of a scenario's cluster and event, as a picocli mixin. */
+final class ScenarioOptions {
+  @Option(
+      names = "--brokers",
+      paramLabel = "N",
+      description = "The brokers before the event, except draining ones. Default: ${DEFAULT-VALUE}")
+  int brokerCount = 4;
+
+  @Option(
+      names = "--victim-partitions",
+      paramLabel = "N",
+      description =
+          "The loaded partitions of the broker that fails. It also coordinates every group. Default: ${DEFAULT-VALUE}")
+  int victimPartitionCount = 500;
+
+  @Option(
+      names = "--draining",
+      paramLabel = "N",
+      description = "Further brokers, which are draining when a broker fails. Default: 0")
+  int drainingCount;
+
+  @Option(
+      names = "--backlog-mb",
+      paramLabel = "MB",
+      description =
+          "Data that the failing broker has not uploaded, and that is read back afterwards. Default: 0")
+  int backlogMb;
+
+  @Option(
+      names = "--idle-partitions",
+      paramLabel = "N",
+      description = "Further partitions without traffic, on the brokers that stay. Default: 0")
+  int idlePartitionCount;
+
+  @Option(
+      names = "--object-store-down",
+      description = "The object store is unavailable from before the event until its verification.")
+  boolean objectStoreDown;
+
+  @Option(
+      names = "--peak-brokers",
+      paramLabel = "N",
+      description = "The size to which resize grows the fleet. Default: ${DEFAULT-VALUE}")
+  int peakBrokerCount = 12;
+
+  void validateOptions() {
+    if (brokerCount < 2 || victimPartitionCount < 1) {
+      throw new ConfigurationException(
+          "--brokers must be at least 2, and --victim-partitions at least 1.");
+    }
+    if (drainingCount < 0 || backlogMb < 0 || idlePartitionCount < 0) {
+      throw new ConfigurationException(
+          "--draining, --backlog-mb and --idle-partitions must not be negative.");
+    }
+  }
+}

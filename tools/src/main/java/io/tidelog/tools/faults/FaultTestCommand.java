@@ -1,0 +1,115 @@
+package io.tidelog.tools.faults;
+
+import io.tidelog.cli.TidelogCommand;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.HistoryReport;
+import io.tidelog.tools.harness.Sandbox;
+import io.tidelog.tools.workload.WorkloadOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs the fault test, for which it first starts itself again inside a {@link Sandbox}. */
+@Command(
+    name = "fault-test",
+    description =
+        "Runs a private cluster under load and faults, and checks the guarantees. Needs Linux 6.6, user namespaces, iproute2, libfaketime and librdkafka.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class FaultTestCommand implements Callable<Integer> {
+  @Spec private CommandSpec specification;
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      required = true,
+      description = "A new directory for the report, the plot, the history and the logs.")
+  private Path outputDirectory;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "COUNT",
+      defaultValue = "50",
+      description = "The minimum number of faults (default: ${DEFAULT-VALUE}).")
+  private int faultCount;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      defaultValue = "0",
+      description = "The minimum length of the run.")
+  private int durationSeconds;
+
+  @Option(
+      names = "--types",
+      paramLabel = "REGEX",
+      defaultValue = "",
+      description =
+          "Injects only the fault types whose names contain a match, such as 'kill|pause'.")
+  private Pattern typePattern;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Overrides a setting of the cluster.")
+  private Map<String, String> overrides = new HashMap<>();
+
+  @Mixin private WorkloadOptions options;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    return Sandbox.isInside() ? runTest() : startSandbox();
+  }
+
+  private int startSandbox() throws IOException, InterruptedException {
+    if (!Files.exists(SandboxCluster.FAKETIME_LIBRARY)) {
+      throw new ConfigurationException(
+          "Clock faults need " + SandboxCluster.FAKETIME_LIBRARY + " (Debian: libfaketime).");
+    }
+    if (Files.exists(outputDirectory.resolve("cluster"))) {
+      throw new ConfigurationException("--output " + outputDirectory + " already holds a run.");
+    }
+    List<String> jvmOptions =
+        List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-Xmx6g",
+            "-XX:-UsePerfData",
+            "-XX:ParallelGCThreads=4",
+            "-Dorg.slf4j.simpleLogger.logFile="
+                + Files.createDirectories(outputDirectory).resolve("clients.log"),
+            "-D" + TidelogCommand.LOG_LEVEL_PROPERTY + "=info");
+    return Sandbox.repeatInside(specification, jvmOptions);
+  }
+
+  private int runTest() throws IOException, InterruptedException, ExecutionException {
+    options.validateOptions();
+    PrintWriter output = specification.commandLine().getOut();
+    var cluster = new SandboxCluster(outputDirectory.resolve("cluster"), overrides);
+    try (var faultLog =
+        new PrintWriter(Files.newBufferedWriter(outputDirectory.resolve("faults.log")), true)) {
+      ClientHistory history =
+          new FaultRunner(cluster, output, faultLog)
+              .runTest(
+                  options,
+                  faultCount,
+                  Duration.ofSeconds(durationSeconds),
+                  typePattern.asPredicate());
+      cluster.getCluster().stopCluster();
+      return HistoryReport.writeReport(history, outputDirectory, output) ? 0 : 1;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.tidelog.tools.faults;
+
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.Event;
+import io.tidelog.tools.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Moves every partition of a cluster without clients, and counts the bytes that the router delivers
+ * to brokers meanwhile. A copy of the history would be among them, whatever its source.
+ */
+record IdleMove(SandboxCluster cluster, ClientHistory history) {
+  /** Longer than the flush and the compaction that follow the last write, or a move. */
+  private static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
+
+  void moveAllPartitions() {
+    try (var admin = new ClusterAdmin(cluster.getCluster().getClientSettings())) {
+      Polling.sleepFor(SETTLING_DURATION);
+      ClusterView view = admin.fetchView();
+      List<Partition> partitions =
+          view.topicsByNumber().values().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .toList();
+      int brokerCount = cluster.getNodes(Role.BROKER).size();
+      long startBytes = countReceivedBytes();
+      admin.submitCommand(
+          new TopicCommand.ReassignPartitions(
+              partitions.stream()
+                  .collect(
+                      Collectors.toMap(
+                          Partition::partitionId,
+                          partition -> (view.getLeaderId(partition) + 1) % brokerCount))));
+      Polling.waitUntil(
+          "every partition has moved",
+          Workload.PROGRESS_TIMEOUT,
+          () -> {
+            ClusterView current = admin.fetchView();
+            return partitions.stream().allMatch(partition -> hasMoved(partition, current));
+          });
+      Polling.sleepFor(SETTLING_DURATION);
+      history.addEvent(new Event.IdleMove(partitions.size(), countReceivedBytes() - startBytes));
+    }
+  }
+
+  private static boolean hasMoved(Partition previous, ClusterView view) {
+    Partition current = view.findPartition(previous.partitionId());
+    return current == null || current.leaderEpoch() > previous.leaderEpoch();
+  }
+
+  private long countReceivedBytes() {
+    return cluster.getNodes(Role.BROKER).stream()
+        .map(LocalNode::toString)
+        .mapToLong(cluster.getNetwork()::countReceivedBytes)
+        .sum();
+  }
+}

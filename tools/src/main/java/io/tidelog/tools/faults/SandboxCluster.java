@@ -1,0 +1,149 @@
+package io.tidelog.tools.faults;
+
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.ClusterDefinition;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.tools.harness.Sandbox;
+import io.tidelog.tools.harness.VirtualNetwork;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Collectors;
+
+/**
+ * A local cluster inside a {@link Sandbox}. Each node has its own network namespace, its own wall
+ * clock and, unless it is a broker, its own file system in memory.
+ */
+final class SandboxCluster {
+  static final Path FAKETIME_LIBRARY =
+      Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1");
+
+  private static final int BASE_PORT = 9092;
+  private static final int BROKER_COUNT = 4;
+  private static final int CONTROLLER_COUNT = 3;
+  private static final int VOLUME_SERVICE_COUNT = 2;
+
+  private final VirtualNetwork network = new VirtualNetwork();
+  private final Path directory;
+  private final LocalCluster cluster;
+  private final List<LocalNode> nodes;
+
+  SandboxCluster(Path directory, Map<String, String> overrides) throws IOException {
+    this.directory = directory;
+    // libfaketime leaves shared memory behind when its process is killed.
+    Sandbox.mountMemoryFileSystem(Path.of("/dev/shm"));
+    cluster =
+        LocalCluster.createCluster(
+            directory,
+            ClusterDefinition.of(BASE_PORT, BROKER_COUNT, CONTROLLER_COUNT, loadSettings())
+                .withNodeCount(Role.VOLUME_SERVICE, VOLUME_SERVICE_COUNT));
+    overrides.forEach(cluster::setOverride);
+    network.assignHosts(cluster, LocalNode::toString);
+    nodes = cluster.getNodes();
+    for (LocalNode node : nodes) {
+      isolateNode(node);
+    }
+    cluster.setOverride(VolumeSettings.LOCK_DIRECTORY.key(), "/run");
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  LocalCluster getCluster() {
+    return cluster;
+  }
+
+  VirtualNetwork getNetwork() {
+    return network;
+  }
+
+  List<LocalNode> getNodes() {
+    return nodes;
+  }
+
+  List<LocalNode> getNodes(Role... roles) {
+    return nodes.stream().filter(node -> List.of(roles).contains(node.getId().role())).toList();
+  }
+
+  String getBootstrap() {
+    return getNodes(Role.BROKER).stream()
+        .map(node -> node.getSettings().getValue(NodeSettings.BIND_HOST) + ":" + BASE_PORT)
+        .collect(Collectors.joining(","));
+  }
+
+  /** Takes effect within a second, and outlasts restarts. */
+  void setClockOffset(LocalNode node, long offsetSeconds) throws IOException {
+    Path temporaryFile =
+        Files.writeString(
+            Path.of(getClockFile(node) + ".tmp"),
+            String.format(Locale.ROOT, "%+d%n", offsetSeconds));
+    Files.move(temporaryFile, getClockFile(node), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Shrinks the node's file system to what it uses, so that allocations fail until healed. */
+  Runnable fillDisk(LocalNode node) throws IOException {
+    Path mountPoint = getMountPoint(node);
+    var fileStore = Files.getFileStore(mountPoint);
+    long capacityBytes = fileStore.getTotalSpace();
+    // The kernel refuses a size below the current use, which grows meanwhile.
+    for (long marginBytes = fileStore.getBlockSize(); ; marginBytes *= 2) {
+      try {
+        resizeFileSystem(mountPoint, capacityBytes - fileStore.getUnallocatedSpace() + marginBytes);
+        return () -> resizeFileSystem(mountPoint, capacityBytes);
+      } catch (OperationException e) {
+        if (marginBytes > capacityBytes) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static void resizeFileSystem(Path mountPoint, long sizeBytes) {
+    Sandbox.runCommand(
+        "mount", "--options-mode", "ignore", "-o", "remount,size=" + sizeBytes, mountPoint);
+  }
+
+  private void isolateNode(LocalNode node) throws IOException {
+    setClockOffset(node, 0);
+    cluster.setOverride(
+        node + "/launch.prefix",
+        VirtualNetwork.getLaunchPrefix(node.toString())
+            + " env LD_PRELOAD="
+            + FAKETIME_LIBRARY
+            + " FAKETIME_TIMESTAMP_FILE="
+            + getClockFile(node)
+            + " FAKETIME_CACHE_DURATION=1 FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 NO_FAKE_STAT=1");
+    if (node.getId().role() != Role.BROKER) {
+      Sandbox.mountMemoryFileSystem(getMountPoint(node));
+      cluster.setOverride(node + "/data.directory", getMountPoint(node).resolve("data").toString());
+    }
+  }
+
+  private static Path getClockFile(LocalNode node) {
+    return Path.of("/run", node + ".clock");
+  }
+
+  private static Path getMountPoint(LocalNode node) {
+    return Path.of("/run", node.toString());
+  }
+
+  private static Map<String, String> loadSettings() throws IOException {
+    var properties = new Properties();
+    try (InputStream input = SandboxCluster.class.getResourceAsStream("fault-test.properties")) {
+      properties.load(input);
+    }
+    return properties.stringPropertyNames().stream()
+        .collect(Collectors.toMap(key -> key, properties::getProperty));
+  }
+}

@@ -1,0 +1,139 @@
+package io.tidelog.tools.faults;
+
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cloud.volume.service.FaultInjector;
+import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.emulator.object.ObjectFault;
+import io.tidelog.emulator.object.ObjectServiceAdmin;
+import io.tidelog.emulator.volume.VolumeServiceAdmin;
+import io.tidelog.rpc.RpcException;
+import io.tidelog.tools.faults.FaultType.ActiveFault;
+import io.tidelog.tools.workload.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Faults that the volume service and the object service inject into their requests. */
+final class ServiceFaults implements AutoCloseable {
+  private static final List<Double> PROBABILITIES = List.of(0.02, 0.3, 1.0, 1.0);
+
+  /** Long enough for the controller to revoke a WAL and for a standby to preempt. */
+  private static final Duration TAKEOVER_DURATION = Duration.ofMillis(2500);
+
+  private final SandboxCluster cluster;
+  private final NetworkFaults networkFaults;
+  private final VolumeServiceAdmin volumeAdmin;
+  private final ObjectServiceAdmin objectAdmin;
+  private final Set<String> activeFaults = ConcurrentHashMap.newKeySet();
+
+  ServiceFaults(SandboxCluster cluster, NetworkFaults networkFaults) {
+    this.cluster = cluster;
+    this.networkFaults = networkFaults;
+    volumeAdmin = new VolumeServiceAdmin(cluster.getCluster().getClientSettings());
+    objectAdmin = new ObjectServiceAdmin(cluster.getCluster().getClientSettings());
+  }
+
+  List<FaultType> listFaultTypes() {
+    var faultTypes = new ArrayList<FaultType>();
+    for (VolumeFault fault : VolumeFault.values()) {
+      faultTypes.add(
+          new FaultType(
+              "volume " + fault,
+              2,
+              random ->
+                  injectVolumeFault(
+                      fault,
+                      random.nextInt(4) == 0
+                          ? FaultInjector.ALL_VOLUMES
+                          : chooseBroker(random).toString(),
+                      FaultType.chooseElement(random, PROBABILITIES))));
+    }
+    for (ObjectFault fault : ObjectFault.values()) {
+      boolean outage = fault == ObjectFault.UNAVAILABLE;
+      faultTypes.add(
+          new FaultType(
+              "object " + fault,
+              outage ? 3 : 1,
+              random ->
+                  injectFault(
+                      fault + " of objects",
+                      outage || random.nextBoolean() ? 1 : 0.3,
+                      probability -> objectAdmin.setFaultProbability(fault, probability))));
+    }
+    faultTypes.add(
+        new FaultType("write completes after preempt", 5, this::completeWriteAfterPreempt));
+    return faultTypes;
+  }
+
+  @Override
+  public void close() {
+    volumeAdmin.close();
+    objectAdmin.close();
+  }
+
+  /**
+   * Holds a broker's admitted writes during its takeover, and completes them while it is cut off.
+   */
+  private @Nullable ActiveFault completeWriteAfterPreempt(Random random) throws IOException {
+    LocalNode broker = chooseBroker(random);
+    ActiveFault lateWrites = injectVolumeFault(VolumeFault.LATE_WRITE, broker.toString(), 1);
+    if (lateWrites == null) {
+      return null;
+    }
+    Runnable reconnect = networkFaults.isolateFromPeers(broker);
+    Polling.sleepFor(TAKEOVER_DURATION);
+    lateWrites.heal().run();
+    return new ActiveFault(broker.toString(), reconnect::run);
+  }
+
+  private @Nullable ActiveFault injectVolumeFault(
+      VolumeFault fault, String scope, double probability) {
+    return injectFault(
+        fault + " of volumes " + scope,
+        probability,
+        value -> volumeAdmin.setFaultProbability(fault, scope, value));
+  }
+
+  private @Nullable ActiveFault injectFault(
+      String name, double probability, DoubleConsumer setProbability) {
+    if (!activeFaults.add(name)) {
+      return null;
+    }
+    retryUntilAccepted(name, () -> setProbability.accept(probability));
+    return new ActiveFault(
+        name + " with probability " + probability,
+        () -> {
+          retryUntilAccepted(name, () -> setProbability.accept(0));
+          activeFaults.remove(name);
+        });
+  }
+
+  /** Another fault may have stopped the service, until that fault's own thread heals it. */
+  private static void retryUntilAccepted(String name, Runnable request) {
+    Polling.waitUntil(
+        "the service accepts " + name,
+        Workload.PROGRESS_TIMEOUT,
+        () -> {
+          try {
+            request.run();
+            return true;
+          } catch (RpcException | UncheckedIOException _) {
+            return false;
+          }
+        });
+  }
+
+  /** A broker's node name is also its default host id. */
+  private LocalNode chooseBroker(Random random) {
+    return FaultType.chooseElement(random, cluster.getNodes(Role.BROKER));
+  }
+}

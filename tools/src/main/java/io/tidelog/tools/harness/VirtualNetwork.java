@@ -1,0 +1,128 @@
+package io.tidelog.tools.harness;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.emulator.object.ObjectServiceSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Connects hosts, each a network namespace, and the sandbox's own namespace, where the clients run,
+ * through a router that can silently drop packets by source and destination.
+ */
+public final class VirtualNetwork {
+  public static final String CLIENTS = "clients";
+
+  private static final String ROUTER = "router";
+
+  private final Map<String, String> addressesByHost = new HashMap<>();
+  private final AtomicInteger lastRulePriority = new AtomicInteger();
+
+  public VirtualNetwork() throws IOException {
+    // `ip netns` keeps its handles in /run.
+    Sandbox.mountMemoryFileSystem(Path.of("/run"));
+    runIp("netns add " + ROUTER);
+    Sandbox.runCommand(
+        "ip", "netns", "exec", ROUTER, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward");
+    runIp("netns attach " + CLIENTS + " " + ProcessHandle.current().pid());
+    connectHost(CLIENTS);
+  }
+
+  /**
+   * Makes each node of a stopped cluster run on {@link #CLIENTS} or on a host that this creates.
+   */
+  public void assignHosts(LocalCluster cluster, Function<LocalNode, String> getHost) {
+    for (LocalNode node : cluster.getNodes()) {
+      String host = getHost.apply(node);
+      if (!addressesByHost.containsKey(host)) {
+        runIp("netns add " + host);
+        connectHost(host);
+      }
+      cluster.setOverride(node + "/bind.host", getAddress(host));
+      cluster.setOverride(node + "/advertised.host", getAddress(host));
+      cluster.setOverride(node + "/launch.prefix", getLaunchPrefix(host));
+    }
+    // Nothing outside the sandbox can reach these addresses.
+    cluster.setOverride("kafka.allow.unauthenticated", "true");
+    cluster.setOverride(
+        "controller.addresses", joinAddresses(cluster, Role.CONTROLLER, NodeSettings.RPC_PORT));
+    cluster.setOverride(
+        "volume.service.addresses",
+        joinAddresses(cluster, Role.VOLUME_SERVICE, NodeSettings.RPC_PORT));
+    cluster.setOverride(
+        "object.endpoints",
+        "http://" + joinAddresses(cluster, Role.OBJECT_SERVICE, ObjectServiceSettings.PORT));
+  }
+
+  public static String getLaunchPrefix(String host) {
+    return "nsenter --net=/run/netns/" + host;
+  }
+
+  /** Drops each packet from one of {@code sources} to one of {@code destinations} until healed. */
+  public Runnable dropPackets(Collection<String> sources, Collection<String> destinations) {
+    var rules = new ArrayList<String>();
+    for (String source : sources) {
+      for (String destination : destinations) {
+        // Priorities run from 1 to 32765, between the local and the main routing table.
+        rules.add(
+            "priority %d from %s to %s blackhole"
+                .formatted(
+                    1 + Math.floorMod(lastRulePriority.incrementAndGet(), 32_000),
+                    getAddress(source),
+                    getAddress(destination)));
+      }
+    }
+    rules.forEach(rule -> runIp("-n " + ROUTER + " rule add " + rule));
+    return () -> rules.forEach(rule -> runIp("-n " + ROUTER + " rule delete " + rule));
+  }
+
+  public long countReceivedBytes(String host) {
+    return Long.parseLong(
+        Sandbox.runCommand(
+                "ip", "netns", "exec", host, "cat", "/sys/class/net/eth0/statistics/rx_bytes")
+            .strip());
+  }
+
+  private String getAddress(String host) {
+    return requireNonNull(addressesByHost.get(host));
+  }
+
+  private void connectHost(String host) {
+    String subnet = "10.0." + addressesByHost.size() + ".";
+    String link = "link" + addressesByHost.size();
+    addressesByHost.put(host, subnet + 2);
+    runIp("-n %s link add %s up type veth peer name eth0 netns %s".formatted(ROUTER, link, host));
+    runIp("-n %s address add %s1/24 dev %s".formatted(ROUTER, subnet, link));
+    for (String step :
+        List.of(
+            "link set lo up",
+            "link set eth0 up",
+            "address add " + subnet + "2/24 dev eth0",
+            "route add default via " + subnet + 1)) {
+      runIp("-n " + host + " " + step);
+    }
+  }
+
+  private static String joinAddresses(LocalCluster cluster, Role role, Setting<Integer> port) {
+    return cluster.getNodes(role).stream()
+        .map(node -> node.getAddress(port).toString())
+        .collect(Collectors.joining(","));
+  }
+
+  private static void runIp(String arguments) {
+    Sandbox.runCommand((Object[]) ("ip " + arguments).split(" ", -1));
+  }
+}

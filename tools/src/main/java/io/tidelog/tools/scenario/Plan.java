@@ -1,0 +1,75 @@
+package io.tidelog.tools.scenario;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The sizes and times of one run. Every count follows from {@code peakBrokerCount} in the
+ * proportions of a fleet of 120 brokers. A "second" counts from the start, before {@code timeScale}
+ * is applied.
+ */
+record Plan(
+    int peakBrokerCount,
+    double peakMbPerSecond,
+    int partitionCount,
+    int generatorCount,
+    long startTimeMs,
+    double timeScale) {
+  static final int FULL_BROKER_COUNT = 120;
+  static final int FULL_PARTITION_COUNT = 40_000;
+  static final int MIN_BROKER_COUNT = 5;
+
+  /** The power loss follows the start of the drains, so that the two overlap. */
+  static final int POWER_LOSS_SECOND = Phase.POWER_LOSS.getStartSecond() + 1;
+
+  static final int ISOLATION_SECOND = Phase.REPLAY.getStartSecond() + 25;
+  static final int RESUME_SECOND = Phase.FREEZE.getStartSecond() + 20;
+  static final int SHRINK_SECOND = Phase.SHRINKING.getStartSecond() + 15;
+
+  Instant getTime(int second) {
+    return Instant.ofEpochMilli(startTimeMs + Math.round(1000 * timeScale * second));
+  }
+
+  int scaleSeconds(int seconds) {
+    return (int) Math.max(1, Math.round(timeScale * seconds));
+  }
+
+  /** The brokers with lower ids run throughout. */
+  int getTroughBrokerCount() {
+    return Math.max(2, peakBrokerCount / 4);
+  }
+
+  /** Returns the id of the broker that loses power. */
+  int getFailingBrokerId() {
+    return getTroughBrokerCount();
+  }
+
+  /** Returns 500 at full scale, which is 1.5 times a broker's share. */
+  int getFailingPartitionCount() {
+    return 3 * partitionCount / (2 * peakBrokerCount);
+  }
+
+  int getFrozenBrokerId() {
+    return getTroughBrokerCount() + 1;
+  }
+
+  List<Integer> listAddedBrokerIds() {
+    return IntStream.range(getTroughBrokerCount(), peakBrokerCount).boxed().toList();
+  }
+
+  /** Returns the brokers that drain while another loses power. */
+  List<Integer> listDrainingBrokerIds() {
+    return IntStream.range(peakBrokerCount - Math.max(1, peakBrokerCount / 6), peakBrokerCount)
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the offered rate as a share of the peak. It changes linearly between the plateaus. */
+  static double getLoadShare(int second) {
+    double warmup = Math.clamp((second + 5) / 25.0, 0, 1);
+    double rise = Math.clamp((second - Phase.GROWTH.getStartSecond() - 25) / 40.0, 0, 1);
+    double fall = Math.clamp((second - Phase.SHRINKING.getStartSecond() + 5) / 10.0, 0, 1);
+    return (warmup + 2 * (rise - fall)) / 3;
+  }
+}

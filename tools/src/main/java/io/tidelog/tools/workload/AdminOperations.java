@@ -1,0 +1,190 @@
+package io.tidelog.tools.workload;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.tools.checker.Event;
+import io.tidelog.tools.checker.Event.Deletion;
+import io.tidelog.tools.checker.Event.OffsetFetch;
+import io.tidelog.tools.checker.Event.OffsetQuery;
+import io.tidelog.tools.checker.Event.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+
+/** The calls of Kafka's Admin client that a run uses, and their events. Thread-safe. */
+final class AdminOperations implements AutoCloseable {
+  private final WorkloadContext context;
+  private final Admin admin;
+
+  AdminOperations(WorkloadContext context) {
+    this.context = context;
+    admin =
+        Admin.create(
+            context.createConfig(
+                "admin",
+                Map.of("default.api.timeout.ms", (int) WorkloadContext.CALL_TIMEOUT.toMillis())));
+  }
+
+  /** Returns whether the topic is known to exist. */
+  boolean createTopic(List<TopicPartition> partitions, Map<String, String> configs)
+      throws InterruptedException {
+    var topic =
+        new NewTopic(
+            partitions.getFirst().topic(), Optional.of(partitions.size()), Optional.empty());
+    var allConfigs = new HashMap<>(configs);
+    // By default a broker whose clock is an hour behind rejects records for good, as in Kafka 4.
+    allConfigs.put("message.timestamp.after.max.ms", String.valueOf(Long.MAX_VALUE));
+    try {
+      return awaitSuccess(admin.createTopics(List.of(topic.configs(allConfigs))).all());
+    } catch (TopicExistsException _) {
+      return true;
+    }
+  }
+
+  /** Makes one attempt. */
+  void deleteTopics(Collection<String> names) throws InterruptedException {
+    var _ = awaitSuccess(admin.deleteTopics(names).all());
+  }
+
+  /** Makes one attempt. */
+  void setTopicConfig(String topic, String key, String value) throws InterruptedException {
+    var change = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var _ = awaitSuccess(admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all());
+  }
+
+  /** Commits offset 0 for every partition, so that a consumer never has a reason to reset. */
+  boolean initializeGroup(String group) throws InterruptedException {
+    Map<TopicPartition, Long> offsets =
+        context.getRetainedPartitions().stream()
+            .collect(Collectors.toMap(partition -> partition, _ -> 0L));
+    long startNs = context.getTimeNs();
+    boolean succeeded =
+        awaitSuccess(
+            admin.alterConsumerGroupOffsets(group, JavaConsumer.toKafkaOffsets(offsets)).all());
+    context.addOffsetCommit(
+        group,
+        offsets,
+        Event.NO_TRANSACTION,
+        startNs,
+        succeeded ? Outcome.SUCCEEDED : Outcome.UNKNOWN);
+    return succeeded;
+  }
+
+  /** Queries and records the bounds of each partition, and returns those that were answered. */
+  @CanIgnoreReturnValue
+  List<OffsetQuery> queryOffsets(List<TopicPartition> partitions) throws InterruptedException {
+    long startNs = context.getTimeNs();
+    var earliest = listOffsets(partitions, OffsetSpec.earliest());
+    var latest = listOffsets(partitions, OffsetSpec.latest());
+    var queries = new ArrayList<OffsetQuery>();
+    for (TopicPartition partition : partitions) {
+      if (awaitSuccess(earliest.partitionResult(partition))
+          && awaitSuccess(latest.partitionResult(partition))) {
+        queries.add(
+            new OffsetQuery(
+                partition,
+                getResult(earliest.partitionResult(partition)).offset(),
+                getResult(latest.partitionResult(partition)).offset(),
+                startNs,
+                context.getTimeNs()));
+      }
+    }
+    queries.forEach(context.getHistory()::addEvent);
+    return queries;
+  }
+
+  void fetchCommittedOffsets(String group) throws InterruptedException {
+    long progressId = context.allocateValueId();
+    long startNs = context.getTimeNs();
+    var result =
+        admin
+            .listConsumerGroupOffsets(
+                Map.of(
+                    group,
+                    new ListConsumerGroupOffsetsSpec()
+                        .topicPartitions(context.getRetainedPartitions())),
+                new ListConsumerGroupOffsetsOptions().requireStable(true))
+            .partitionsToOffsetAndMetadata();
+    if (!awaitSuccess(result)) {
+      return;
+    }
+    getResult(result)
+        .forEach(
+            (partition, offset) ->
+                context
+                    .getHistory()
+                    .addEvent(
+                        new OffsetFetch(
+                            group,
+                            partition,
+                            offset == null ? -1 : offset.offset(),
+                            startNs,
+                            context.getTimeNs())));
+    context.reportProgress(group + " offset fetches", progressId);
+  }
+
+  void deleteRecords(TopicPartition partition, long beforeOffset) throws InterruptedException {
+    long startNs = context.getTimeNs();
+    Outcome outcome = Outcome.UNKNOWN;
+    try {
+      if (awaitSuccess(
+          admin
+              .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(beforeOffset)))
+              .all())) {
+        outcome = Outcome.SUCCEEDED;
+      }
+    } finally {
+      context
+          .getHistory()
+          .addEvent(new Deletion(partition, beforeOffset, startNs, context.getTimeNs(), outcome));
+    }
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+
+  private ListOffsetsResult listOffsets(List<TopicPartition> partitions, OffsetSpec specification) {
+    return admin.listOffsets(
+        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> specification)));
+  }
+
+  /** Returns false after a retriable error, and throws any other. */
+  private static boolean awaitSuccess(KafkaFuture<?> future) throws InterruptedException {
+    try {
+      future.get();
+      return true;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RetriableException) {
+        return false;
+      }
+      throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
+    }
+  }
+
+  private static <T> T getResult(KafkaFuture<T> completedFuture) {
+    return completedFuture.toCompletionStage().toCompletableFuture().join();
+  }
+}

@@ -1,0 +1,218 @@
+package io.tidelog.tools.workload;
+
+import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.Event.OffsetCommit;
+import io.tidelog.tools.checker.Event.Outcome;
+import io.tidelog.tools.checker.Event.Poll;
+import io.tidelog.tools.checker.Event.Send;
+import io.tidelog.tools.checker.Event.Subscription;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/** What the clients of one run share: its topics, its history and their progress. Thread-safe. */
+final class WorkloadContext {
+  /** Short, so that clients resend while the original request may still take effect. */
+  static final int REQUEST_TIMEOUT_MS = 2000;
+
+  static final int SESSION_TIMEOUT_MS = 6000;
+  static final int TRANSACTION_CALL_TIMEOUT_MS = 15_000;
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A predicate that may block. */
+  interface Condition {
+    boolean test() throws InterruptedException;
+  }
+
+  private record Reader(String name, TopicPartition partition) {}
+
+  private final String bootstrap;
+  private final ClientHistory history;
+  private final String namePrefix = "check-" + UUID.randomUUID().toString().substring(0, 8) + "-";
+  private final List<TopicPartition> plainPartitions = createPartitions("plain", 8);
+  private final List<TopicPartition> trimmedPartitions = createPartitions("trimmed", 3);
+  private final List<TopicPartition> transactionalPartitions = createPartitions("transactional", 4);
+  private final AtomicLong lastValueId = new AtomicLong();
+  private final Map<String, Long> progressByActivity = new ConcurrentHashMap<>();
+  private final Map<Reader, Long> highestOffsets = new ConcurrentHashMap<>();
+
+  WorkloadContext(String bootstrap, ClientHistory history) {
+    this.bootstrap = bootstrap;
+    this.history = history;
+  }
+
+  ClientHistory getHistory() {
+    return history;
+  }
+
+  long getTimeNs() {
+    return history.getTimeNs();
+  }
+
+  /** Returns a topic name, group id or transactional id that no other run uses. */
+  String qualifyName(String name) {
+    return namePrefix + name;
+  }
+
+  List<TopicPartition> getPlainPartitions() {
+    return plainPartitions;
+  }
+
+  /** Returns the partitions whose oldest records are deleted continuously. */
+  List<TopicPartition> getTrimmedPartitions() {
+    return trimmedPartitions;
+  }
+
+  List<TopicPartition> getTransactionalPartitions() {
+    return transactionalPartitions;
+  }
+
+  List<TopicPartition> getNonTransactionalPartitions() {
+    return Stream.concat(plainPartitions.stream(), trimmedPartitions.stream()).toList();
+  }
+
+  List<TopicPartition> getRetainedPartitions() {
+    return Stream.concat(plainPartitions.stream(), transactionalPartitions.stream()).toList();
+  }
+
+  List<TopicPartition> getAllPartitions() {
+    return Stream.concat(getRetainedPartitions().stream(), trimmedPartitions.stream()).toList();
+  }
+
+  /** Returns the properties that every client has, followed by {@code overrides}. */
+  Map<String, Object> createConfig(String clientId, Map<String, ?> overrides) {
+    var config =
+        new HashMap<String, Object>(
+            Map.of(
+                "bootstrap.servers",
+                bootstrap,
+                "client.id",
+                clientId,
+                "request.timeout.ms",
+                REQUEST_TIMEOUT_MS,
+                "socket.connection.setup.timeout.ms",
+                REQUEST_TIMEOUT_MS));
+    config.putAll(overrides);
+    return config;
+  }
+
+  /** As {@link #createConfig}, with librdkafka's timeouts. */
+  Map<String, Object> createLibrdkafkaConfig(String clientId, Map<String, ?> overrides) {
+    var config =
+        createConfig(
+            clientId,
+            Map.of(
+                "socket.timeout.ms",
+                REQUEST_TIMEOUT_MS,
+                "reconnect.backoff.max.ms",
+                1000,
+                "log_level",
+                2));
+    config.putAll(overrides);
+    return config;
+  }
+
+  /** Returns a new id. Ids increase, so they also serve as the clock of progress. */
+  long allocateValueId() {
+    return lastValueId.incrementAndGet();
+  }
+
+  /** Notes that {@code activity} completed work that began when {@code valueId} was allocated. */
+  void reportProgress(String activity, long valueId) {
+    progressByActivity.merge(activity, valueId, Math::max);
+  }
+
+  /** Declares that {@code client} must keep making progress on each partition. */
+  void expectProgress(String client, List<TopicPartition> partitions) {
+    partitions.forEach(partition -> reportProgress(client + " " + partition, 0));
+  }
+
+  List<String> listActivitiesBehind(long valueId) {
+    return progressByActivity.entrySet().stream()
+        .filter(entry -> entry.getValue() < valueId)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  void addSubscription(String reader, List<TopicPartition> partitions) {
+    history.addEvent(new Subscription(reader, partitions));
+    expectProgress(reader, partitions);
+  }
+
+  void addSend(Send send) {
+    history.addEvent(send);
+    if (send.outcome() == Outcome.SUCCEEDED) {
+      updateExpectedProgress(send.producer(), send.partition(), send.valueId());
+    }
+  }
+
+  void addPoll(Poll poll) {
+    history.addEvent(poll);
+    updateExpectedProgress(poll.reader(), poll.partition(), poll.entries().getLast().valueId());
+    highestOffsets.merge(
+        new Reader(poll.reader(), poll.partition()), poll.entries().getLast().offset(), Math::max);
+  }
+
+  long getHighestReceivedOffset(String reader, TopicPartition partition) {
+    return highestOffsets.getOrDefault(new Reader(reader, partition), -1L);
+  }
+
+  /** Records a commit that began at {@code startNs} and has just ended. */
+  void addOffsetCommit(
+      String group,
+      Map<TopicPartition, Long> offsets,
+      long transactionId,
+      long startNs,
+      Outcome outcome) {
+    long endNs = getTimeNs();
+    boolean resent = TimeUnit.NANOSECONDS.toMillis(endNs - startNs) >= REQUEST_TIMEOUT_MS;
+    offsets.forEach(
+        (partition, offset) ->
+            history.addEvent(
+                new OffsetCommit(
+                    group, partition, offset, transactionId, startNs, endNs, outcome, resent)));
+  }
+
+  /** Throws unless {@code condition} holds within the progress timeout. */
+  void waitUntil(String description, Condition condition) throws InterruptedException {
+    if (!pollUntil(condition)) {
+      throw new KafkaException(
+          "Timed out after "
+              + Workload.PROGRESS_TIMEOUT.toSeconds()
+              + " s waiting until "
+              + description);
+    }
+  }
+
+  boolean pollUntil(Condition condition) throws InterruptedException {
+    long deadlineNs = getTimeNs() + Workload.PROGRESS_TIMEOUT.toNanos();
+    while (!condition.test()) {
+      if (getTimeNs() > deadlineNs) {
+        return false;
+      }
+      Thread.sleep(20);
+    }
+    return true;
+  }
+
+  private void updateExpectedProgress(String client, TopicPartition partition, long valueId) {
+    progressByActivity.computeIfPresent(
+        client + " " + partition, (_, previous) -> Math.max(previous, valueId));
+  }
+
+  List<TopicPartition> createPartitions(String topic, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new TopicPartition(qualifyName(topic), index))
+        .toList();
+  }
+}

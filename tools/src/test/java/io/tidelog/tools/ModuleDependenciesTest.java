@@ -1,0 +1,136 @@
+package io.tidelog.tools;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Maven puts transitive dependencies on the class path, so the compiler does not enforce these. */
+class ModuleDependenciesTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.tidelog");
+
+  /**
+   * Every module may also use {@code common}, and {@code cli} and {@code tools} all that their poms
+   * name.
+   */
+  private static final Map<String, Set<String>> ALLOWED_DEPENDENCIES =
+      Map.of(
+          "common", Set.of(),
+          "rpc", Set.of(),
+          "metadata", Set.of(),
+          "cloud", Set.of("rpc"),
+          "emulator", Set.of("cloud", "rpc"),
+          "controller-client", Set.of("metadata", "rpc"),
+          "storage", Set.of("cloud", "metadata"),
+          "controller", Set.of("cloud", "controller-client", "metadata", "rpc"),
+          "broker", Set.of("cloud", "controller-client", "metadata", "rpc", "storage"));
+
+  private static final Set<String> UNRESTRICTED_MODULES = Set.of("cli", "tools");
+
+  @Test
+  void everyModuleHasARule() {
+    assertEquals(
+        ALLOWED_DEPENDENCIES.keySet(),
+        CLASSES.stream()
+            .map(ModuleDependenciesTest::getModule)
+            .filter(module -> !UNRESTRICTED_MODULES.contains(module))
+            .collect(Collectors.toSet()));
+  }
+
+  @Test
+  void modulesUseOnlyTheirAllowedDependencies() {
+    assertEquals(
+        List.of(),
+        CLASSES.stream()
+            .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+            .filter(
+                dependency ->
+                    dependency.getTargetClass().getPackageName().startsWith("io.tidelog."))
+            .filter(dependency -> !isAllowed(dependency))
+            .map(Dependency::getDescription)
+            .toList());
+  }
+
+  @Test
+  void theStateMachineHasNoIoOrClock() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tidelog.metadata..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.net..", "java.nio.file..", "java.nio.channels..", "io.netty.channel..")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .check(CLASSES);
+  }
+
+  @Test
+  void brokersUseNoDisk() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.tidelog.storage..", "io.tidelog.broker..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java.nio.channels.FileChannel|java.io.(FileOutputStream|RandomAccessFile)")
+        .check(CLASSES);
+  }
+
+  @Test
+  void storageHandlesNoKafkaRequests() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tidelog.storage..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.kafka.common.requests..", "org.apache.kafka.clients..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void ratisAndTheAwsSdkStayBehindTheirAdapters() {
+    assertConfined("org.apache.ratis..", "io.tidelog.controller..");
+    assertConfined("software.amazon.awssdk.services..", "io.tidelog.cloud.object..");
+  }
+
+  private static void assertConfined(String libraryPackages, String adapterPackages) {
+    noClasses()
+        .that(not(resideInAPackage(adapterPackages)))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(libraryPackages)
+        .check(CLASSES);
+  }
+
+  private static boolean isAllowed(Dependency dependency) {
+    String origin = getModule(dependency.getOriginClass());
+    String target = getModule(dependency.getTargetClass());
+    return UNRESTRICTED_MODULES.contains(origin)
+        || origin.equals(target)
+        || target.equals("common")
+        || ALLOWED_DEPENDENCIES.getOrDefault(origin, Set.of()).contains(target);
+  }
+
+  private static String getModule(JavaClass type) {
+    return type.getPackageName().startsWith("io.tidelog.controller.client")
+        ? "controller-client"
+        : type.getPackageName().split("\\.", -1)[2];
+  }
+}

@@ -1,0 +1,69 @@
+package io.tidelog.tools.bench.measure;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.tools.bench.measure.Violations.Kind;
+import io.tidelog.tools.bench.traffic.RecordGenerator;
+import io.tidelog.tools.bench.traffic.RecordSizes;
+import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.client.TopicLayout;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class GroupLedgerTest {
+  private final RunMetrics metrics = RunMetrics.createMetrics(2, 1, new Violations());
+  private RecordGenerator generator;
+  private GroupLedger ledger;
+
+  @BeforeEach
+  void createLedger() {
+    var layout = new TopicLayout();
+    layout.addTopic("t", Uuid.ONE_UUID, 2);
+    var workload =
+        new Traffic(
+            1,
+            layout,
+            new RecordSizes(100, 100),
+            0,
+            new TreeMap<>(),
+            1,
+            0,
+            0,
+            CompressionType.NONE);
+    generator = new RecordGenerator(workload);
+    generator.generateRecord(0, 0, 100);
+    ledger = new GroupLedger("g", 0, workload, metrics, List.of(0, 1), new long[2]);
+  }
+
+  private void deliverRecord(int partitionIndex, long offset) {
+    ledger.recordDelivery(
+        partitionIndex,
+        offset,
+        ByteBuffer.wrap(generator.getKey()),
+        ByteBuffer.wrap(generator.getValue()),
+        0);
+  }
+
+  @Test
+  void countsRedeliveryAndReportsGap() {
+    deliverRecord(0, 0);
+    deliverRecord(0, 0);
+    deliverRecord(0, 2);
+    assertEquals(1, ledger.getRedeliveredCount());
+    assertEquals(Map.of(Kind.OFFSET_GAP, 1L), metrics.violations().getCounts());
+  }
+
+  @Test
+  void reportsWrongPartitionAndChangedByte() {
+    deliverRecord(1, 0);
+    generator.getValue()[99]++;
+    deliverRecord(0, 0);
+    assertEquals(Map.of(Kind.CORRUPT, 2L), metrics.violations().getCounts());
+  }
+}
