@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidelog.common.codec.CodecException;
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Tag;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +35,10 @@ class RpcFuzzTest {
 
   sealed interface Message {}
 
+  @Tag(1)
   record Empty() implements Message {}
 
+  @Tag(2)
   record Scalars(
       boolean flag,
       short small,
@@ -46,10 +49,13 @@ class RpcFuzzTest {
       @Nullable String text)
       implements Message {}
 
+  @Tag(3)
   record Vectors(byte[] bytes, int[] ints, long[] longs) implements Message {}
 
+  @Tag(4)
   record Tree(List<Message> children, Map<String, Set<Integer>> index) implements Message {}
 
+  @Tag(5)
   record Attachment(ByteBuf data) implements Message {}
 
   private static final RpcMethod<Message, Message> ECHO =

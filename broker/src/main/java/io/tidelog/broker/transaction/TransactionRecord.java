@@ -3,7 +3,9 @@ package io.tidelog.broker.transaction;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.broker.control.Marker;
+import io.tidelog.common.codec.FormatVersion;
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Stored;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionIds sorted; empty unless the transaction is ongoing or prepared
  * @param marker the latest marker, or null if no transaction has ended
  */
+@Stored("transaction-record")
 record TransactionRecord(
     State state,
     ProducerIdentity producer,
@@ -29,7 +32,7 @@ record TransactionRecord(
     int timeoutMs,
     long startTimeMs,
     long updateTimeMs) {
-  private static final byte FORMAT_VERSION = 1;
+
   private static final RecordCodec<TransactionRecord> CODEC =
       RecordCodec.of(TransactionRecord.class);
 
@@ -63,16 +66,16 @@ record TransactionRecord(
 
   static TransactionRecord decodeValue(byte[] value) {
     checkState(
-        value[0] == FORMAT_VERSION,
+        FormatVersion.isReadable(value[0]),
         "Transaction record version=%d, expected %d",
         value[0],
-        FORMAT_VERSION);
+        FormatVersion.CURRENT);
     return CODEC.decodeValue(Arrays.copyOfRange(value, 1, value.length));
   }
 
   byte[] encodeValue() {
     byte[] body = CODEC.encodeValue(this);
-    return ByteBuffer.allocate(1 + body.length).put(FORMAT_VERSION).put(body).array();
+    return ByteBuffer.allocate(1 + body.length).put(FormatVersion.CURRENT).put(body).array();
   }
 
   boolean containsPartition(long partitionId) {

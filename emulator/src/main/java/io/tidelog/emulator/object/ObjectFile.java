@@ -1,7 +1,9 @@
 package io.tidelog.emulator.object;
 
 import io.tidelog.common.codec.CodecException;
+import io.tidelog.common.codec.FormatVersion;
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Stored;
 import io.tidelog.emulator.DirectIo;
 import java.io.EOFException;
 import java.io.IOException;
@@ -24,6 +26,7 @@ import java.util.UUID;
  */
 final class ObjectFile {
   /** The attributes of a stored object. */
+  @Stored("object-metadata")
   record Metadata(String key, long sizeBytes, String etag, long modifiedTimeMs) {}
 
   /** Observes the progress of an upload, and may delay it. */
@@ -31,7 +34,6 @@ final class ObjectFile {
     void onProgress(long receivedBytes) throws InterruptedException;
   }
 
-  private static final int FORMAT_VERSION = 1;
   private static final int BLOCK_BYTES = 4096;
   private static final int CHUNK_BYTES = 2 << 20;
   private static final int SUFFIX_BYTES = 2 * Integer.BYTES;
@@ -82,7 +84,7 @@ final class ObjectFile {
           .put(new byte[buffer.remaining() - encoded.length - SUFFIX_BYTES])
           .put(encoded)
           .putInt(encoded.length)
-          .putInt(FORMAT_VERSION);
+          .putInt(FormatVersion.CURRENT);
       writeBuffer(channel, buffer);
       channel.force(false);
       return metadata;
@@ -97,7 +99,7 @@ final class ObjectFile {
       int endIndex = BLOCK_BYTES - SUFFIX_BYTES;
       int metadataBytes = block.getInt(endIndex);
       int version = block.getInt(endIndex + Integer.BYTES);
-      if (version != FORMAT_VERSION || metadataBytes < 0 || metadataBytes > endIndex) {
+      if (!FormatVersion.isReadable(version) || metadataBytes < 0 || metadataBytes > endIndex) {
         throw new IOException(
             "Invalid trailer in %s: version=%d, metadataBytes=%d"
                 .formatted(file, version, metadataBytes));

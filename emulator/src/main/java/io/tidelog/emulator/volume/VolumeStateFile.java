@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.volume.service.VolumeState;
+import io.tidelog.common.codec.FormatVersion;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.emulator.Directories;
 import java.io.IOException;
@@ -24,7 +25,7 @@ import java.util.zip.CRC32C;
 ///          4     4  checksum       CRC32C of the rest
 ///          8        the encoded state
 final class VolumeStateFile {
-  private static final int FORMAT_VERSION = 1;
+
   private static final int HEADER_SIZE_BYTES = 8;
   private static final RecordCodec<VolumeState> CODEC = RecordCodec.of(VolumeState.class);
 
@@ -35,7 +36,7 @@ final class VolumeStateFile {
     byte[] body = CODEC.encodeValue(state);
     ByteBuffer content =
         ByteBuffer.allocate(HEADER_SIZE_BYTES + body.length)
-            .putInt(FORMAT_VERSION)
+            .putInt(FormatVersion.CURRENT)
             .putInt(computeChecksum(body))
             .put(body)
             .flip();
@@ -56,8 +57,9 @@ final class VolumeStateFile {
   static VolumeState readState(Path file) throws IOException {
     byte[] content = Files.readAllBytes(file);
     ByteBuffer header = ByteBuffer.wrap(content);
-    if (content.length < HEADER_SIZE_BYTES || header.getInt() != FORMAT_VERSION) {
-      throw new IOException(file + " is not a volume state with formatVersion=" + FORMAT_VERSION);
+    if (content.length < HEADER_SIZE_BYTES || !FormatVersion.isReadable(header.getInt())) {
+      throw new IOException(
+          file + " is not a volume state with formatVersion=" + FormatVersion.CURRENT);
     }
     byte[] body = Arrays.copyOfRange(content, HEADER_SIZE_BYTES, content.length);
     if (header.getInt() != computeChecksum(body)) {

@@ -1,10 +1,12 @@
 package io.tidelog.metadata.history;
 
+import io.tidelog.common.codec.Stored;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
 /** An immutable copy of {@link HistoryState}. */
+@Stored("snapshot-history")
 public record HistorySnapshot(
     List<ShardHeader> shards, List<PartitionHistory> partitions, ObjectTable objects) {
   public static final HistorySnapshot EMPTY =

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.history;
 
+import io.tidelog.common.codec.Tag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public sealed interface MaintenanceJob {
    *
    * @param partitions each with only its live extents in the inputs
    */
+  @Tag(1)
   record Compaction(List<ObjectId> inputs, List<PartitionExtents> partitions)
       implements MaintenanceJob {
     static final int QUEUE = -1;
@@ -38,6 +40,7 @@ public sealed interface MaintenanceJob {
    * @param cleanedPartitionIds the partitions to compact by key. If empty, the job folds recent
    *     extents into the index instead
    */
+  @Tag(2)
   record IndexUpdate(
       int shard,
       ShardHeader header,
@@ -59,6 +62,7 @@ public sealed interface MaintenanceJob {
       List<ObjectId> stagedObjectIds) {}
 
   /** Deletes dead objects from the store. */
+  @Tag(3)
   record Deletion(List<ObjectId> objectIds) implements MaintenanceJob {
     public static final int MAX_OBJECT_COUNT = 1000;
     static final int QUEUE = -2;
@@ -71,6 +75,7 @@ public sealed interface MaintenanceJob {
    * @param commitBoundaries the lowest sequence that each current writer epoch can commit. Any
    *     other epoch up to {@code lastEpoch} can commit nothing
    */
+  @Tag(4)
   record OrphanScan(
       int shard,
       @Nullable BlockLocation ledger,

@@ -1,6 +1,7 @@
 package io.tidelog.metadata.protocol;
 
 import io.tidelog.common.Address;
+import io.tidelog.common.codec.Tag;
 import java.util.List;
 import java.util.UUID;
 
@@ -10,39 +11,47 @@ public sealed interface BrokerCommand extends Command {
    * Registers a broker and revokes every WAL of its previous registration. The result's value is
    * the brokerEpoch. Repeating a {@code registrationId} changes nothing.
    */
+  @Tag(101)
   record RegisterBroker(
       int brokerId, UUID registrationId, String hostId, Address kafkaAddress, Address rpcAddress)
       implements BrokerCommand {}
 
   /** Moves an ASSIGNED WAL to OPEN, once its writer holds the reservation. */
+  @Tag(102)
   record OpenWal(long walEpoch) implements BrokerCommand {}
 
   /**
    * Moves an ASSIGNED or OPEN WAL to RETIRED and aborts the attempts that target it. Unless {@code
    * failed}, the volume is only slow, and this is refused while no other WAL can take partitions.
    */
+  @Tag(103)
   record RetireWal(long walEpoch, boolean failed) implements BrokerCommand {}
 
   /**
    * Like {@link RetireWal} without {@code failed}, but also refused while many WALs are being
    * replaced.
    */
+  @Tag(104)
   record RetireSlowWal(long walEpoch) implements BrokerCommand {}
 
   /** Records the end of a REVOKED WAL, unless it has one. */
+  @Tag(105)
   record CommitWalEnd(long walEpoch, long holderEpoch, long endPosition) implements BrokerCommand {}
 
   /**
    * Commits each handoff whose attempt is current and ignores the others. Revoking a WAL, or
    * changing its holder, aborts the attempts from and to it. A REVOKED source needs an end.
    */
+  @Tag(106)
   record CommitHandoffs(long sourceWalEpoch, long holderEpoch, List<Handoff> handoffs)
       implements BrokerCommand {}
 
   /** Aborts each attempt that is current. The {@code endOffset} of each handoff is ignored. */
+  @Tag(107)
   record AbortHandoffs(List<Handoff> handoffs) implements BrokerCommand {}
 
   /** Reserves {@code count} producer ids. The result's value is the first. */
+  @Tag(108)
   record AllocateProducerIds(int count) implements BrokerCommand {}
 
   /** The attempt with {@code leaderEpoch}, which seals the open tail at {@code endOffset}. */

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Partition;
@@ -9,6 +10,7 @@ import java.util.Map;
 /** Queries about ownership and the fleet. */
 public sealed interface ClusterQuery<R> extends Query<R> {
   /** Lists the manual reassignments that have not completed. */
+  @Tag(101)
   record ListReassignments() implements ClusterQuery<Reassignments> {
     @Override
     public Class<Reassignments> getResultType() {
@@ -19,6 +21,7 @@ public sealed interface ClusterQuery<R> extends Query<R> {
   record Reassignments(Map<Long, Integer> brokerIdByPartitionId) {}
 
   /** Lists the partitions that have a tail in a WAL, with all their components current. */
+  @Tag(102)
   record ListWalPartitions(long walEpoch) implements ClusterQuery<Partitions> {
     @Override
     public Class<Partitions> getResultType() {
@@ -29,6 +32,7 @@ public sealed interface ClusterQuery<R> extends Query<R> {
   record Partitions(List<Partition> partitions) {}
 
   /** Returns the changes after {@code knownVersion} that every broker receives; all state for 0. */
+  @Tag(103)
   record GetUpdate(long knownVersion) implements ClusterQuery<ClusterUpdate> {
     @Override
     public Class<ClusterUpdate> getResultType() {
@@ -37,6 +41,7 @@ public sealed interface ClusterQuery<R> extends Query<R> {
   }
 
   /** Summarizes brokers, WALs, volumes and recent ownership changes. */
+  @Tag(104)
   record DescribeCluster() implements ClusterQuery<ClusterStatus> {
     @Override
     public Class<ClusterStatus> getResultType() {

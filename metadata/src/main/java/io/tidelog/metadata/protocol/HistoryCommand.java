@@ -1,5 +1,6 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.IndexRoot;
 import io.tidelog.metadata.history.LedgerEntry;
@@ -24,6 +25,7 @@ public sealed interface HistoryCommand extends Command {
    * Adds the extents from each tail's startOffset on, if they include it, and raises it. The others
    * are obsolete.
    */
+  @Tag(201)
   record CommitFlush(
       long walEpoch,
       long holderEpoch,
@@ -36,6 +38,7 @@ public sealed interface HistoryCommand extends Command {
    * Replaces recent extents in {@code inputs} by merged ones. A merged extent is ignored if one of
    * its parts is no longer recent. Afterwards no input is staged.
    */
+  @Tag(202)
   record CommitCompaction(
       long brokerEpoch,
       long timeMs,
@@ -53,6 +56,7 @@ public sealed interface HistoryCommand extends Command {
    *     released blocks, minus the changes that the job merged
    * @param deadObjectIds the objects that left the ledger
    */
+  @Tag(203)
   record CommitIndex(
       long brokerEpoch,
       long timeMs,
@@ -76,7 +80,9 @@ public sealed interface HistoryCommand extends Command {
       long partitionId, @Nullable IndexRoot root, long foldedOffset, long logStartOffset) {}
 
   /** Records that dead objects are gone from the store. */
+  @Tag(204)
   record ForgetObjects(List<ObjectId> objectIds) implements HistoryCommand {}
 
+  @Tag(205)
   record CompleteOrphanScan(int shard, long timeMs) implements HistoryCommand {}
 }

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.MaintenancePolicy;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Queries about the part of the log that is in objects. */
 public sealed interface HistoryQuery<R> extends Query<R> {
   /** Returns the bytes that each partition has in objects. */
+  @Tag(201)
   record DescribeSizes(List<Long> partitionIds) implements HistoryQuery<Sizes> {
     @Override
     public Class<Sizes> getResultType() {
@@ -21,6 +23,7 @@ public sealed interface HistoryQuery<R> extends Query<R> {
   record Sizes(Map<Long, Long> sizeBytesByPartitionId) {}
 
   /** Returns the index of each partition, in the same order. */
+  @Tag(202)
   record DescribeIndexes(List<Long> partitionIds) implements HistoryQuery<Indexes> {
     @Override
     public Class<Indexes> getResultType() {
@@ -31,6 +34,7 @@ public sealed interface HistoryQuery<R> extends Query<R> {
   record Indexes(List<PartitionIndex> indexes) {}
 
   /** Returns a broker's job that is due at {@code timeMs} and not in {@code skippedQueues}. */
+  @Tag(203)
   record FindJob(
       long brokerEpoch, long timeMs, MaintenancePolicy policy, List<Integer> skippedQueues)
       implements HistoryQuery<FoundJob> {
@@ -43,6 +47,7 @@ public sealed interface HistoryQuery<R> extends Query<R> {
   record FoundJob(@Nullable MaintenanceJob job) {}
 
   /** Returns the whole history state, for verification. */
+  @Tag(204)
   record DescribeHistory() implements HistoryQuery<HistorySnapshot> {
     @Override
     public Class<HistorySnapshot> getResultType() {

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.Volume;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,29 +10,36 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface SupervisorCommand extends Command {
   /** Moves a registration to FENCED and revokes every WAL that it holds. */
+  @Tag(401)
   record FenceBroker(int brokerId, long brokerEpoch) implements SupervisorCommand {}
 
   /** Moves a DRAINING broker that holds no WAL to DRAINED. */
+  @Tag(402)
   record CompleteDrain(int brokerId, long brokerEpoch) implements SupervisorCommand {}
 
   /** Removes a FENCED or DRAINED registration. */
+  @Tag(403)
   record RemoveBroker(int brokerId, long brokerEpoch) implements SupervisorCommand {}
 
   /** Creates an ASSIGNED WAL on a SPARE volume. The result's value is the walEpoch. */
+  @Tag(404)
   record AssignWal(int brokerId, long brokerEpoch, long volumeNumber)
       implements SupervisorCommand {}
 
   /** Makes a broker the holder of a REVOKED WAL, if {@code holderEpoch} is still current. */
+  @Tag(405)
   record AssignRecoverer(long walEpoch, long holderEpoch, int brokerId, long brokerEpoch)
       implements SupervisorCommand {}
 
   /** Removes a WAL that is not OPEN and has no partition or tail, and releases its volume. */
+  @Tag(406)
   record RemoveWal(long walEpoch) implements SupervisorCommand {}
 
   /**
    * Begins an attempt for each move whose partition has no attempt, whose source is the owner and
    * has a holder, and whose target is OPEN. The result's value is the number begun.
    */
+  @Tag(407)
   record BeginHandoffs(List<Move> moves) implements SupervisorCommand {}
 
   /** A change of a partition's owner. */
@@ -41,12 +49,15 @@ public sealed interface SupervisorCommand extends Command {
   sealed interface VolumeCommand extends SupervisorCommand {}
 
   /** Adds a SPARE volume for a host that has none. The result's value is the volumeNumber. */
+  @Tag(408)
   record RequestVolume(String hostId, long capacityBytes) implements VolumeCommand {}
 
   /** Records the id that the cloud gave to a volume. */
+  @Tag(409)
   record RecordVolumeId(long volumeNumber, String volumeId) implements VolumeCommand {}
 
   /** Changes an attachment from {@code expected} to {@code updated}. Null means not attached. */
+  @Tag(410)
   record UpdateAttachment(
       long volumeNumber,
       String hostId,
@@ -55,8 +66,10 @@ public sealed interface SupervisorCommand extends Command {
       implements VolumeCommand {}
 
   /** Moves a SPARE volume to RELEASED. */
+  @Tag(411)
   record ReleaseVolume(long volumeNumber) implements VolumeCommand {}
 
   /** Removes a RELEASED volume that the cloud has deleted. */
+  @Tag(412)
   record RemoveVolume(long volumeNumber) implements VolumeCommand {}
 }

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.common.codec.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -7,6 +8,7 @@ import java.util.UUID;
 /** Commands behind Kafka's Admin API. The broker validates names and configs first. */
 public sealed interface TopicCommand extends Command {
   /** Creates topics on OPEN WALs, with one item result each. Repeating a topicId succeeds. */
+  @Tag(501)
   record CreateTopics(List<NewTopic> topics) implements TopicCommand {}
 
   /**
@@ -20,12 +22,15 @@ public sealed interface TopicCommand extends Command {
       List<Integer> brokerIds) {}
 
   /** Deletes topics. An unknown id counts as deleted. */
+  @Tag(502)
   record DeleteTopics(List<UUID> topicIds) implements TopicCommand {}
 
   /** Raises a topic's partition count to at least {@code partitionCount}. */
+  @Tag(503)
   record CreatePartitions(UUID topicId, int partitionCount, List<Integer> brokerIds)
       implements TopicCommand {}
 
+  @Tag(504)
   record AlterTopicConfigs(UUID topicId, Map<String, String> updates, List<String> removedKeys)
       implements TopicCommand {}
 
@@ -33,12 +38,15 @@ public sealed interface TopicCommand extends Command {
    * Moves each partition to a broker and keeps the balancer from moving it away. A broker id of -1
    * cancels the reassignment.
    */
+  @Tag(505)
   record ReassignPartitions(Map<Long, Integer> brokerIdByPartitionId) implements TopicCommand {}
 
   /** Raises the logStartOffset of each partition. The owner has checked it against its end. */
+  @Tag(506)
   record AdvanceLogStartOffsets(Map<Long, Long> offsetByPartitionId) implements TopicCommand {}
 
   /** Changes the key-value entries that every broker receives. */
+  @Tag(507)
   record UpdateEntries(Map<String, byte[]> updates, List<String> removedKeys)
       implements TopicCommand {}
 }

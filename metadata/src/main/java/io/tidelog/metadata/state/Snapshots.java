@@ -1,6 +1,8 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.common.codec.FormatVersion;
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Stored;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.HistoryState;
 import io.tidelog.metadata.model.Topic;
@@ -17,14 +19,15 @@ import java.util.Map;
  * partitions per topic, and the history's state. The caller stores a checksum.
  */
 final class Snapshots {
-  private static final int FORMAT_VERSION = 1;
 
+  @Stored("snapshot-header")
   record Header(
       long version,
       FleetTable.Snapshot fleet,
       TopicTable.Snapshot topics,
       Map<Long, Integer> pinnedBrokerIds) {}
 
+  @Stored("snapshot-topic-rows")
   record TopicRows(List<PartitionTable.Row> rows) {}
 
   private static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
@@ -37,7 +40,7 @@ final class Snapshots {
 
   static byte[] encodeTables(Tables tables) {
     var output = new ByteArrayOutputStream();
-    writeInt(output, FORMAT_VERSION);
+    writeInt(output, FormatVersion.CURRENT);
     writeRecord(
         output,
         HEADER_CODEC.encodeValue(
@@ -56,9 +59,12 @@ final class Snapshots {
   static Tables readTables(InputStream stream) throws IOException {
     var input = new DataInputStream(stream);
     int formatVersion = input.readInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (!FormatVersion.isReadable(formatVersion)) {
       throw new IOException(
-          "The snapshot has formatVersion=" + formatVersion + "; expected " + FORMAT_VERSION);
+          "The snapshot has formatVersion="
+              + formatVersion
+              + "; expected "
+              + FormatVersion.CURRENT);
     }
     Header header = HEADER_CODEC.decodeValue(readRecord(input));
     var tables = new Tables();

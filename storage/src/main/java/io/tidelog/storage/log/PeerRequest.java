@@ -1,5 +1,6 @@
 package io.tidelog.storage.log;
 
+import io.tidelog.common.codec.Tag;
 import java.util.List;
 
 /** A request to the holder of a WAL. */
@@ -11,6 +12,7 @@ public sealed interface PeerRequest {
    *
    * @param viewVersion a version at which the attempts had begun
    */
+  @Tag(1)
   record TransferStates(long walEpoch, long viewVersion, List<TransferredState> states)
       implements PeerRequest {}
 
@@ -18,10 +20,12 @@ public sealed interface PeerRequest {
   record TransferredState(TailKey key, byte[] state) {}
 
   /** Reads at least one batch of a tail, from {@code offset} and below {@code endOffset}. */
+  @Tag(2)
   record ReadTail(long walEpoch, TailKey key, long offset, long endOffset, int maxBytes)
       implements PeerRequest {}
 
   /** Searches [startOffset, endOffset) of a tail, as {@link RecordBatches#findOffset} does. */
+  @Tag(3)
   record SearchTail(long walEpoch, TailKey key, long timestamp, long startOffset, long endOffset)
       implements PeerRequest {}
 }

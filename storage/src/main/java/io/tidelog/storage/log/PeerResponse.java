@@ -1,6 +1,7 @@
 package io.tidelog.storage.log;
 
 import com.google.errorprone.annotations.FormatMethod;
+import io.tidelog.common.codec.Tag;
 import io.tidelog.storage.api.TimestampedOffset;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -9,12 +10,16 @@ import org.jspecify.annotations.Nullable;
 /** The answer to a {@link PeerRequest}. */
 public sealed interface PeerResponse {
   /** The request cannot be served now, because the two brokers' views differ or a limit applies. */
+  @Tag(1)
   record Refused(String reason) implements PeerResponse {}
 
+  @Tag(2)
   record StatesStored() implements PeerResponse {}
 
+  @Tag(3)
   record TailBatches(byte[] batches, long nextOffset) implements PeerResponse {}
 
+  @Tag(4)
   record TailOffset(@Nullable TimestampedOffset match) implements PeerResponse {}
 
   @FormatMethod

@@ -1,13 +1,17 @@
 package io.tidelog.storage.log;
 
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Stored;
+import io.tidelog.common.codec.Tag;
 import java.util.List;
 
 /** A record of the state ring. The frames that carry it have the format version. */
+@Stored("wal-state-record")
 sealed interface StateRecord {
   RecordCodec<StateRecord> CODEC = RecordCodec.of(StateRecord.class);
 
   /** A tail as of its state's end offset. */
+  @Tag(1)
   record TailSnapshot(TailKey key, List<SegmentRun.Snapshot> runs, byte[] state)
       implements StateRecord {}
 
@@ -18,6 +22,7 @@ sealed interface StateRecord {
    *
    * @param scanPosition the data frame from which later batches are found
    */
+  @Tag(2)
   record BatchDescriptors(long segmentNumber, long scanPosition, byte[] entries)
       implements StateRecord {}
 }

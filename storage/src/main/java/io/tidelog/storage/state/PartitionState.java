@@ -2,6 +2,7 @@ package io.tidelog.storage.state;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Stored;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.storage.api.AppendResult;
 import io.tidelog.storage.api.KeyedRecord;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionState {
   /** The stored and transferred form. The WAL's frames and the RPC carry its version. */
+  @Stored("partition-state")
   record Snapshot(
       long endOffset,
       ProducerTable.Snapshot producers,

@@ -1,6 +1,7 @@
 package io.tidelog.cloud.volume.service;
 
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.codec.Stored;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
  *
  * @param handleIdsByHostId the attached hosts, each with the only handle that it may use
  */
+@Stored("volume-state")
 public record VolumeState(
     String volumeId,
     String clientToken,
