@@ -6,6 +6,7 @@ import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
 import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.controller.supervisor.Supervisor;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryQuery;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Leadership implements AutoCloseable {
 
   private final UpdatePolls polls;
+  private final ClockAgreement clocks;
   private final Supervisor supervisor;
   private final @Nullable BackupWriter backups;
 
@@ -31,6 +33,7 @@ public final class Leadership implements AutoCloseable {
       @Nullable BackupWriter backups) {
     this.backups = backups;
     polls = new UpdatePolls(scheduler, state);
+    clocks = new ClockAgreement(scheduler, () -> state.getFleet().getBrokers());
     this.supervisor = supervisor;
     supervisor.startSupervision();
   }
@@ -50,6 +53,9 @@ public final class Leadership implements AutoCloseable {
 
   /** The result is linearizable only if the caller has confirmed the leadership. */
   public <R> R runQuery(Query<R> query) {
+    if (query instanceof ClockQuery<R> clockQuery) {
+      return clocks.answerQuery(clockQuery);
+    }
     return backups != null && query instanceof HistoryQuery.FindJob request
         ? query.getResultType().cast(backups.findJob(request))
         : supervisor.runQuery(query);

@@ -6,6 +6,7 @@ import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -75,6 +76,8 @@ public final class ClusterState {
       case ClusterQuery<R> clusterQuery ->
           query.getResultType().cast(new ClusterQueries(tables).answerQuery(clusterQuery));
       case HistoryQuery<R> historyQuery -> tables.history.answerQuery(historyQuery);
+      case ClockQuery<R> _ ->
+          throw new IllegalArgumentException("Only a controller leader answers " + query);
     };
   }
 
