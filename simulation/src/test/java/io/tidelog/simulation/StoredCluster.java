@@ -4,6 +4,7 @@ import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.volume.MemoryVolumeStorage;
 import io.tidelog.cloud.volume.service.VolumeState;
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Version1Migration;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,6 +35,14 @@ record StoredCluster(
     Map<String, byte[]> objectsByKey) {
   private static final RecordCodec<StoredCluster> CODEC = RecordCodec.of(StoredCluster.class);
 
+  private static final String VERSION_1_LISTING =
+      """
+      FORMATS fixtures fixture:StoredCluster
+      RECORD StoredCluster durationMs:long walCapacityBytes:long commands:Map<long,byte[]> \
+      snapshot:byte[] volumes:List<VolumeState> blocks:Map<String,Map<long,byte[]>> \
+      objects:Map<String,byte[]>
+      """;
+
   static StoredCluster copyCluster(SimulatedCluster cluster, Map<Long, byte[]> commandsByVersion)
       throws IOException {
 
@@ -59,7 +68,12 @@ record StoredCluster(
 
   static StoredCluster readFile(Path file) throws IOException {
     try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
-      return CODEC.decodeValue(input.readAllBytes());
+      byte[] bytes = input.readAllBytes();
+      return CODEC.decodeValue(
+          file.getParent().endsWith("0.1.0")
+              ? new Version1Migration(Version1Migration.readListing() + VERSION_1_LISTING)
+                  .transcodeValue("fixture", bytes)
+              : bytes);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.tidelog.common.codec;
 
 /** Input that is not a valid encoding, or a value that has none. */
-public final class CodecException extends RuntimeException {
+public sealed class CodecException extends RuntimeException permits UnknownVariantException {
   private static final long serialVersionUID = 1;
 
   CodecException(String message) {
@@ -10,9 +10,5 @@ public final class CodecException extends RuntimeException {
 
   CodecException(String message, Throwable cause) {
     super(message, cause);
-  }
-
-  static CodecException ofUndeclaredNull(Class<?> type) {
-    return new CodecException("A " + type.getName() + " is null but not declared @Nullable");
   }
 }

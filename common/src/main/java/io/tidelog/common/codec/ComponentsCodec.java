@@ -1,5 +1,6 @@
 package io.tidelog.common.codec;
 
+import java.io.IOException;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -10,9 +11,12 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a record as its components in order; a record without any takes one zero byte. */
+/** Encodes a record as a group in which the component at index N is field N + 1. */
 final class ComponentsCodec implements ValueCodec {
-  private record Component(Field field, ValueCodec codec) {}
+  /**
+   * @param omittedValue zero or false for a primitive component, whose field is then left out
+   */
+  private record Component(Field field, FieldType type, @Nullable Object omittedValue) {}
 
   private final Class<?> type;
   private final Constructor<?> constructor;
@@ -29,26 +33,31 @@ final class ComponentsCodec implements ValueCodec {
   }
 
   /** Completes the construction. A separate step, since a component may refer to this record. */
-  void resolveComponents(Function<AnnotatedType, ValueCodec> resolver)
+  void resolveComponents(Function<AnnotatedType, FieldType> resolver)
       throws ReflectiveOperationException {
     for (RecordComponent component : type.getRecordComponents()) {
       Field field = type.getDeclaredField(component.getName());
       field.setAccessible(true);
-      components.add(new Component(field, resolver.apply(component.getAnnotatedType())));
+      FieldType fieldType = resolver.apply(component.getAnnotatedType());
+      components.add(
+          new Component(
+              field,
+              fieldType,
+              component.getType().isPrimitive() ? fieldType.codec().createDefault() : null));
     }
   }
 
   @Override
-  public void writeValue(Encoder encoder, @Nullable Object value) {
-    if (value == null) {
-      throw CodecException.ofUndeclaredNull(type);
-    }
-    if (components.isEmpty()) {
-      encoder.writeLong(0);
-    }
-    for (Component component : components) {
+  public void writeValue(Encoder encoder, Object value) throws IOException {
+    for (int index = 0; index < components.size(); index++) {
+      Component component = components.get(index);
       try {
-        component.codec().writeValue(encoder, component.field().get(value));
+        Object componentValue = component.field().get(value);
+        if (componentValue == null) {
+          component.type().checkNullable();
+        } else if (!componentValue.equals(component.omittedValue())) {
+          encoder.writeField(index + 1, component.type().codec(), componentValue);
+        }
       } catch (IllegalAccessException | CodecException e) {
         throw new CodecException(
             "%s.%s: %s"
@@ -59,16 +68,34 @@ final class ComponentsCodec implements ValueCodec {
   }
 
   @Override
-  public Object readValue(Decoder decoder) {
-    if (components.isEmpty()) {
-      decoder.readInt(0, 0);
-    }
-    decoder.enterRecord();
+  public Object readValue(Decoder decoder) throws IOException {
     @Nullable Object[] arguments = new Object[components.size()];
-    for (int index = 0; index < arguments.length; index++) {
-      arguments[index] = components.get(index).codec().readValue(decoder);
+    int fieldNumber;
+    while ((fieldNumber = decoder.readFieldNumber()) != Decoder.NO_FIELD) {
+      int index = fieldNumber - 1;
+      if (index >= arguments.length) {
+        decoder.skipField();
+      } else if (arguments[index] != null) {
+        throw new CodecException(type.getSimpleName() + " repeats fieldNumber=" + fieldNumber);
+      } else {
+        arguments[index] = decoder.readField(components.get(index).type().codec());
+      }
     }
-    decoder.exitRecord();
+    return createRecord(arguments);
+  }
+
+  @Override
+  public Object createDefault() {
+    return createRecord(new Object[components.size()]);
+  }
+
+  private Object createRecord(@Nullable Object[] arguments) {
+    for (int index = 0; index < arguments.length; index++) {
+      FieldType fieldType = components.get(index).type();
+      if (arguments[index] == null && !fieldType.nullable()) {
+        arguments[index] = fieldType.codec().createDefault();
+      }
+    }
     try {
       return constructor.newInstance(arguments);
     } catch (ReflectiveOperationException e) {

@@ -1,26 +1,43 @@
 package io.tidelog.common.codec;
 
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 
-/** The output of one encoding. Integers are zigzag varints. */
-record Encoder(ByteBuf output, List<ByteBuf> attachments) {
-  void writeLong(long value) {
-    long remainingBits = (value << 1) ^ (value >> 63);
-    while ((remainingBits & ~0x7FL) != 0) {
-      output.writeByte((int) remainingBits | 0x80);
-      remainingBits >>>= 7;
+/** The output of one encoding. */
+final class Encoder {
+  /** Holds a whole volume request, so that a WAL write costs one copy of a few bytes. */
+  private static final int BUFFER_SIZE_BYTES = 256;
+
+  private final CodedOutputStream output;
+  private final List<ByteBuf> attachments;
+  private long attachmentPosition;
+
+  Encoder(OutputStream stream, List<ByteBuf> attachments) {
+    output = CodedOutputStream.newInstance(stream, BUFFER_SIZE_BYTES);
+    this.attachments = attachments;
+  }
+
+  CodedOutputStream getOutput() {
+    return output;
+  }
+
+  void writeField(int fieldNumber, ValueCodec codec, Object value) throws IOException {
+    int wireType = codec.getWireType();
+    output.writeTag(fieldNumber, wireType);
+    codec.writeValue(this, value);
+    if (wireType == WireFormat.WIRETYPE_START_GROUP) {
+      output.writeTag(fieldNumber, WireFormat.WIRETYPE_END_GROUP);
     }
-    output.writeByte((int) remainingBits);
   }
 
-  void writeBytes(byte[] bytes) {
-    writeLong(bytes.length);
-    output.writeBytes(bytes);
-  }
-
-  void writeAttachment(ByteBuf attachment) {
-    writeLong(attachment.readableBytes());
+  /** Writes the position as well as the size, so that a reader can skip earlier attachments. */
+  void writeAttachment(ByteBuf attachment) throws IOException {
+    output.writeUInt64NoTag(attachmentPosition << Integer.SIZE | attachment.readableBytes());
+    attachmentPosition += attachment.readableBytes();
     attachments.add(attachment);
   }
 }

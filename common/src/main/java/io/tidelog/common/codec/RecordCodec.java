@@ -1,75 +1,106 @@
 package io.tidelog.common.codec;
 
+import com.google.protobuf.CodedInputStream;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A compact binary encoding derived from a type's declaration. Thread-safe.
+ * Encodes a type in the wire format of Protocol Buffers, with its declaration as the schema.
+ * Thread-safe.
  *
- * <p>Supports records, sealed interfaces, enums, primitives and their boxes, Void, String, UUID,
- * byte[], int[], long[], List, Set, Map, nullable components and, in RPC messages, ByteBuf. Decoded
- * collections are unmodifiable and keep the encoded order. Decoding allocates in proportion to the
- * input's size and fails only with {@link CodecException}.
+ * <p>Supports records, sealed interfaces whose variants have a {@link Tag}, enums, primitives and
+ * their boxes, String, UUID, byte[], int[], long[], List, Set, Map, nullable components, Void as
+ * the root and, in RPC messages, ByteBuf. Decoded collections are unmodifiable and keep the encoded
+ * order. Decoding allocates in proportion to the input's size and fails only with {@link
+ * CodecException}.
  *
- * <p>A record is its components in order, an enum is its ordinal, and a variant of a sealed
- * interface is tagged by a hash of its class name without the package. Adding a variant or
- * appending an enum constant is therefore compatible; any other change needs a new version of the
- * enclosing format.
+ * <p>A component's position is its field number, so components may be appended. A reader skips the
+ * fields that it does not know. An absent field reads as null if it is nullable, and otherwise as
+ * zero, false, an empty value, the first enum constant or a record of such values. A sealed
+ * interface has no such default. Names are never encoded.
  */
 public final class RecordCodec<T> {
+  /** The value is the only field of a message, so that a truncated record lacks its end tag. */
+  static final int ROOT_FIELD = FieldType.ELEMENT_FIELD;
+
   private static final Map<Class<?>, RecordCodec<?>> CODECS = new ConcurrentHashMap<>();
 
-  private final ValueCodec root;
+  private final FieldType rootType;
+  private final @Nullable Stored storedFormat;
 
-  private RecordCodec(ValueCodec root) {
-    this.root = root;
+  private RecordCodec(Class<?> type) {
+    rootType =
+        type == Void.class
+            ? new FieldType(ScalarCodec.BOOLEAN, true)
+            : new FieldType(new CodecResolver().resolveClass(type), false);
+    storedFormat = type.getAnnotation(Stored.class);
   }
 
   /** Returns the cached codec. Throws IllegalArgumentException if {@code type} is unsupported. */
   @SuppressWarnings("unchecked") // Each entry of CODECS was derived from its key.
   public static <T> RecordCodec<T> of(Class<T> type) {
-    return (RecordCodec<T>)
-        CODECS.computeIfAbsent(
-            type, _ -> new RecordCodec<>(new CodecResolver().resolveClass(type)));
+    return (RecordCodec<T>) CODECS.computeIfAbsent(type, RecordCodec::new);
   }
 
   public byte[] encodeValue(T value) {
-    ByteBuf output = Unpooled.buffer();
+    var output = new ByteArrayOutputStream();
     var attachments = new ArrayList<ByteBuf>();
-    encodeValue(value, output, attachments);
+    writeRoot(value, output, attachments);
     if (!attachments.isEmpty()) {
       throw new CodecException("A ByteBuf component can be encoded only in an RPC message");
     }
-    return Arrays.copyOf(output.array(), output.writerIndex());
+    return output.toByteArray();
   }
 
   /** Appends {@code value} to {@code output}, and its ByteBuf components to {@code attachments}. */
   public void encodeValue(T value, ByteBuf output, List<ByteBuf> attachments) {
-    root.writeValue(new Encoder(output, attachments), value);
+    writeRoot(value, new ByteBufOutputStream(output), attachments);
   }
 
+  /** Decodes all of {@code bytes}. A {@link Stored} type may also have format version 1. */
   public T decodeValue(byte[] bytes) {
-    return decodeValue(Unpooled.wrappedBuffer(bytes), Unpooled.EMPTY_BUFFER);
+    byte[] current =
+        storedFormat == null ? bytes : Version1Migration.upgradeValue(storedFormat.value(), bytes);
+    return readRoot(CodedInputStream.newInstance(current), Unpooled.EMPTY_BUFFER);
   }
 
   /**
    * Decodes all of {@code input}. ByteBuf components are retained slices of {@code
    * attachmentBytes}, the concatenated attachments, and the caller releases them.
    */
-  @SuppressWarnings({"unchecked", "NullAway"}) // The root decodes a T, which is null only for Void.
   public T decodeValue(ByteBuf input, ByteBuf attachmentBytes) {
+    return readRoot(CodedInputStream.newInstance(input.nioBuffer()), attachmentBytes);
+  }
+
+  private void writeRoot(T value, OutputStream output, List<ByteBuf> attachments) {
+    var encoder = new Encoder(output, attachments);
+    try {
+      rootType.writeElement(encoder, value);
+      encoder.getOutput().flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @SuppressWarnings({"unchecked", "NullAway"}) // The root decodes a T, which is null only for Void.
+  private T readRoot(CodedInputStream input, ByteBuf attachmentBytes) {
     var decoder = new Decoder(input, attachmentBytes);
     try {
-      Object value = root.readValue(decoder);
+      Object value = rootType.readElement(decoder, decoder.readFieldNumber());
       decoder.finishDecoding();
       return (T) value;
-    } catch (IndexOutOfBoundsException e) {
-      throw new CodecException("The input is truncated", e);
+    } catch (IOException | ArithmeticException e) {
+      throw new CodecException("The input is truncated or malformed: " + e.getMessage(), e);
     }
   }
 }

@@ -1,36 +1,47 @@
 package io.tidelog.common.codec;
 
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.lang.invoke.MethodType;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.LongArrayList;
 
 /** The types without nested values. One class instead of a lambda each, which starts faster. */
 enum ScalarCodec implements ValueCodec {
-  VOID(Void.class),
-  BOOLEAN(Boolean.class),
-  BYTE(Byte.class),
-  SHORT(Short.class),
-  CHARACTER(Character.class),
-  INT(Integer.class),
-  LONG(Long.class),
-  FLOAT(Float.class),
-  DOUBLE(Double.class),
-  STRING(String.class),
-  IDENTIFIER(UUID.class),
-  BYTE_ARRAY(byte[].class),
-  INT_ARRAY(int[].class),
-  LONG_ARRAY(long[].class),
-  ATTACHMENT(ByteBuf.class);
+  BOOLEAN(Boolean.class, WIRETYPE_VARINT),
+  BYTE(Byte.class, WIRETYPE_VARINT),
+  SHORT(Short.class, WIRETYPE_VARINT),
+  CHARACTER(Character.class, WIRETYPE_VARINT),
+  INT(Integer.class, WIRETYPE_VARINT),
+  LONG(Long.class, WIRETYPE_VARINT),
+  FLOAT(Float.class, WIRETYPE_FIXED32),
+  DOUBLE(Double.class, WIRETYPE_FIXED64),
+  STRING(String.class, WIRETYPE_LENGTH_DELIMITED),
+  IDENTIFIER(UUID.class, WIRETYPE_LENGTH_DELIMITED),
+  BYTE_ARRAY(byte[].class, WIRETYPE_LENGTH_DELIMITED),
+  INT_ARRAY(int[].class, WIRETYPE_LENGTH_DELIMITED),
+  LONG_ARRAY(long[].class, WIRETYPE_LENGTH_DELIMITED),
+  ATTACHMENT(ByteBuf.class, WIRETYPE_VARINT);
+
+  static final int UUID_SIZE_BYTES = 16;
 
   private final Class<?> type;
+  private final int wireType;
 
-  ScalarCodec(Class<?> type) {
+  ScalarCodec(Class<?> type, int wireType) {
     this.type = type;
+    this.wireType = wireType;
   }
 
   static Optional<ValueCodec> findCodec(Class<?> type) {
@@ -44,77 +55,100 @@ enum ScalarCodec implements ValueCodec {
   }
 
   @Override
-  public void writeValue(Encoder encoder, @Nullable Object value) {
-    if (value == null) {
-      if (this != VOID) {
-        throw CodecException.ofUndeclaredNull(type);
-      }
-      encoder.writeLong(0);
-      return;
-    }
+  public int getWireType() {
+    return wireType;
+  }
+
+  @Override
+  public void writeValue(Encoder encoder, Object value) throws IOException {
+    CodedOutputStream output = encoder.getOutput();
     switch (this) {
-      case VOID -> throw new CodecException("A Void must be null");
-      case BOOLEAN -> encoder.writeLong((Boolean) value ? 1 : 0);
-      case BYTE, SHORT, INT, LONG -> encoder.writeLong(((Number) value).longValue());
-      case CHARACTER -> encoder.writeLong((Character) value);
-      case FLOAT -> encoder.output().writeFloat((Float) value);
-      case DOUBLE -> encoder.output().writeDouble((Double) value);
-      case STRING -> encoder.writeBytes(((String) value).getBytes(UTF_8));
+      case BOOLEAN -> output.writeBoolNoTag((Boolean) value);
+      case BYTE, SHORT, INT, LONG -> output.writeSInt64NoTag(((Number) value).longValue());
+      case CHARACTER -> output.writeSInt64NoTag((Character) value);
+      case FLOAT -> output.writeFloatNoTag((Float) value);
+      case DOUBLE -> output.writeDoubleNoTag((Double) value);
+      case STRING -> output.writeByteArrayNoTag(((String) value).getBytes(UTF_8));
       case IDENTIFIER -> {
         var id = (UUID) value;
-        encoder
-            .output()
-            .writeLong(id.getMostSignificantBits())
-            .writeLong(id.getLeastSignificantBits());
+        output.writeUInt32NoTag(UUID_SIZE_BYTES);
+        // A UUID is big-endian, and a fixed64 is little-endian.
+        output.writeFixed64NoTag(Long.reverseBytes(id.getMostSignificantBits()));
+        output.writeFixed64NoTag(Long.reverseBytes(id.getLeastSignificantBits()));
       }
-      case BYTE_ARRAY -> encoder.writeBytes((byte[]) value);
-      case INT_ARRAY -> {
-        int[] elements = (int[]) value;
-        encoder.writeLong(elements.length);
-        for (int element : elements) {
-          encoder.writeLong(element);
-        }
-      }
-      case LONG_ARRAY -> {
-        long[] elements = (long[]) value;
-        encoder.writeLong(elements.length);
-        for (long element : elements) {
-          encoder.writeLong(element);
-        }
-      }
+      case BYTE_ARRAY -> output.writeByteArrayNoTag((byte[]) value);
+      case INT_ARRAY -> writePacked(output, Arrays.stream((int[]) value).asLongStream().toArray());
+      case LONG_ARRAY -> writePacked(output, (long[]) value);
       case ATTACHMENT -> encoder.writeAttachment((ByteBuf) value);
     }
   }
 
   @Override
-  public @Nullable Object readValue(Decoder decoder) {
+  public Object readValue(Decoder decoder) throws IOException {
+    CodedInputStream input = decoder.getInput();
     return switch (this) {
-      case VOID -> {
-        decoder.readInt(0, 0);
-        yield null;
-      }
-      case BOOLEAN -> decoder.readBoolean();
+      case BOOLEAN -> input.readBool();
       case BYTE -> (byte) decoder.readInt(Byte.MIN_VALUE, Byte.MAX_VALUE);
       case SHORT -> (short) decoder.readInt(Short.MIN_VALUE, Short.MAX_VALUE);
       case CHARACTER -> (char) decoder.readInt(Character.MIN_VALUE, Character.MAX_VALUE);
-      case INT -> decoder.readInt();
-      case LONG -> decoder.readLong();
-      case FLOAT -> decoder.getInput().readFloat();
-      case DOUBLE -> decoder.getInput().readDouble();
-      case STRING -> new String(decoder.readBytes(), UTF_8);
-      case IDENTIFIER -> new UUID(decoder.getInput().readLong(), decoder.getInput().readLong());
-      case BYTE_ARRAY -> decoder.readBytes();
-      case INT_ARRAY -> {
-        int[] elements = new int[decoder.readCount()];
-        Arrays.setAll(elements, _ -> decoder.readInt());
-        yield elements;
+      case INT -> decoder.readInt(Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case LONG -> input.readSInt64();
+      case FLOAT -> input.readFloat();
+      case DOUBLE -> input.readDouble();
+      case STRING -> input.readString();
+      case IDENTIFIER -> {
+        int sizeBytes = input.readUInt32();
+        if (sizeBytes != UUID_SIZE_BYTES) {
+          throw new CodecException("A UUID has sizeBytes=" + sizeBytes);
+        }
+        yield new UUID(
+            Long.reverseBytes(input.readFixed64()), Long.reverseBytes(input.readFixed64()));
       }
-      case LONG_ARRAY -> {
-        long[] elements = new long[decoder.readCount()];
-        Arrays.setAll(elements, _ -> decoder.readLong());
-        yield elements;
-      }
+      case BYTE_ARRAY -> input.readByteArray();
+      case INT_ARRAY -> Arrays.stream(readPacked(input)).mapToInt(Math::toIntExact).toArray();
+      case LONG_ARRAY -> readPacked(input);
       case ATTACHMENT -> decoder.readAttachment();
     };
+  }
+
+  @Override
+  public Object createDefault() {
+    return switch (this) {
+      case BOOLEAN -> false;
+      case BYTE -> (byte) 0;
+      case SHORT -> (short) 0;
+      case CHARACTER -> (char) 0;
+      case INT -> 0;
+      case LONG -> 0L;
+      case FLOAT -> 0f;
+      case DOUBLE -> 0d;
+      case STRING -> "";
+      case IDENTIFIER -> new UUID(0, 0);
+      case BYTE_ARRAY -> new byte[0];
+      case INT_ARRAY -> new int[0];
+      case LONG_ARRAY -> new long[0];
+      case ATTACHMENT -> Unpooled.EMPTY_BUFFER;
+    };
+  }
+
+  private static void writePacked(CodedOutputStream output, long[] elements) throws IOException {
+    int sizeBytes = 0;
+    for (long element : elements) {
+      sizeBytes += CodedOutputStream.computeSInt64SizeNoTag(element);
+    }
+    output.writeUInt32NoTag(sizeBytes);
+    for (long element : elements) {
+      output.writeSInt64NoTag(element);
+    }
+  }
+
+  private static long[] readPacked(CodedInputStream input) throws IOException {
+    int outerLimit = input.pushLimit(input.readUInt32());
+    var elements = new LongArrayList();
+    while (!input.isAtEnd()) {
+      elements.addLong(input.readSInt64());
+    }
+    input.popLimit(outerLimit);
+    return elements.toLongArray();
   }
 }

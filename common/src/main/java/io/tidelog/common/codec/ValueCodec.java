@@ -1,31 +1,20 @@
 package io.tidelog.common.codec;
 
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
 
-/** The encoding of one type. Every value takes at least one byte, which bounds element counts. */
+/** The encoding of one type as a Protocol Buffers field. */
 interface ValueCodec {
-  void writeValue(Encoder encoder, @Nullable Object value);
-
-  @Nullable Object readValue(Decoder decoder);
-
-  /** Returns a codec for the non-null values of {@code type}. */
-  static <T> ValueCodec of(
-      Class<T> type, BiConsumer<Encoder, T> writer, Function<Decoder, Object> reader) {
-    return new ValueCodec() {
-      @Override
-      public void writeValue(Encoder encoder, @Nullable Object value) {
-        if (value == null) {
-          throw CodecException.ofUndeclaredNull(type);
-        }
-        writer.accept(encoder, type.cast(value));
-      }
-
-      @Override
-      public Object readValue(Decoder decoder) {
-        return reader.apply(decoder);
-      }
-    };
+  default int getWireType() {
+    return WireFormat.WIRETYPE_START_GROUP;
   }
+
+  /** Writes what follows the field's tag, without the end tag of a group. */
+  void writeValue(Encoder encoder, Object value) throws IOException;
+
+  /** Reads what follows the field's tag, including the end tag of a group. */
+  Object readValue(Decoder decoder) throws IOException;
+
+  /** Returns the value of a non-null component whose field is absent. */
+  Object createDefault();
 }

@@ -31,10 +31,13 @@ class RecordCodecTest {
 
   sealed interface Polygon<R> extends Shape<R> {}
 
+  @Tag(1)
   record Square(int width, Color color) implements Polygon<String> {}
 
+  @Tag(2)
   record Point() implements Shape<Long> {}
 
+  @Tag(300)
   record Group(List<Shape<?>> shapes, @Nullable Group parent) implements Shape<Void> {}
 
   record Scalars(
@@ -102,7 +105,7 @@ class RecordCodecTest {
   void encodesArraysAsVarints() {
     var codec = RecordCodec.of(Vectors.class);
     byte[] encoded = codec.encodeValue(new Vectors(null, new int[] {-1, 64}, new long[] {3}));
-    assertArrayEquals(new byte[] {0, 4, 1, -128, 1, 2, 6}, encoded);
+    assertArrayEquals(new byte[] {0x0B, 0x12, 3, 1, -128, 1, 0x1A, 1, 6, 0x0C}, encoded);
     assertArrayEquals(new int[] {-1, 64}, codec.decodeValue(encoded).ints());
     assertArrayEquals(new long[] {3}, codec.decodeValue(encoded).longs());
   }
@@ -122,13 +125,13 @@ class RecordCodecTest {
   void rejectsExcessiveCountsNestingAndTrailingBytes() {
     assertThrows(
         CodecException.class,
-        () -> RecordCodec.of(long[].class).decodeValue(new byte[] {-2, -1, -1, -1, 7}));
+        () -> RecordCodec.of(long[].class).decodeValue(new byte[] {0x0A, -2, -1, -1, -1, 7}));
     assertThrows(
-        CodecException.class, () -> RecordCodec.of(Long.class).decodeValue(new byte[] {0, 0}));
+        CodecException.class,
+        () -> RecordCodec.of(Long.class).decodeValue(new byte[] {0x08, 0, 0x08}));
     byte[] nestedGroups = new byte[100_000];
-    for (int index = 1; index < nestedGroups.length; index += 2) {
-      nestedGroups[index] = 2;
-    }
+    Arrays.fill(nestedGroups, (byte) 0x13);
+    nestedGroups[0] = 0x0B;
     var error =
         assertThrows(
             CodecException.class, () -> RecordCodec.of(Group.class).decodeValue(nestedGroups));
