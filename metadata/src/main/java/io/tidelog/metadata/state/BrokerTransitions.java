@@ -139,8 +139,8 @@ final class BrokerTransitions {
             phase));
   }
 
-  /** Formats the first registration's random id as Kafka formats a cluster id. */
-  private static String createClusterId(UUID id) {
+  /** Formats a random id as Kafka formats a cluster id. */
+  static String createClusterId(UUID id) {
     byte[] bytes =
         ByteBuffer.allocate(16)
             .putLong(id.getMostSignificantBits())

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * The controller's replicated state machine. Deterministic, without I/O or a clock, and not
@@ -46,6 +47,11 @@ public final class ClusterState {
   /** Returns the topics whose partitions have the group and transaction coordinators. */
   public List<Topic> listInternalTopics() {
     return tables.topics.getTopics().stream().filter(Topic::isInternal).toList();
+  }
+
+  /** Sets the id of a new cluster. Without this call, the first registration sets it. */
+  public void assignClusterId(UUID id) {
+    tables.fleet.setClusterId(BrokerTransitions.createClusterId(id));
   }
 
   /** Applies the command of {@code version}, which must exceed the current version. */
