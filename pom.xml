@@ -10,11 +10,15 @@
   <modules>
     <module>common</module>
     <module>rpc</module>
-    <module>cloud</module>
+    <module>cloud-api</module>
+    <module>cloud-s3</module>
+    <module>cloud-service</module>
     <module>emulator</module>
     <module>metadata</module>
     <module>controller-client</module>
-    <module>storage</module>
+    <module>wal</module>
+    <module>history</module>
+    <module>log</module>
     <module>controller</module>
     <module>simulation</module>
     <module>broker</module>

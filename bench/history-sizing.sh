@@ -6,8 +6,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-mvn --batch-mode --quiet --projects storage --also-make -DskipTests package \
+mvn --batch-mode --quiet --projects history --also-make -DskipTests package \
   dependency:build-classpath -Dmdep.outputFile=target/classpath.txt >&2
 exec "${JAVA_HOME:+$JAVA_HOME/bin/}java" -XX:+UseSerialGC -Xmx5g --sun-misc-unsafe-memory-access=allow \
-  -cp "storage/target/test-classes:storage/target/classes:$(<storage/target/classpath.txt)" \
-  io.tidelog.storage.history.HistorySizing "$@"
+  -cp "history/target/test-classes:history/target/classes:$(<history/target/classpath.txt)" \
+  io.tidelog.history.HistorySizing "$@"

@@ -12,7 +12,17 @@
   <dependencies>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-storage</artifactId>
+      <artifactId>tidelog-log</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-cloud-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-cloud-service</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

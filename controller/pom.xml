@@ -17,7 +17,12 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-cloud</artifactId>
+      <artifactId>tidelog-cloud-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-cloud-service</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -39,7 +44,20 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-cloud</artifactId>
+      <artifactId>tidelog-cloud-api</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-emulator</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-emulator</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

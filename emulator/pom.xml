@@ -12,7 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-cloud</artifactId>
+      <artifactId>tidelog-cloud-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-cloud-service</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -28,7 +33,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-cloud</artifactId>
+      <artifactId>tidelog-cloud-api</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-storage</artifactId>
+      <artifactId>tidelog-log</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
@@ -31,7 +31,20 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-cloud</artifactId>
+      <artifactId>tidelog-cloud-api</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-emulator</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-emulator</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -3,9 +3,9 @@ package io.tidelog.broker;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.tidelog.storage.log.BrokerLog;
-import io.tidelog.storage.log.LogEvent;
-import io.tidelog.storage.log.LogStatistics;
+import io.tidelog.log.BrokerLog;
+import io.tidelog.log.LogEvent;
+import io.tidelog.log.LogStatistics;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
 

@@ -3,14 +3,14 @@ package io.tidelog.broker;
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.log.BrokerLog;
+import io.tidelog.log.PeerClient;
+import io.tidelog.log.PeerRequest;
+import io.tidelog.log.PeerResponse;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.RpcServer;
-import io.tidelog.storage.log.BrokerLog;
-import io.tidelog.storage.log.PeerClient;
-import io.tidelog.storage.log.PeerRequest;
-import io.tidelog.storage.log.PeerResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

@@ -3,8 +3,8 @@ package io.tidelog.simulation;
 import static io.tidelog.simulation.ClusterConfiguration.drawValue;
 
 import io.tidelog.cloud.object.FakeObjectStore;
-import io.tidelog.cloud.volume.service.FaultInjector;
-import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.emulator.volume.model.FaultInjector;
+import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;

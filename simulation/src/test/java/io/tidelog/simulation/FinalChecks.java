@@ -4,6 +4,8 @@ import static io.tidelog.simulation.Violation.checkInvariant;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.history.HistoryContext;
+import io.tidelog.history.inspect.BucketVerifier;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Volume;
@@ -14,8 +16,6 @@ import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.metadata.state.FleetTable;
-import io.tidelog.storage.history.HistoryContext;
-import io.tidelog.storage.history.inspect.BucketVerifier;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

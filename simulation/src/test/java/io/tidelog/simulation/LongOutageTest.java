@@ -2,8 +2,8 @@ package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.cloud.volume.service.FaultInjector;
-import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.emulator.volume.model.FaultInjector;
+import io.tidelog.emulator.volume.model.VolumeFault;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -2,8 +2,8 @@ package io.tidelog.simulation;
 
 import static io.tidelog.simulation.Violation.checkInvariant;
 
+import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.AbortedTransaction;
-import io.tidelog.storage.api.ReadResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -2,7 +2,7 @@ package io.tidelog.simulation;
 
 import static io.tidelog.simulation.Violation.checkInvariant;
 
-import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.log.api.LeaderPartition;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;

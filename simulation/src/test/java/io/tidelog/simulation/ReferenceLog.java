@@ -2,11 +2,11 @@ package io.tidelog.simulation;
 
 import static io.tidelog.simulation.Violation.checkInvariant;
 
+import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.state.ClusterState;
-import io.tidelog.storage.api.LeaderPartition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

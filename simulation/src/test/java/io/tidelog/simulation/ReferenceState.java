@@ -2,9 +2,9 @@ package io.tidelog.simulation;
 
 import static io.tidelog.simulation.Violation.checkInvariant;
 
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.metadata.model.AbortedTransaction;
-import io.tidelog.storage.api.LeaderPartition;
-import io.tidelog.storage.api.ProducerDescription;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tidelog.simulation;
 
 import io.tidelog.cloud.object.FakeObjectStore;
-import io.tidelog.cloud.volume.FakeVolumeService;
+import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;

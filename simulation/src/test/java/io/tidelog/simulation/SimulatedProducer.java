@@ -4,12 +4,12 @@ import static io.tidelog.simulation.Violation.checkInvariant;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
-import io.tidelog.storage.api.AppendResult;
-import io.tidelog.storage.api.LeaderPartition;
-import io.tidelog.storage.api.RecordBatches;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Optional;

@@ -4,9 +4,9 @@ import static io.tidelog.simulation.Violation.checkInvariant;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tidelog.storage.api.LeaderPartition;
-import io.tidelog.storage.api.ReadResult;
-import io.tidelog.storage.api.TimestampedOffset;
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.log.api.LeaderPartition;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

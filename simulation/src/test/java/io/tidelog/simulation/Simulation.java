@@ -2,7 +2,7 @@ package io.tidelog.simulation;
 
 import static io.tidelog.simulation.ClusterConfiguration.drawValue;
 
-import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.Topic;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.tidelog.simulation;
 
 import io.tidelog.cloud.object.ByteArrayBody;
-import io.tidelog.cloud.volume.MemoryVolumeStorage;
-import io.tidelog.cloud.volume.service.VolumeState;
+import io.tidelog.cloud.service.MemoryVolumeStorage;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Version1Migration;
+import io.tidelog.emulator.volume.model.VolumeState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

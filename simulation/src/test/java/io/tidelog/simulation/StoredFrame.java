@@ -1,6 +1,6 @@
 package io.tidelog.simulation;
 
-import io.tidelog.storage.wal.Frames;
+import io.tidelog.wal.Frames;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 

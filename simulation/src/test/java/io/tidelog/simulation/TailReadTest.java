@@ -3,9 +3,9 @@ package io.tidelog.simulation;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.tidelog.log.PeerRequest;
+import io.tidelog.log.TailKey;
 import io.tidelog.metadata.protocol.TopicCommand;
-import io.tidelog.storage.log.PeerRequest;
-import io.tidelog.storage.log.TailKey;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletionException;

@@ -5,11 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.cloud.volume.service.FaultInjector;
-import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.emulator.volume.model.FaultInjector;
+import io.tidelog.emulator.volume.model.VolumeFault;
+import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
-import io.tidelog.storage.log.LogEvent;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;

@@ -2,9 +2,9 @@ package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
-import io.tidelog.storage.log.LogEvent;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumMap;

@@ -6,13 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.emulator.volume.model.VolumeFault;
+import io.tidelog.log.BrokerLog;
+import io.tidelog.log.LogEvent;
+import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
-import io.tidelog.storage.api.LeaderPartition;
-import io.tidelog.storage.log.BrokerLog;
-import io.tidelog.storage.log.LogEvent;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

@@ -28,16 +28,20 @@ class ModuleDependenciesTest {
    * name.
    */
   private static final Map<String, Set<String>> ALLOWED_DEPENDENCIES =
-      Map.of(
-          "common", Set.of(),
-          "rpc", Set.of(),
-          "metadata", Set.of(),
-          "cloud", Set.of("rpc"),
-          "emulator", Set.of("cloud", "rpc"),
-          "controller-client", Set.of("metadata", "rpc"),
-          "storage", Set.of("cloud", "metadata"),
-          "controller", Set.of("cloud", "controller-client", "metadata", "rpc"),
-          "broker", Set.of("cloud", "controller-client", "metadata", "rpc", "storage"));
+      Map.ofEntries(
+          Map.entry("common", Set.of()),
+          Map.entry("rpc", Set.of()),
+          Map.entry("metadata", Set.of()),
+          Map.entry("cloud", Set.of("rpc")),
+          Map.entry("emulator", Set.of("cloud", "rpc")),
+          Map.entry("controller-client", Set.of("metadata", "rpc")),
+          Map.entry("wal", Set.of("cloud", "metadata")),
+          Map.entry("history", Set.of("cloud", "metadata")),
+          Map.entry("log", Set.of("cloud", "history", "metadata", "wal")),
+          Map.entry("controller", Set.of("cloud", "controller-client", "metadata", "rpc")),
+          Map.entry(
+              "broker",
+              Set.of("cloud", "controller-client", "history", "log", "metadata", "rpc", "wal")));
 
   private static final Set<String> UNRESTRICTED_MODULES = Set.of("cli", "tools");
 
@@ -85,7 +89,8 @@ class ModuleDependenciesTest {
   void brokersUseNoDisk() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.tidelog.storage..", "io.tidelog.broker..")
+        .resideInAnyPackage(
+            "io.tidelog.wal..", "io.tidelog.log..", "io.tidelog.history..", "io.tidelog.broker..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
@@ -97,7 +102,7 @@ class ModuleDependenciesTest {
   void storageHandlesNoKafkaRequests() {
     noClasses()
         .that()
-        .resideInAPackage("io.tidelog.storage..")
+        .resideInAnyPackage("io.tidelog.wal..", "io.tidelog.log..", "io.tidelog.history..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("org.apache.kafka.common.requests..", "org.apache.kafka.clients..")
@@ -107,7 +112,7 @@ class ModuleDependenciesTest {
   @Test
   void ratisAndTheAwsSdkStayBehindTheirAdapters() {
     assertConfined("org.apache.ratis..", "io.tidelog.controller..");
-    assertConfined("software.amazon.awssdk.services..", "io.tidelog.cloud.object..");
+    assertConfined("software.amazon.awssdk.services..", "io.tidelog.cloud.s3..");
   }
 
   private static void assertConfined(String libraryPackages, String adapterPackages) {

@@ -2,10 +2,10 @@ package io.tidelog.broker.control;
 
 import io.netty.buffer.Unpooled;
 import io.tidelog.common.Scheduler;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.storage.api.AppendResult;
-import io.tidelog.storage.api.LeaderPartition;
-import io.tidelog.storage.api.Log;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

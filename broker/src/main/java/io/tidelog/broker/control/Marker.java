@@ -1,7 +1,7 @@
 package io.tidelog.broker.control;
 
-import io.tidelog.storage.api.AppendResult;
-import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.LeaderPartition;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.ControlRecordType;

@@ -2,11 +2,11 @@ package io.tidelog.broker.control;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
-import io.tidelog.storage.api.LeaderPartition;
-import io.tidelog.storage.api.Log;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

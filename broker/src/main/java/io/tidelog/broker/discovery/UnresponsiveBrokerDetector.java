@@ -1,8 +1,8 @@
 package io.tidelog.broker.discovery;
 
+import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.storage.api.Log;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;

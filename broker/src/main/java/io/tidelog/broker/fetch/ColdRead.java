@@ -1,7 +1,7 @@
 package io.tidelog.broker.fetch;
 
 import io.tidelog.broker.network.MemoryBudget;
-import io.tidelog.storage.api.ReadResult;
+import io.tidelog.history.api.ReadResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

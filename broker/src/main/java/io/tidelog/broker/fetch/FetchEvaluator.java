@@ -7,10 +7,10 @@ import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.ServedPartition;
 import io.tidelog.broker.security.TrafficGuard;
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.storage.api.LeaderPartition;
-import io.tidelog.storage.api.Log;
-import io.tidelog.storage.api.ReadResult;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 

@@ -1,8 +1,8 @@
 package io.tidelog.broker.group;
 
 import io.tidelog.broker.control.ShardTable;
+import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.storage.api.LeaderPartition;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.coordinator.group.GroupCoordinator;

@@ -1,10 +1,10 @@
 package io.tidelog.broker.partition;
 
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Topic;
-import io.tidelog.storage.api.LeaderPartition;
-import io.tidelog.storage.api.Log;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

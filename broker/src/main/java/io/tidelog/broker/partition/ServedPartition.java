@@ -1,7 +1,7 @@
 package io.tidelog.broker.partition;
 
+import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.PartitionLoad;
-import io.tidelog.storage.api.LeaderPartition;
 import java.util.ArrayList;
 import org.apache.kafka.common.protocol.Errors;
 

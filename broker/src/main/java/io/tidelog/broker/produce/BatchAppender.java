@@ -4,9 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.ServedPartition;
-import io.tidelog.storage.api.AppendResult;
-import io.tidelog.storage.api.LeaderPartition;
-import io.tidelog.storage.api.RecordBatches;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.LeaderPartition;
 import org.apache.kafka.common.protocol.Errors;
 
 /**

@@ -1,13 +1,13 @@
 package io.tidelog.broker.produce;
 
-import static io.tidelog.storage.api.RecordBatches.ATTRIBUTES_OFFSET;
-import static io.tidelog.storage.api.RecordBatches.HEADER_SIZE_BYTES;
+import static io.tidelog.history.api.RecordBatches.ATTRIBUTES_OFFSET;
+import static io.tidelog.history.api.RecordBatches.HEADER_SIZE_BYTES;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.produce.BatchRejectedException.RecordError;
-import io.tidelog.storage.api.RecordBatches;
+import io.tidelog.history.api.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

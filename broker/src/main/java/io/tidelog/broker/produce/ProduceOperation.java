@@ -9,7 +9,7 @@ import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireReader;
-import io.tidelog.storage.api.Log;
+import io.tidelog.log.api.Log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

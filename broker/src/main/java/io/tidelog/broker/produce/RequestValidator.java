@@ -2,8 +2,8 @@ package io.tidelog.broker.produce;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
-import io.tidelog.storage.api.Log;
-import io.tidelog.storage.api.RecordBatches;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.Log;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.storage.internals.log.LogConfig;

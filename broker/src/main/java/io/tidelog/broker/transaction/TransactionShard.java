@@ -7,7 +7,7 @@ import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.ShardTable;
 import io.tidelog.common.Scheduler;
-import io.tidelog.storage.api.LeaderPartition;
+import io.tidelog.log.api.LeaderPartition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tidelog.storage.api.RecordBatches;
+import io.tidelog.history.api.RecordBatches;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;

@@ -1,10 +1,10 @@
 package io.tidelog.broker.transaction;
 
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.KeyedRecord;
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.storage.api.AppendResult;
-import io.tidelog.storage.api.KeyedRecord;
-import io.tidelog.storage.api.LeaderPartition;
-import io.tidelog.storage.api.Log;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;

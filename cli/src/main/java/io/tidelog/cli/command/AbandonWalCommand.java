@@ -4,7 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.cloud.volume.RemoteVolumeManager;
+import io.tidelog.cloud.service.RemoteVolumeManager;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
 import io.tidelog.metadata.model.ClusterView;

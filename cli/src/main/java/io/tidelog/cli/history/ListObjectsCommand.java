@@ -2,10 +2,10 @@ package io.tidelog.cli.history;
 
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.command.TargetOptions;
-import io.tidelog.cloud.object.S3ObjectStore;
+import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.storage.history.format.ObjectKeys;
-import io.tidelog.storage.history.inspect.BucketListing;
+import io.tidelog.history.format.ObjectKeys;
+import io.tidelog.history.inspect.BucketListing;
 import java.util.concurrent.ForkJoinPool;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -2,7 +2,7 @@ package io.tidelog.cli.quorum;
 
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.command.TargetOptions;
-import io.tidelog.cloud.object.S3ObjectStore;
+import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.backup.BackupStore;

@@ -1,6 +1,5 @@
 package io.tidelog.common.codec;
 
-
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;

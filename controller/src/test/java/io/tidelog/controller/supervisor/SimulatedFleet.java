@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.tidelog.cloud.volume.FakeVolumeService;
+import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;

@@ -3,8 +3,8 @@ package io.tidelog.controller.supervisor;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
-import io.tidelog.cloud.volume.service.FaultInjector;
-import io.tidelog.cloud.volume.service.VolumeFault;
+import io.tidelog.emulator.volume.model.FaultInjector;
+import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;

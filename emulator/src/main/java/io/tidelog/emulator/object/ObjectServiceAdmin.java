@@ -1,7 +1,7 @@
 package io.tidelog.emulator.object;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidelog.cloud.object.S3Clients;
+import io.tidelog.cloud.s3.S3Clients;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import java.io.InputStream;

@@ -9,7 +9,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.tidelog.cloud.object.S3Clients;
+import io.tidelog.cloud.s3.S3Clients;
 import io.tidelog.common.Node;
 import io.tidelog.common.ResourceStack;
 import io.tidelog.common.settings.ConfigurationException;

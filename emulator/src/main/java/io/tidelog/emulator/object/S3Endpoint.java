@@ -4,7 +4,7 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidelog.cloud.object.ObjectStoreSettings;
-import io.tidelog.cloud.object.S3Clients;
+import io.tidelog.cloud.s3.S3Clients;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.object.SignatureVerifier.SignatureChain;

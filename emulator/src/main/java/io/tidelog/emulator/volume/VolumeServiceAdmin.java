@@ -3,10 +3,10 @@ package io.tidelog.emulator.volume;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.cloud.volume.VolumeSettings;
-import io.tidelog.cloud.volume.service.VolumeFault;
 import io.tidelog.common.Address;
 import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.RpcMethod;
@@ -42,7 +42,7 @@ public final class VolumeServiceAdmin implements AutoCloseable {
    * Sets the share of requests, from 0 to 1, that have {@code fault} until the node restarts.
    *
    * @param scope a volume id, a host id, or {@link
-   *     io.tidelog.cloud.volume.service.FaultInjector#ALL_VOLUMES}
+   *     io.tidelog.emulator.volume.model.FaultInjector#ALL_VOLUMES}
    */
   public void setFaultProbability(VolumeFault fault, String scope, double probability) {
     callEveryNode(SET_FAULT, new FaultRequest(fault, scope, probability));

@@ -2,7 +2,7 @@ package io.tidelog.emulator.object;
 
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreContract;
-import io.tidelog.cloud.object.S3ObjectStore;
+import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.tidelog.emulator.object;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.tidelog.cloud.object.S3Clients;
+import io.tidelog.cloud.s3.S3Clients;
 import io.tidelog.common.Node;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.FreePorts;

@@ -10,7 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.util.SelfSignedCertificate;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.object.ByteArrayBody;
-import io.tidelog.cloud.object.S3ObjectStore;
+import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.object.ByteArrayBody;
-import io.tidelog.cloud.object.S3ObjectStore;
+import io.tidelog.cloud.s3.S3ObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

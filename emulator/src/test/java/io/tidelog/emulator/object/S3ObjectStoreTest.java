@@ -12,7 +12,7 @@ import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreContract;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
-import io.tidelog.cloud.object.S3ObjectStore;
+import io.tidelog.cloud.s3.S3ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

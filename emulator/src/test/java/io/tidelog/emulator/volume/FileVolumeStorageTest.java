@@ -3,9 +3,9 @@ package io.tidelog.emulator.volume;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import io.tidelog.cloud.volume.service.Reservation;
-import io.tidelog.cloud.volume.service.VolumeState;
 import io.tidelog.emulator.Directories;
+import io.tidelog.emulator.volume.model.Reservation;
+import io.tidelog.emulator.volume.model.VolumeState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

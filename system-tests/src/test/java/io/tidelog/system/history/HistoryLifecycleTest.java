@@ -9,9 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.object.ByteArrayBody;
+import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.metadata.history.IndexEntry;
 import io.tidelog.metadata.history.PartitionIndex;
-import io.tidelog.storage.history.format.ObjectFooter;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import java.time.Duration;

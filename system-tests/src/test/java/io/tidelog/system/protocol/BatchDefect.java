@@ -1,6 +1,6 @@
 package io.tidelog.system.protocol;
 
-import io.tidelog.storage.api.RecordBatches;
+import io.tidelog.history.api.RecordBatches;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;

@@ -2,7 +2,7 @@ package io.tidelog.system.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidelog.storage.api.RecordBatches;
+import io.tidelog.history.api.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,9 +2,9 @@ package io.tidelog.tools.faults;
 
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.command.TargetOptions;
-import io.tidelog.cloud.volume.service.FaultInjector;
-import io.tidelog.cloud.volume.service.VolumeFault;
 import io.tidelog.emulator.volume.VolumeServiceAdmin;
+import io.tidelog.emulator.volume.model.FaultInjector;
+import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.rpc.RpcException;
 import java.util.Map;
 import picocli.CommandLine.Command;

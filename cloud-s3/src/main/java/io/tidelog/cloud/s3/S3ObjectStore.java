@@ -1,0 +1,76 @@
+package io.tidelog.cloud.s3;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.ObjectStoreException;
+import io.tidelog.cloud.object.ObjectStoreException.Kind;
+import io.tidelog.cloud.object.ObjectStoreSettings;
+import io.tidelog.common.settings.Settings;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link ObjectStore} on one or more S3 endpoints, over which keys are hashed. Each instance has
+ * its own threads and connections, so uploads and cold reads isolate themselves by using two.
+ */
+public final class S3ObjectStore implements ObjectStore {
+  private static final int MAX_QUEUED_REQUEST_COUNT = 4096;
+
+  private final TransferClient transfers;
+  private final SdkRequestClient sdkRequests;
+
+  /**
+   * Validates the settings, and connects to nothing yet.
+   *
+   * @param name the prefix of the thread names
+   * @param maxConcurrency the number of transfers in flight to each endpoint, and of other requests
+   */
+  public S3ObjectStore(Settings settings, String name, int maxConcurrency) {
+    var clients = new S3Clients(settings);
+    String bucket = settings.getValue(ObjectStoreSettings.BUCKET);
+    transfers = new TransferClient(clients, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
+    sdkRequests =
+        new SdkRequestClient(clients, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
+  }
+
+  @Override
+  public CompletableFuture<Void> putObject(String key, ObjectBody body) {
+    return transfers.startTransfer(new ObjectUpload(key, body, false));
+  }
+
+  @Override
+  public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
+    return transfers.startTransfer(new ObjectUpload(key, body, true));
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> readRange(String key, long position, int sizeBytes) {
+    // S3 ignores a malformed range and returns the whole object.
+    return position < 0 || sizeBytes <= 0
+        ? CompletableFuture.failedFuture(
+            new ObjectStoreException(
+                Kind.INVALID_RANGE,
+                "Invalid range: position=" + position + ", sizeBytes=" + sizeBytes,
+                null))
+        : transfers.startTransfer(new RangeDownload(key, position, sizeBytes));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteObjects(List<String> keys) {
+    return sdkRequests.deleteObjects(keys);
+  }
+
+  @Override
+  public CompletableFuture<ObjectPage> listObjects(
+      String prefix, @Nullable String continuationToken) {
+    return sdkRequests.listObjects(prefix, continuationToken);
+  }
+
+  /** Fails queued requests and aborts those in flight. */
+  @Override
+  public void close() {
+    sdkRequests.close();
+    transfers.close();
+  }
+}

@@ -1,0 +1,166 @@
+package io.tidelog.cloud.s3;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.tidelog.cloud.object.ObjectStoreException;
+import io.tidelog.cloud.object.ObjectStoreException.Kind;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request with object content, and its response. This class classifies the failures. Confined
+ * to the connection's event loop once it is in a pipeline.
+ */
+abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
+  /** Called once, before the result completes. */
+  interface FinishListener {
+    void onFinish(boolean connectionReusable);
+  }
+
+  private static final int MAX_ERROR_LENGTH = 4096;
+  private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
+
+  final HttpMethod method;
+  final String key;
+  final long sizeBytes;
+  final CompletableFuture<T> result = new CompletableFuture<>();
+  private FinishListener finishListener = _ -> {};
+  private String errorText = "";
+  private int statusCode;
+  private boolean keepAlive;
+  private boolean finished;
+
+  Transfer(HttpMethod method, String key, long sizeBytes) {
+    this.method = method;
+    this.key = key;
+    this.sizeBytes = sizeBytes;
+  }
+
+  /** Completes the signed {@code request}, and sends it with its body. */
+  abstract void sendRequest(Channel channel, HttpRequest request);
+
+  abstract boolean isRequestSent();
+
+  /**
+   * Receives the parts of a 2xx response, and ends with {@link #completeTransfer} or {@link
+   * #failTransfer}.
+   */
+  abstract void readSuccess(ChannelHandlerContext context, HttpObject message);
+
+  /** Releases the resources of a transfer that has finished. */
+  abstract void releaseResources();
+
+  final void setFinishListener(FinishListener finishListener) {
+    this.finishListener = finishListener;
+  }
+
+  final boolean isFinished() {
+    return finished;
+  }
+
+  final void completeTransfer(@Nullable T value) {
+    finishTransfer(true);
+    if (!result.complete(value)) {
+      ReferenceCountUtil.release(value);
+    }
+  }
+
+  /** Fails the request and closes its connection, unless it has finished. */
+  final void failTransfer(Kind kind, String reason) {
+    finishWithFailure(kind, reason, null, false);
+  }
+
+  final void failTransfer(Throwable cause) {
+    finishWithFailure(Kind.UNAVAILABLE, cause.toString(), cause, false);
+  }
+
+  @Override
+  protected final void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      failTransfer(message.decoderResult().cause());
+      return;
+    }
+    if (message instanceof HttpResponse response) {
+      statusCode = response.status().code();
+      keepAlive = HttpUtil.isKeepAlive(response);
+    }
+    if (HttpStatusClass.SUCCESS.contains(statusCode)) {
+      readSuccess(context, message);
+    } else if (message instanceof HttpContent content) {
+      readError(content);
+    }
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    failTransfer(Kind.UNAVAILABLE, "the connection closed, or was idle for object.timeout.ms");
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    failTransfer(cause);
+  }
+
+  private void readError(HttpContent content) {
+    if (errorText.length() < MAX_ERROR_LENGTH) {
+      errorText += content.content().toString(StandardCharsets.UTF_8);
+    }
+    if (content instanceof LastHttpContent) {
+      Matcher matcher = ERROR_CODE.matcher(errorText);
+      String errorCode = matcher.find() ? matcher.group(1) : "";
+      finishWithFailure(
+          classifyError(errorCode),
+          "status " + statusCode + " " + errorCode,
+          null,
+          statusCode >= HttpResponseStatus.OK.code());
+    }
+  }
+
+  private Kind classifyError(String errorCode) {
+    if (errorCode.equals("NoSuchKey")) {
+      return Kind.NOT_FOUND;
+    }
+    if (statusCode == HttpResponseStatus.PRECONDITION_FAILED.code()) {
+      return Kind.ALREADY_EXISTS;
+    }
+    if (statusCode == HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE.code()) {
+      return Kind.INVALID_RANGE;
+    }
+    return errorCode.startsWith("SlowDown")
+            || statusCode == HttpResponseStatus.TOO_MANY_REQUESTS.code()
+        ? Kind.THROTTLED
+        : Kind.UNAVAILABLE;
+  }
+
+  private void finishWithFailure(
+      Kind kind, String reason, @Nullable Throwable cause, boolean responseComplete) {
+    if (!finished) {
+      finishTransfer(responseComplete);
+      result.completeExceptionally(
+          new ObjectStoreException(
+              kind,
+              method + " key=" + key + ", sizeBytes=" + sizeBytes + " failed: " + reason,
+              cause));
+    }
+  }
+
+  private void finishTransfer(boolean responseComplete) {
+    finished = true;
+    releaseResources();
+    finishListener.onFinish(responseComplete && keepAlive && isRequestSent());
+  }
+}

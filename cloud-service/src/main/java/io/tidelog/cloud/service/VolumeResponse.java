@@ -1,0 +1,39 @@
+package io.tidelog.cloud.service;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.cloud.volume.ReservationReport;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.codec.Tag;
+import java.util.List;
+
+/** The outcome of a {@link VolumeRequest}. */
+public sealed interface VolumeResponse {
+  @Tag(1)
+  record Completed() implements VolumeResponse {}
+
+  @Tag(2)
+  record Failed(VolumeException.Kind kind, String message) implements VolumeResponse {}
+
+  @Tag(3)
+  record Created(String volumeId) implements VolumeResponse {}
+
+  @Tag(4)
+  record Listed(List<VolumeManager.VolumeDescription> volumes) implements VolumeResponse {}
+
+  @Tag(5)
+  record Opened(long handleId) implements VolumeResponse {}
+
+  @Tag(6)
+  record DataRead(ByteBuf data) implements VolumeResponse {}
+
+  @Tag(7)
+  record Reported(ReservationReport report) implements VolumeResponse {}
+
+  /** Releases the data of a read that will not be delivered. */
+  default void releaseData() {
+    if (this instanceof DataRead read) {
+      read.data().release();
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.tidelog.emulator.volume.model;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeException.Kind;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** One volume: its durable state and the writes that it has admitted. Confined to the scheduler. */
+final class VolumeDevice {
+  private record AdmittedWrite(String hostId, CompletableFuture<Void> completion) {}
+
+  private final VolumeStorage storage;
+  private final Set<AdmittedWrite> admittedWrites = new LinkedHashSet<>();
+  private VolumeState state;
+
+  VolumeDevice(VolumeState state, VolumeStorage storage) {
+    this.state = state;
+    this.storage = storage;
+  }
+
+  VolumeState getState() {
+    return state;
+  }
+
+  /** Makes {@code newState} durable before any request can observe it. */
+  void saveState(VolumeState newState) throws IOException {
+    storage.saveState(newState);
+    state = newState;
+  }
+
+  void verifyAttachment(String hostId) {
+    if (!state.isAttached(hostId)) {
+      throw new VolumeException(
+          Kind.NOT_ATTACHED,
+          "volumeId=%s is not attached to hostId=%s".formatted(state.volumeId(), hostId));
+    }
+  }
+
+  void verifyHandle(String hostId, long handleId) {
+    verifyAttachment(hostId);
+    if (requireNonNull(state.handleIdsByHostId().get(hostId)) != handleId) {
+      throw new VolumeException(
+          Kind.LOCKED,
+          "volumeId=%s has been opened or attached again on hostId=%s"
+              .formatted(state.volumeId(), hostId));
+    }
+  }
+
+  void verifyRange(long position, int sizeBytes) {
+    boolean aligned = (position | sizeBytes) % BlockVolume.BLOCK_SIZE_BYTES == 0;
+    if (!aligned
+        || position < 0
+        || sizeBytes <= 0
+        || sizeBytes > BlockVolume.MAX_IO_SIZE_BYTES
+        || position > state.capacityBytes() - sizeBytes) {
+      throw new VolumeException(
+          Kind.REJECTED,
+          "position=%d, sizeBytes=%d is unaligned, too large or outside capacityBytes=%d"
+              .formatted(position, sizeBytes, state.capacityBytes()));
+    }
+  }
+
+  /** The only access check of a write. The caller runs the result once the write has ended. */
+  Runnable admitWrite(String hostId) {
+    state.reservation().verifyWriteAccess(hostId);
+    var write = new AdmittedWrite(hostId, new CompletableFuture<>());
+    admittedWrites.add(write);
+    return () -> {
+      admittedWrites.remove(write);
+      write.completion().complete(null);
+    };
+  }
+
+  /** Runs {@code action} once the writes admitted so far from the matching hosts have ended. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A write's completion never fails.
+  void drainWrites(Predicate<String> hostFilter, Runnable action) {
+    CompletableFuture.allOf(
+            admittedWrites.stream()
+                .filter(write -> hostFilter.test(write.hostId()))
+                .map(AdmittedWrite::completion)
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(action);
+  }
+}

@@ -1,0 +1,19 @@
+package io.tidelog.emulator.volume.model;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** Where a {@link VolumeService} keeps its volumes. Futures complete on any thread. */
+public interface VolumeStorage {
+  /** Durably creates a volume that reads as zeros, or replaces the state of an existing one. */
+  void saveState(VolumeState state) throws IOException;
+
+  void deleteVolume(String volumeId) throws IOException;
+
+  /** Durably writes the readable bytes of {@code data}, which the caller keeps until completion. */
+  CompletableFuture<Void> writeBlocks(String volumeId, long position, ByteBuf data);
+
+  /** The caller releases the result. */
+  CompletableFuture<ByteBuf> readBlocks(String volumeId, long position, int sizeBytes);
+}

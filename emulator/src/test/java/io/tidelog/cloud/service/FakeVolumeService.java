@@ -1,0 +1,184 @@
+package io.tidelog.cloud.service;
+
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.emulator.volume.model.FaultInjector;
+import io.tidelog.emulator.volume.model.VolumeModelSettings;
+import io.tidelog.emulator.volume.model.VolumeService;
+import io.tidelog.emulator.volume.model.VolumeState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.random.RandomGenerator;
+
+/**
+ * The real {@link VolumeService} and the real clients, over memory and a simulated network that
+ * reorders requests. Deterministic for a given scheduler and random generator. The defaults are
+ * those of {@link VolumeModelSettings}, except that a preempt drains no writes.
+ */
+public final class FakeVolumeService extends RemoteVolumeManager {
+  private static final long MAX_NETWORK_DELAY_NS = 100_000;
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+
+  private final Node node;
+  private final Map<VolumeRequest.OpenVolume, FakeHost> lockOwners = new HashMap<>();
+
+  public FakeVolumeService(Scheduler scheduler, RandomGenerator random) {
+    this(scheduler, random, Map.of());
+  }
+
+  public FakeVolumeService(
+      Scheduler scheduler, RandomGenerator random, Map<String, String> modelSettings) {
+    var node = new Node(scheduler, random, modelSettings);
+    super(
+        new VolumeRouter(
+            List.of(
+                request -> {
+                  var result = node.service.handleRequest(request);
+                  scheduler.scheduleMs(
+                      CALL_TIMEOUT_MS,
+                      () ->
+                          result.completeExceptionally(
+                              new TimeoutException("No response to " + request)));
+                  return result;
+                })));
+    this.scheduler = scheduler;
+    this.random = random;
+    this.node = node;
+  }
+
+  /** Replaces the service by one that starts with {@code volumes}, which read as zeros. */
+  public void restartService(List<VolumeState> volumes) {
+    volumes.forEach(node.storage::saveState);
+    node.service = node.createService(volumes);
+  }
+
+  /** Returns the view of a new process on {@code hostId}. */
+  public FakeHost createHost(String hostId) {
+    return new FakeHost(hostId);
+  }
+
+  public FaultInjector getFaults() {
+    return node.service.getFaults();
+  }
+
+  public MemoryVolumeStorage getStorage() {
+    return node.storage;
+  }
+
+  /** Returns the volumes at once, for checking invariants. */
+  public List<VolumeDescription> getVolumes() {
+    return node.service.listVolumes();
+  }
+
+  public void destroyVolume(String volumeId) {
+    try {
+      node.service.destroyVolume(volumeId);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static final class Node {
+    final MemoryVolumeStorage storage;
+    VolumeService service;
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final Settings settings;
+
+    Node(Scheduler scheduler, RandomGenerator random, Map<String, String> modelSettings) {
+      this.scheduler = scheduler;
+      this.random = random;
+      var textByKey = new HashMap<>(modelSettings);
+      textByKey.putIfAbsent(VolumeModelSettings.PREEMPT_DRAINS_WRITES.key(), "false");
+      settings = new Settings(textByKey);
+      storage = new MemoryVolumeStorage(scheduler, random);
+      service = createService(List.of());
+    }
+
+    VolumeService createService(List<VolumeState> volumes) {
+      return new VolumeService(settings, scheduler, random, storage, volumes);
+    }
+  }
+
+  /** One process's access to the volumes of its host. */
+  public final class FakeHost implements VolumeHost {
+    private final String hostId;
+    private final List<Runnable> heldMessages = new ArrayList<>();
+    private boolean partitioned;
+    private boolean killed;
+
+    private FakeHost(String hostId) {
+      this.hostId = hostId;
+    }
+
+    @Override
+    public String getHostId() {
+      return hostId;
+    }
+
+    @Override
+    public CompletableFuture<BlockVolume> openVolume(String volumeId) {
+      var target = new VolumeRequest.OpenVolume(volumeId, hostId);
+      if (killed || lockOwners.putIfAbsent(target, this) != null) {
+        return VolumeHandle.reportLockedVolume(volumeId, hostId);
+      }
+      return VolumeHandle.openVolume(
+          this::sendRequest, target, () -> lockOwners.remove(target, this));
+    }
+
+    /** Holds requests and responses in the network until the partition ends. */
+    public void setPartitioned(boolean partitioned) {
+      this.partitioned = partitioned;
+      List<Runnable> messages = List.copyOf(heldMessages);
+      heldMessages.clear();
+      messages.forEach(this::transmitMessage);
+    }
+
+    /** Releases the device locks. Requests already sent may still execute, and get no response. */
+    public void killProcess() {
+      killed = true;
+      lockOwners.values().removeIf(this::equals);
+    }
+
+    private CompletableFuture<VolumeResponse> sendRequest(VolumeRequest request) {
+      var result = new CompletableFuture<VolumeResponse>();
+      if (killed) {
+        request.releaseData();
+        return result;
+      }
+      transmitMessage(
+          () ->
+              scheduler.onCompletion(
+                  node.service.handleRequest(request),
+                  response ->
+                      transmitMessage(
+                          () -> {
+                            if (killed) {
+                              response.releaseData();
+                            } else {
+                              result.complete(response);
+                            }
+                          }),
+                  result::completeExceptionally));
+      return result;
+    }
+
+    private void transmitMessage(Runnable delivery) {
+      if (partitioned) {
+        heldMessages.add(delivery);
+      } else {
+        scheduler.scheduleNs(random.nextLong(MAX_NETWORK_DELAY_NS), delivery);
+      }
+    }
+  }
+}

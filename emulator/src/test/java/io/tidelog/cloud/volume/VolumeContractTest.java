@@ -1,0 +1,301 @@
+package io.tidelog.cloud.volume;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.volume.ReservationReport.Registrant;
+import io.tidelog.cloud.volume.VolumeException.Kind;
+import io.tidelog.emulator.volume.model.VolumeFault;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The behavior that the fake and the real volume service share. */
+@Timeout(60)
+public abstract class VolumeContractTest {
+  protected static final int BLOCK_SIZE_BYTES = BlockVolume.BLOCK_SIZE_BYTES;
+  protected static final long CAPACITY_BYTES = 64 << 20;
+
+  protected VolumeManager manager;
+  protected String volumeId;
+  protected BlockVolume owner;
+  protected BlockVolume standby;
+
+  /** Starts a service with the given model settings. Called once per test. */
+  protected abstract VolumeManager startService(Map<String, String> modelSettings);
+
+  protected abstract VolumeHost createHost(String hostId);
+
+  protected abstract void setFault(VolumeFault fault, String scope, double probability);
+
+  protected abstract void destroyVolume(String volumeId);
+
+  protected abstract <T> T awaitResult(CompletableFuture<T> future);
+
+  /** Starts the service with a volume that the host "owner" has reserved with key 1. */
+  protected void setUpVolume(String... settingKeysAndValues) {
+    var settings =
+        new HashMap<>(
+            Map.of(
+                "volume.create.ms",
+                "0",
+                "volume.attach.min.ms",
+                "0",
+                "volume.attach.max.ms",
+                "2",
+                "volume.attach.hangs.per.thousand",
+                "0"));
+    for (int index = 0; index < settingKeysAndValues.length; index += 2) {
+      settings.put(settingKeysAndValues[index], settingKeysAndValues[index + 1]);
+    }
+    manager = startService(settings);
+    volumeId = awaitResult(manager.createVolume("token", CAPACITY_BYTES));
+    owner = attachAndOpen("owner");
+    standby = attachAndOpen("standby");
+    awaitResult(owner.registerKey(1));
+    awaitResult(owner.acquireReservation(1));
+    awaitResult(standby.registerKey(2));
+  }
+
+  private BlockVolume attachAndOpen(String hostId) {
+    awaitResult(manager.attachVolume(volumeId, hostId));
+    return awaitResult(createHost(hostId).openVolume(volumeId));
+  }
+
+  protected static ByteBuf createBlocks(int blockCount, int seed) {
+    byte[] content = new byte[blockCount * BLOCK_SIZE_BYTES];
+    new Random(seed).nextBytes(content);
+    return Unpooled.wrappedBuffer(content);
+  }
+
+  protected void assertContent(ByteBuf expected, BlockVolume volume, long position) {
+    ByteBuf actual = awaitResult(volume.readBlocks(position, expected.readableBytes()));
+    assertEquals(expected, actual);
+    actual.release();
+  }
+
+  protected void assertFails(Kind expectedKind, CompletableFuture<?> operation) {
+    Throwable error =
+        assertThrows(CompletionException.class, () -> awaitResult(operation)).getCause();
+    assertTrue(VolumeException.hasKind(error, expectedKind), error.toString());
+  }
+
+  /** Returns a write that the service has admitted and holds until LATE_WRITE is cleared. */
+  private CompletableFuture<Void> startLateWrite() {
+    setFault(VolumeFault.LATE_WRITE, "owner", 1);
+    CompletableFuture<Void> write = owner.writeBlocks(0, createBlocks(1, 7));
+    awaitRoundTrips();
+    return write;
+  }
+
+  private void awaitRoundTrips() {
+    awaitResult(owner.reportReservation());
+    for (int count = 0; count < 10; count++) {
+      awaitResult(standby.reportReservation());
+    }
+  }
+
+  @Test
+  void readsWrittenDataFromAnyHostAndZerosElsewhere() {
+    setUpVolume();
+    int blockCount = BlockVolume.MAX_IO_SIZE_BYTES / BLOCK_SIZE_BYTES;
+    ByteBuf data = createBlocks(blockCount, 1);
+    awaitResult(owner.writeBlocks(BLOCK_SIZE_BYTES, data));
+    assertEquals(0, data.refCnt());
+    assertContent(createBlocks(blockCount, 1), standby, BLOCK_SIZE_BYTES);
+    assertContent(
+        Unpooled.wrappedBuffer(new byte[BLOCK_SIZE_BYTES]),
+        standby,
+        CAPACITY_BYTES - BLOCK_SIZE_BYTES);
+  }
+
+  @Test
+  void rejectsInvalidRanges() {
+    setUpVolume();
+    assertFails(Kind.REJECTED, owner.writeBlocks(512, createBlocks(1, 1)));
+    assertFails(Kind.REJECTED, owner.writeBlocks(CAPACITY_BYTES, createBlocks(1, 1)));
+    assertFails(Kind.REJECTED, owner.readBlocks(-BLOCK_SIZE_BYTES, BLOCK_SIZE_BYTES));
+    assertFails(
+        Kind.REJECTED, owner.readBlocks(0, BlockVolume.MAX_IO_SIZE_BYTES + BLOCK_SIZE_BYTES));
+  }
+
+  @Test
+  void transfersWriteAccessByPreemptInEitherKeyOrder() {
+    setUpVolume();
+    assertFails(Kind.RESERVATION_CONFLICT, standby.writeBlocks(0, createBlocks(1, 1)));
+    assertFails(Kind.RESERVATION_CONFLICT, standby.acquireReservation(2));
+    awaitResult(standby.preemptReservation(2, 1));
+    assertEquals(
+        List.of(new Registrant("standby", 2, true)),
+        awaitResult(owner.reportReservation()).registrants());
+    assertFails(Kind.RESERVATION_CONFLICT, owner.writeBlocks(0, createBlocks(1, 1)));
+    assertFails(Kind.RESERVATION_CONFLICT, owner.preemptReservation(1, 2));
+    awaitResult(owner.registerKey(1));
+    awaitResult(owner.preemptReservation(1, 2));
+    awaitResult(owner.writeBlocks(0, createBlocks(1, 1)));
+  }
+
+  @Test
+  void requiresTheCurrentKey() {
+    setUpVolume();
+    awaitResult(owner.registerKey(1));
+    assertFails(Kind.RESERVATION_CONFLICT, owner.registerKey(5));
+    assertFails(Kind.RESERVATION_CONFLICT, owner.replaceKey(4, 5));
+    assertFails(Kind.RESERVATION_CONFLICT, standby.preemptReservation(2, 9));
+    awaitResult(owner.replaceKey(1, 5));
+    assertEquals(
+        new Registrant("owner", 5, true),
+        awaitResult(owner.reportReservation()).registrants().getFirst());
+  }
+
+  @Test
+  void keepsTheHolderWhenAnotherKeyIsPreempted() {
+    setUpVolume("volume.preempt.unknown.key.conflicts", "false");
+    BlockVolume third = attachAndOpen("third");
+    awaitResult(third.registerKey(3));
+    awaitResult(third.preemptReservation(3, 9));
+    awaitResult(third.preemptReservation(3, 2));
+    assertEquals(
+        List.of(new Registrant("owner", 1, true), new Registrant("third", 3, false)),
+        awaitResult(third.reportReservation()).registrants());
+  }
+
+  @Test
+  void completesAdmittedWriteAfterPlainPreempt() {
+    setUpVolume("volume.preempt.drains.writes", "false");
+    var write = startLateWrite();
+    awaitResult(standby.preemptReservation(2, 1));
+    assertContent(Unpooled.wrappedBuffer(new byte[BLOCK_SIZE_BYTES]), standby, 0);
+    setFault(VolumeFault.LATE_WRITE, "owner", 0);
+    awaitResult(write);
+    assertContent(createBlocks(1, 7), standby, 0);
+  }
+
+  @Test
+  void drainsAdmittedWritesOnlyInTheFirstPreempt() {
+    setUpVolume("volume.preempt.drains.writes", "true");
+    var write = startLateWrite();
+    var firstPreempt = standby.preemptReservation(2, 1);
+    awaitRoundTrips();
+    BlockVolume third = attachAndOpen("third");
+    awaitResult(third.registerKey(3));
+    awaitResult(third.preemptReservation(3, 2));
+    assertFalse(firstPreempt.isDone() || write.isDone());
+    setFault(VolumeFault.LATE_WRITE, "owner", 0);
+    awaitResult(firstPreempt);
+    assertContent(createBlocks(1, 7), standby, 0);
+  }
+
+  @Test
+  void opensVolumeOncePerHostAndAfterEarlierWritesHaveEnded() {
+    setUpVolume();
+    VolumeHost secondProcess = createHost("owner");
+    assertFails(Kind.LOCKED, secondProcess.openVolume(volumeId));
+    var write = startLateWrite();
+    owner.close();
+    assertFails(Kind.REJECTED, owner.writeBlocks(0, createBlocks(1, 1)));
+    var reopening = secondProcess.openVolume(volumeId);
+    awaitResult(standby.readBlocks(0, BLOCK_SIZE_BYTES)).release();
+    assertFalse(reopening.isDone());
+    setFault(VolumeFault.LATE_WRITE, "owner", 0);
+    assertContent(createBlocks(1, 7), awaitResult(reopening), 0);
+    awaitResult(write);
+  }
+
+  @Test
+  void managesVolumesIdempotently() {
+    setUpVolume("volume.max.hosts", "2");
+    assertEquals(volumeId, awaitResult(manager.createVolume("token", CAPACITY_BYTES)));
+    awaitResult(manager.attachVolume(volumeId, "owner"));
+    assertFails(Kind.REJECTED, manager.attachVolume(volumeId, "third"));
+    assertFails(Kind.NOT_ATTACHED, createHost("third").openVolume(volumeId));
+    assertEquals(
+        List.of(
+            new VolumeManager.VolumeDescription(
+                volumeId, CAPACITY_BYTES, List.of("owner", "standby"))),
+        awaitResult(manager.listVolumes()));
+    assertFails(Kind.REJECTED, manager.deleteVolume(volumeId));
+    awaitResult(manager.detachVolume(volumeId, "owner"));
+    assertFails(Kind.NOT_ATTACHED, owner.writeBlocks(0, createBlocks(1, 1)));
+    assertFails(Kind.RESERVATION_CONFLICT, standby.writeBlocks(0, createBlocks(1, 1)));
+    awaitResult(manager.detachVolume(volumeId, "standby"));
+    awaitResult(manager.deleteVolume(volumeId));
+    awaitResult(manager.deleteVolume(volumeId));
+    assertEquals(List.of(), awaitResult(manager.listVolumes()));
+  }
+
+  @Test
+  void dropsReservationOnDetachIfConfigured() {
+    setUpVolume("volume.detach.unregisters", "true");
+    awaitResult(manager.detachVolume(volumeId, "owner"));
+    assertEquals(
+        List.of(new Registrant("standby", 2, false)),
+        awaitResult(standby.reportReservation()).registrants());
+  }
+
+  @Test
+  void throttlesManagementCalls() {
+    setUpVolume("volume.api.calls.per.second", "1");
+    var calls =
+        Stream.generate(() -> manager.deleteVolume("vol-0-absent"))
+            .limit(100)
+            .toArray(CompletableFuture<?>[]::new);
+    assertFails(Kind.THROTTLED, CompletableFuture.allOf(calls));
+    assertFalse(calls[9].isCompletedExceptionally());
+  }
+
+  @Test
+  void holdsRequestsDuringStall() {
+    setUpVolume();
+    setFault(VolumeFault.STALL, "owner", 1);
+    var write = owner.writeBlocks(0, createBlocks(1, 1));
+    awaitResult(standby.preemptReservation(2, 1));
+    assertFalse(write.isDone());
+    setFault(VolumeFault.STALL, "owner", 0);
+    assertFails(Kind.RESERVATION_CONFLICT, write);
+  }
+
+  @Test
+  void appliesRequestWhoseResponseIsLost() {
+    setUpVolume();
+    setFault(VolumeFault.LOST_RESPONSE, "standby", 1);
+    assertFails(Kind.UNAVAILABLE, standby.preemptReservation(2, 1));
+    assertFails(Kind.RESERVATION_CONFLICT, owner.writeBlocks(0, createBlocks(1, 1)));
+  }
+
+  @Test
+  void tearsWritesAtBlockBoundaries() {
+    setUpVolume();
+    int blockCount = 64;
+    setFault(VolumeFault.TORN_WRITE, volumeId, 1);
+    assertFails(Kind.UNAVAILABLE, owner.writeBlocks(0, createBlocks(blockCount, 1)));
+    ByteBuf expected = createBlocks(blockCount, 1);
+    ByteBuf actual = awaitResult(standby.readBlocks(0, blockCount * BLOCK_SIZE_BYTES));
+    long storedCount =
+        IntStream.range(0, blockCount)
+            .filter(
+                _ ->
+                    actual.readSlice(BLOCK_SIZE_BYTES).equals(expected.readSlice(BLOCK_SIZE_BYTES)))
+            .count();
+    actual.release();
+    assertTrue(storedCount > 0 && storedCount < blockCount, "storedCount=" + storedCount);
+  }
+
+  @Test
+  void reportsDestroyedVolumeAsNotFound() {
+    setUpVolume();
+    destroyVolume(volumeId);
+    assertFails(Kind.NOT_FOUND, owner.writeBlocks(0, createBlocks(1, 1)));
+  }
+}

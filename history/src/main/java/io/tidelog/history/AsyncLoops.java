@@ -1,0 +1,62 @@
+package io.tidelog.history;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+
+/** Loops whose steps return futures. They use constant stack and memory, and stop at a failure. */
+public final class AsyncLoops {
+  private AsyncLoops() {}
+
+  /** Runs {@code step} on {@code executor} until it completes with false. */
+  public static CompletableFuture<Void> repeatWhile(
+      Executor executor, Supplier<CompletableFuture<Boolean>> step) {
+    var finished = new CompletableFuture<Void>();
+    runStep(executor, step, finished);
+    return finished;
+  }
+
+  /** Runs {@code step} on {@code executor} for one item after another. */
+  public static <T> CompletableFuture<Void> runForEach(
+      Executor executor, Iterable<T> items, Function<T, CompletableFuture<?>> step) {
+    Iterator<T> iterator = items.iterator();
+    return repeatWhile(
+        executor,
+        () ->
+            iterator.hasNext()
+                ? step.apply(iterator.next()).thenApply(_ -> true)
+                : CompletableFuture.completedFuture(false));
+  }
+
+  /** Starts {@code operation} on {@code executor}. An exception that it throws fails the future. */
+  public static <T> CompletableFuture<T> startOnExecutor(
+      Executor executor, Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, executor);
+  }
+
+  public static <T> List<List<T>> splitIntoBatches(List<T> items, int batchSize) {
+    return items.stream().gather(Gatherers.windowFixed(batchSize)).toList();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the finished future.
+  private static void runStep(
+      Executor executor,
+      Supplier<CompletableFuture<Boolean>> step,
+      CompletableFuture<Void> finished) {
+    startOnExecutor(executor, step)
+        .whenComplete(
+            (repeats, failure) -> {
+              if (failure != null) {
+                finished.completeExceptionally(failure);
+              } else if (repeats) {
+                runStep(executor, step, finished);
+              } else {
+                finished.complete(null);
+              }
+            });
+  }
+}

@@ -1,0 +1,70 @@
+package io.tidelog.history;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.history.format.ObjectKeys;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.RetentionPolicy;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.ControllerClient;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * What the parts of {@link ObjectHistory} share.
+ *
+ * @param executor runs work that takes more than a few microseconds
+ * @param sequences numbers the objects of this process, under any epoch
+ */
+public record HistoryContext(
+    Settings settings,
+    Scheduler scheduler,
+    Executor executor,
+    ControllerClient controller,
+    Supplier<ClusterView> view,
+    HistoryMetrics metrics,
+    AtomicLong sequences) {
+
+  /**
+   * Creates a context whose metrics are added to {@code registry}, and whose first object has
+   * sequence 0.
+   */
+  public HistoryContext(
+      Settings settings,
+      Scheduler scheduler,
+      Executor executor,
+      ControllerClient controller,
+      Supplier<ClusterView> view,
+      PrometheusRegistry registry) {
+    this(
+        settings,
+        scheduler,
+        executor,
+        controller,
+        view,
+        HistoryMetrics.registerMetrics(registry),
+        new AtomicLong());
+  }
+
+  public ObjectId allocateObjectId(long writerEpoch) {
+    return new ObjectId(writerEpoch, sequences.getAndIncrement());
+  }
+
+  public String formatKey(ObjectId objectId) {
+    return ObjectKeys.formatKey(view.get().clusterId(), objectId);
+  }
+
+  public RetentionPolicy getRetentionPolicy(long partitionId) {
+    return RetentionPolicy.of(view.get().findTopic(partitionId));
+  }
+
+  /** Returns a future that completes in a task of the scheduler. Callable from any thread. */
+  public CompletableFuture<Void> awaitDelay(long delayMs) {
+    var elapsed = new CompletableFuture<Void>();
+    scheduler.execute(() -> scheduler.scheduleMs(delayMs, () -> elapsed.complete(null)));
+    return elapsed;
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidelog.history;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.concurrent.CompletableFuture;
+
+/** The metrics of uploads, cold reads and maintenance. Thread-safe. */
+public record HistoryMetrics(
+    Counter requests,
+    Counter failedRequests,
+    Counter transferredBytes,
+    Counter hedgedReads,
+    Counter corruptBlocks,
+    Counter cacheLookups,
+    Counter deliveredBytes,
+    Gauge cachedBytes,
+    Gauge readRateLimit,
+    Counter jobs,
+    Counter deletedObjects) {
+
+  static HistoryMetrics registerMetrics(PrometheusRegistry registry) {
+    return new HistoryMetrics(
+        registerCounter(registry, "object_requests", "Object store requests", "purpose", "method"),
+        registerCounter(
+            registry,
+            "object_request_failures",
+            "Failed object store requests",
+            "purpose",
+            "method"),
+        registerCounter(
+            registry,
+            "object_bytes",
+            "Bytes written to and read from the object store",
+            "purpose",
+            "method"),
+        registerCounter(
+            registry,
+            "hedged_reads",
+            "Reads that were repeated because the first attempt was slow"),
+        registerCounter(
+            registry,
+            "corrupt_blocks",
+            "Reads of committed blocks that failed their checksum or were missing"),
+        registerCounter(registry, "cache_lookups", "Lookups in the cold cache", "cache", "result"),
+        registerCounter(registry, "delivered_bytes", "Bytes of batches that cold reads returned"),
+        Gauge.builder()
+            .name("tidelog_history_cache_bytes")
+            .help("Bytes held or reserved in the cold cache")
+            .labelNames("cache")
+            .withoutExemplars()
+            .register(registry),
+        Gauge.builder()
+            .name("tidelog_history_read_limit_bytes_per_second")
+            .help("The limit that applied to the latest read of data for a consumer")
+            .withoutExemplars()
+            .register(registry),
+        registerCounter(registry, "jobs", "Finished maintenance jobs", "job", "result"),
+        registerCounter(registry, "deleted_objects", "Objects deleted from the store", "reason"));
+  }
+
+  /** Counts a request once it completes, and returns it. */
+  public <T> CompletableFuture<T> countRequest(
+      String purpose, String method, long sizeBytes, CompletableFuture<T> request) {
+    return request.whenComplete(
+        (_, error) -> {
+          requests.labelValues(purpose, method).inc();
+          if (error == null) {
+            transferredBytes.labelValues(purpose, method).inc(sizeBytes);
+          } else {
+            failedRequests.labelValues(purpose, method).inc();
+          }
+        });
+  }
+
+  private static Counter registerCounter(
+      PrometheusRegistry registry, String name, String help, String... labelNames) {
+    return Counter.builder()
+        .name("tidelog_history_" + name + "_total")
+        .help(help)
+        .labelNames(labelNames)
+        .withoutExemplars()
+        .register(registry);
+  }
+}

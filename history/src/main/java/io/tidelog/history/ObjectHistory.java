@@ -1,0 +1,103 @@
+package io.tidelog.history;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.history.api.History;
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.history.api.TailSlice;
+import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.history.io.BlockReader;
+import io.tidelog.history.maintenance.MaintenanceRunner;
+import io.tidelog.history.read.ColdReader;
+import io.tidelog.history.read.OffsetRange;
+import io.tidelog.history.upload.FlushUploader;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.ControllerClient;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** The {@link History} of a broker: uploads, cold reads and its share of the maintenance jobs. */
+public final class ObjectHistory implements History, AutoCloseable {
+  private final Scheduler scheduler;
+  private final FlushUploader uploader;
+  private final ColdReader reader;
+  private final MaintenanceRunner maintenance;
+
+  private ObjectHistory(HistoryContext context, HistoryStores stores, LongSupplier brokerEpoch) {
+    scheduler = context.scheduler();
+    uploader = new FlushUploader(context, stores.upload());
+    reader = new ColdReader(context, stores.read());
+    var blockReader = new BlockReader(context, stores.maintenance(), MaintenanceRunner.PURPOSE);
+    maintenance =
+        new MaintenanceRunner(
+            context, stores.maintenance(), blockReader, blockReader::readExtents, brokerEpoch);
+  }
+
+  /**
+   * Creates the history and starts to poll for maintenance jobs.
+   *
+   * @param scheduler confines the cold cache; it should not be the log's
+   * @param executor runs planning, searching and maintenance
+   * @param brokerEpoch the current registration's epoch, or at most 0 if there is none
+   */
+  public static ObjectHistory startHistory(
+      Settings settings,
+      Scheduler scheduler,
+      Executor executor,
+      HistoryStores stores,
+      ControllerClient controller,
+      Supplier<ClusterView> view,
+      LongSupplier brokerEpoch,
+      PrometheusRegistry registry) {
+    var context = new HistoryContext(settings, scheduler, executor, controller, view, registry);
+    var history = new ObjectHistory(context, stores, brokerEpoch);
+    history.maintenance.startPolling();
+    return history;
+  }
+
+  @Override
+  public CompletableFuture<Long> uploadFlush(
+      long walEpoch, long holderEpoch, List<TailSlice> slices) {
+    return uploader.uploadFlush(walEpoch, holderEpoch, slices);
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> readBatches(
+      long partitionId, long offset, long endOffset, int maxBytes, long uploadedOffset) {
+    return reader.readBatches(
+        new OffsetRange(partitionId, offset, endOffset), maxBytes, uploadedOffset);
+  }
+
+  @Override
+  public CompletableFuture<Optional<TimestampedOffset>> findOffset(
+      long partitionId, long timestamp, long startOffset, long endOffset) {
+    return reader.findOffset(new OffsetRange(partitionId, startOffset, endOffset), timestamp);
+  }
+
+  @Override
+  public CompletableFuture<Optional<TimestampedOffset>> findMaxTimestamp(
+      long partitionId, long startOffset, long endOffset) {
+    return findOffset(partitionId, RecordBatches.HIGHEST_TIMESTAMP, startOffset, endOffset);
+  }
+
+  /**
+   * Reports the latency of a Produce request, from any thread. Cold reads slow down if it is high.
+   */
+  public void recordProduceLatency(long latencyNs) {
+    reader.recordProduceLatency(latencyNs);
+  }
+
+  /** Stops retries and maintenance, and empties the cache. The caller closes the stores. */
+  @Override
+  public void close() {
+    uploader.close();
+    maintenance.close();
+    scheduler.execute(reader::close);
+  }
+}

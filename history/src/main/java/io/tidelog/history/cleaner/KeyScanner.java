@@ -1,0 +1,73 @@
+package io.tidelog.history.cleaner;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/**
+ * The first pass of key compaction. It maps the keys of the committed records from a start offset,
+ * until a limit or until the map is full, and then reads on to the markers of their transactions.
+ */
+final class KeyScanner {
+  private final OffsetMap offsets;
+  private final AbortedRanges aborted;
+  private final long startOffset;
+  private final BufferSupplier buffers = BufferSupplier.create();
+  private final Map<Long, Long> undecidedOffsetsByProducerId = new HashMap<>();
+  private long limitOffset;
+  private long scannedOffset;
+
+  KeyScanner(OffsetMap offsets, AbortedRanges aborted, long startOffset, long limitOffset) {
+    this.offsets = offsets;
+    this.aborted = aborted;
+    this.startOffset = startOffset;
+    this.limitOffset = limitOffset;
+    scannedOffset = startOffset;
+  }
+
+  /** Returns the offset below which every key is mapped. */
+  long getLimitOffset() {
+    return limitOffset;
+  }
+
+  /** Returns the first mapped offset whose transaction has no marker yet, or else the limit. */
+  long getDecidedOffset() {
+    return undecidedOffsetsByProducerId.values().stream().reduce(limitOffset, Math::min);
+  }
+
+  boolean needsMoreBatches() {
+    return scannedOffset < limitOffset || !undecidedOffsetsByProducerId.isEmpty();
+  }
+
+  void scanBatch(RecordBatch batch) {
+    scannedOffset = Math.max(scannedOffset, batch.nextOffset());
+    if (batch.nextOffset() <= startOffset) {
+      return;
+    }
+    if (batch.isControlBatch()) {
+      undecidedOffsetsByProducerId.remove(batch.producerId());
+    } else if (batch.baseOffset() < limitOffset && !aborted.isAborted(batch)) {
+      if (batch.isTransactional()) {
+        undecidedOffsetsByProducerId.putIfAbsent(
+            batch.producerId(), Math.max(startOffset, batch.baseOffset()));
+      }
+      mapKeys(batch);
+    }
+  }
+
+  private void mapKeys(RecordBatch batch) {
+    try (var records = batch.streamingIterator(buffers)) {
+      while (records.hasNext()) {
+        Record record = records.next();
+        if (record.hasKey()
+            && record.offset() >= startOffset
+            && record.offset() < limitOffset
+            && !offsets.putOffset(record.key(), record.offset())) {
+          limitOffset = record.offset();
+        }
+      }
+    }
+  }
+}

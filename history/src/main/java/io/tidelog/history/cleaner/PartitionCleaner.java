@@ -1,0 +1,251 @@
+package io.tidelog.history.cleaner;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidelog.common.Completions;
+import io.tidelog.history.AsyncLoops;
+import io.tidelog.history.HistoryContext;
+import io.tidelog.history.HistorySettings;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.history.format.BlockPayload;
+import io.tidelog.history.format.PendingExtent;
+import io.tidelog.history.io.BlockReader;
+import io.tidelog.history.io.ReadFailures;
+import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.IndexEntries;
+import io.tidelog.metadata.history.IndexRoot.CleanerState;
+import io.tidelog.metadata.history.RetentionPolicy;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compacts the indexed extents of one partition by key. It maps the keys above the cleanOffset, as
+ * far as the bounded map reaches, and rewrites every extent up to there. The new extents still
+ * cover each offset, though their batches have gaps. Its steps run one after another, on the
+ * executor.
+ */
+public final class PartitionCleaner {
+  /**
+   * The outcome of one run.
+   *
+   * @param extents all extents of the partition's index afterwards
+   * @param releasedExtents those that were replaced, or were written and are not used
+   */
+  public record Result(List<Extent> extents, List<Extent> releasedExtents, CleanerState state) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionCleaner.class);
+  private static final int MAX_READ_BYTES = 16 << 20;
+  private static final int MAX_READ_EXTENT_COUNT = 256;
+
+  private final HistoryContext context;
+  private final BlockReader reader;
+  private final CleanedOutput output;
+  private final long partitionId;
+  private final List<Extent> extents;
+  private final AbortedRanges aborted;
+  private final int extentBytes;
+  private final List<Extent> cleanedExtents = new ArrayList<>();
+  private final ByteBuf pendingBatches = Unpooled.buffer();
+  private long pendingEndOffset;
+  private long pendingMaxTimestamp = -1;
+
+  /** Creates a cleaner for one run. {@code extents} is contiguous and not empty. */
+  public PartitionCleaner(
+      HistoryContext context,
+      BlockReader reader,
+      CleanedOutput output,
+      long partitionId,
+      List<Extent> extents) {
+    this.context = context;
+    this.reader = reader;
+    this.output = output;
+    this.partitionId = partitionId;
+    this.extents = extents;
+    aborted = new AbortedRanges(extents);
+    extentBytes = context.settings().getValue(HistorySettings.EXTENT_BYTES);
+  }
+
+  /** Runs both passes. An unreadable extent leaves the partition as it is. */
+  public CompletableFuture<Result> cleanPartition(
+      RetentionPolicy policy, CleanerState state, long timeMs) {
+    long cleanOffset = Math.max(state.cleanOffset(), extents.getFirst().startOffset());
+    long limitOffset = cleanOffset;
+    for (Extent extent : IndexEntries.listEndingAfter(extents, cleanOffset)) {
+      if (policy.minCompactionLagMs() > 0
+          && timeMs - extent.maxTimestamp() < policy.minCompactionLagMs()) {
+        break;
+      }
+      limitOffset = extent.endOffset();
+    }
+    var offsets =
+        new OffsetMap(
+            limitOffset - cleanOffset,
+            context.settings().getValue(HistorySettings.CLEANER_MAP_BYTES));
+    return mapKeys(offsets, cleanOffset, limitOffset)
+        .thenCompose(
+            mappedOffset ->
+                mappedOffset == cleanOffset && timeMs < state.deleteHorizonMs()
+                    ? CompletableFuture.completedFuture(
+                        createResult(extents, List.of(), cleanOffset, state.deleteHorizonMs()))
+                    : rewriteExtents(offsets, mappedOffset, policy, timeMs))
+        .exceptionallyCompose(
+            failure -> {
+              if (!ReadFailures.isMissingOrCorrupt(failure)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              LOG.error(
+                  "Key compaction skips partitionId={}: {}",
+                  partitionId,
+                  Completions.unwrapFailure(failure).getMessage());
+              return CompletableFuture.completedFuture(new Result(extents, cleanedExtents, state));
+            });
+  }
+
+  /** Returns the offset below which the keys are mapped and every transaction is decided. */
+  private CompletableFuture<Long> mapKeys(OffsetMap offsets, long startOffset, long limitOffset) {
+    var scanner = new KeyScanner(offsets, aborted, startOffset, limitOffset);
+    return visitBatches(
+            IndexEntries.listEndingAfter(extents, startOffset),
+            scanner::needsMoreBatches,
+            (batches, index) -> scanner.scanBatch(RecordBatches.wrapBatch(batches, index)))
+        .thenCompose(
+            _ -> {
+              if (scanner.getDecidedOffset() == scanner.getLimitOffset()) {
+                return CompletableFuture.completedFuture(scanner.getLimitOffset());
+              }
+              // A record of an open transaction must not supersede any other.
+              offsets.clearKeys();
+              return mapKeys(offsets, startOffset, scanner.getDecidedOffset());
+            });
+  }
+
+  /** The second pass, over the extents that have an offset below {@code mappedOffset}. */
+  private CompletableFuture<Result> rewriteExtents(
+      OffsetMap offsets, long mappedOffset, RetentionPolicy policy, long timeMs) {
+    int rewrittenCount =
+        Math.min(extents.size(), IndexEntries.findFirstEndingAfter(extents, mappedOffset - 1) + 1);
+    List<Extent> rewritten = extents.subList(0, rewrittenCount);
+    var filter =
+        new KeyFilter(
+            offsets,
+            aborted,
+            mappedOffset,
+            rewritten.getLast().endOffset(),
+            timeMs,
+            policy.deleteRetentionMs());
+    ObjIntConsumer<ByteBuf> visitor =
+        (batches, index) ->
+            addBatch(
+                filter.filterBatch(
+                    batches.nioBuffer(index, RecordBatches.getSizeBytes(batches, index))),
+                timeMs);
+    return visitBatches(rewritten, () -> true, visitor)
+        .thenApply(
+            _ -> {
+              finishExtent(timeMs);
+              return createResult(
+                  Stream.concat(cleanedExtents.stream(), extents.stream().skip(rewrittenCount))
+                      .toList(),
+                  rewritten,
+                  mappedOffset,
+                  filter.getDeleteHorizonMs());
+            });
+  }
+
+  /** Passes each batch to {@code visitor}, as a buffer and an index, while {@code continues}. */
+  private CompletableFuture<Void> visitBatches(
+      List<Extent> source, BooleanSupplier continues, ObjIntConsumer<ByteBuf> visitor) {
+    Deque<Extent> remaining = new ArrayDeque<>(source);
+    return AsyncLoops.repeatWhile(
+        context.executor(),
+        () -> {
+          if (remaining.isEmpty() || !continues.getAsBoolean()) {
+            return CompletableFuture.completedFuture(false);
+          }
+          List<Extent> group = new ArrayList<>();
+          for (long sizeBytes = 0;
+              !remaining.isEmpty()
+                  && sizeBytes < MAX_READ_BYTES
+                  && group.size() < MAX_READ_EXTENT_COUNT;
+              sizeBytes += group.getLast().dataSizeBytes()) {
+            group.add(remaining.removeFirst());
+          }
+          return reader
+              .readExtents(group)
+              .thenAcceptAsync(payloads -> consumeBatches(payloads, visitor), context.executor())
+              .thenCompose(_ -> output.writeObjectIfFull())
+              .thenApply(_ -> true);
+        });
+  }
+
+  private static void consumeBatches(List<ByteBuf> payloads, ObjIntConsumer<ByteBuf> visitor) {
+    try {
+      for (ByteBuf batches : payloads) {
+        for (int index = 0;
+            index < batches.readableBytes();
+            index += RecordBatches.getSizeBytes(batches, index)) {
+          visitor.accept(batches, index);
+        }
+      }
+    } finally {
+      payloads.forEach(ByteBuf::release);
+    }
+  }
+
+  private void addBatch(ByteBuffer batch, long timeMs) {
+    if (!batch.hasRemaining()) {
+      return;
+    }
+    if (pendingBatches.isReadable()
+        && pendingBatches.readableBytes() + batch.remaining() > extentBytes) {
+      finishExtent(timeMs);
+    }
+    int index = pendingBatches.writerIndex();
+    pendingBatches.writeBytes(batch);
+    pendingEndOffset = RecordBatches.getEndOffset(pendingBatches, index);
+    pendingMaxTimestamp =
+        Math.max(pendingMaxTimestamp, RecordBatches.getMaxTimestamp(pendingBatches, index));
+  }
+
+  /** Adds an extent without aborted transactions: those that end in it have no batch left. */
+  private void finishExtent(long timeMs) {
+    long startOffset =
+        cleanedExtents.isEmpty()
+            ? extents.getFirst().startOffset()
+            : cleanedExtents.getLast().endOffset();
+    cleanedExtents.add(
+        output.addExtent(
+            new PendingExtent(
+                partitionId,
+                startOffset,
+                pendingEndOffset,
+                pendingMaxTimestamp < 0 ? timeMs : pendingMaxTimestamp,
+                List.of(),
+                BlockPayload.wrapBytes(ByteBufUtil.getBytes(pendingBatches)))));
+    pendingBatches.clear();
+    pendingMaxTimestamp = -1;
+  }
+
+  private static Result createResult(
+      List<Extent> extents, List<Extent> releasedExtents, long cleanOffset, long deleteHorizonMs) {
+    List<Extent> dirty = IndexEntries.listEndingAfter(extents, cleanOffset);
+    return new Result(
+        extents,
+        releasedExtents,
+        new CleanerState(
+            cleanOffset,
+            IndexEntries.sumDataSizeBytes(dirty),
+            dirty.isEmpty() ? 0 : dirty.getFirst().maxTimestamp(),
+            deleteHorizonMs));
+  }
+}

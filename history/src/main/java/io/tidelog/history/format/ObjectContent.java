@@ -1,0 +1,138 @@
+package io.tidelog.history.format;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.LedgerEntry;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A finished object, whose bytes are generated from its payloads for each attempt to write it. */
+public final class ObjectContent {
+  record Block(BlockLocation location, BlockPayload payload) {}
+
+  private final LedgerEntry usage;
+  private final ObjectFooter.Kind kind;
+  private final List<Block> blocks;
+  private final byte[] suffix;
+
+  ObjectContent(LedgerEntry usage, ObjectFooter.Kind kind, List<Block> blocks, byte[] suffix) {
+    this.usage = usage;
+    this.kind = kind;
+    this.blocks = blocks;
+    this.suffix = suffix;
+  }
+
+  /** Returns the object's id and size, with every block but the footer counted as live. */
+  public LedgerEntry getUsage() {
+    return usage;
+  }
+
+  public HistoryCommand.NewObject describeObject() {
+    return new HistoryCommand.NewObject(
+        usage.objectId(),
+        Math.toIntExact(usage.sizeBytes()),
+        kind == ObjectFooter.Kind.STAGED_DATA);
+  }
+
+  public Body openBody() {
+    return new Body();
+  }
+
+  /**
+   * The body of one PUT. A PUT that timed out may still be sending when its payloads' memory is
+   * reused, and would then replace the object with other bytes under valid checksums. So each
+   * attempt ends with {@link #revokeAccess}, after which its streams fail.
+   */
+  public final class Body implements ObjectStore.ObjectBody {
+    @GuardedBy("this")
+    private boolean revoked;
+
+    private Body() {}
+
+    @Override
+    public long getSizeBytes() {
+      return usage.sizeBytes();
+    }
+
+    public ObjectFooter.Kind getKind() {
+      return kind;
+    }
+
+    @Override
+    public InputStream openStream() {
+      var encoder = new BlockEncoder();
+      return new InputStream() {
+        @Override
+        public int read() throws IOException {
+          byte[] single = new byte[1];
+          return read(single, 0, 1) < 0 ? -1 : single[0] & 0xFF;
+        }
+
+        @Override
+        public int read(byte[] target, int targetIndex, int length) throws IOException {
+          synchronized (Body.this) {
+            if (revoked) {
+              throw new IOException("The PUT of " + usage.objectId() + " has ended");
+            }
+            int count = encoder.copyNext(target, targetIndex, length);
+            return count == 0 && length > 0 ? -1 : count;
+          }
+        }
+      };
+    }
+
+    public synchronized void revokeAccess() {
+      revoked = true;
+    }
+  }
+
+  /** Produces each payload and its trailer, and then the suffix. */
+  private final class BlockEncoder {
+    private int nextBlockIndex;
+    private BlockPayload.Cursor cursor = (_, _, _) -> {};
+    private int remainingBytes;
+
+    /** The checksum of the payload being read, or null while a trailer or the suffix is. */
+    private @Nullable CRC32C checksum;
+
+    int copyNext(byte[] target, int targetIndex, int length) {
+      int copied = 0;
+      while (copied < length && (remainingBytes > 0 || openNextPart())) {
+        int count = Math.min(length - copied, remainingBytes);
+        cursor.copyNext(target, targetIndex + copied, count);
+        if (checksum != null) {
+          checksum.update(target, targetIndex + copied, count);
+        }
+        remainingBytes -= count;
+        copied += count;
+      }
+      return copied;
+    }
+
+    private boolean openNextPart() {
+      if (nextBlockIndex > blocks.size()) {
+        return false;
+      }
+      BlockPayload part;
+      if (checksum != null) {
+        part = BlockPayload.wrapBytes(Blocks.createTrailer(checksum));
+        checksum = null;
+      } else if (nextBlockIndex < blocks.size()) {
+        Block block = blocks.get(nextBlockIndex++);
+        part = block.payload();
+        checksum = Blocks.startChecksum(block.location());
+      } else {
+        nextBlockIndex++;
+        part = BlockPayload.wrapBytes(suffix);
+      }
+      cursor = part.openCursor();
+      remainingBytes = part.getSizeBytes();
+      return true;
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.tidelog.history.io;
+
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.common.Completions;
+import io.tidelog.history.AsyncLoops;
+import io.tidelog.history.HistoryContext;
+import io.tidelog.history.format.ObjectContent;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes objects and commits them, with retries. Thread-safe. */
+public final class ObjectWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectWriter.class);
+  private static final long MIN_RETRY_DELAY_MS = 100;
+  private static final long MAX_RETRY_DELAY_MS = 2000;
+  private static final int ATTEMPTS_PER_WARNING = 30;
+
+  private final HistoryContext context;
+  private final ObjectStore store;
+  private final String purpose;
+  private final BooleanSupplier epochCurrent;
+
+  /**
+   * Creates a writer whose requests are counted under the label {@code purpose}.
+   *
+   * @param epochCurrent a failed PUT is retried for as long as this returns true
+   */
+  public ObjectWriter(
+      HistoryContext context, ObjectStore store, String purpose, BooleanSupplier epochCurrent) {
+    this.context = context;
+    this.store = store;
+    this.purpose = purpose;
+    this.epochCurrent = epochCurrent;
+  }
+
+  /** Writes an object. Its payloads are not read after the future completes. */
+  public CompletableFuture<Void> writeObject(ObjectContent content) {
+    String key = context.formatKey(content.getUsage().objectId());
+    var attemptCount = new AtomicInteger();
+    return AsyncLoops.repeatWhile(
+        context.executor(),
+        () -> {
+          ObjectContent.Body body = content.openBody();
+          return context
+              .metrics()
+              .countRequest(purpose, "put", body.getSizeBytes(), store.putObject(key, body))
+              .whenComplete((_, _) -> body.revokeAccess())
+              .thenApply(_ -> false)
+              .exceptionallyCompose(
+                  failure -> prepareRetry(key, body, attemptCount.incrementAndGet(), failure));
+        });
+  }
+
+  /** Submits a command, and completes with its state version unless it is refused. */
+  public CompletableFuture<Long> commitCommand(HistoryCommand command) {
+    return context
+        .controller()
+        .submitCommand(command)
+        .thenApply(
+            result -> {
+              if (result.status() != CommandResult.Status.OK) {
+                throw new IllegalStateException(
+                    "%s was refused with status=%s: %s"
+                        .formatted(
+                            command.getClass().getSimpleName(), result.status(), result.message()));
+              }
+              return result.version();
+            });
+  }
+
+  private CompletableFuture<Boolean> prepareRetry(
+      String key, ObjectContent.Body body, int attemptCount, Throwable failure) {
+    if (!epochCurrent.getAsBoolean()) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("The writer epoch of key=" + key + " has ended", failure));
+    }
+    if (attemptCount % ATTEMPTS_PER_WARNING == 2) {
+      LOG.warn(
+          "Retrying PUT: key={}, kind={}, attemptCount={}: {}",
+          key,
+          body.getKind(),
+          attemptCount,
+          Completions.unwrapFailure(failure).getMessage());
+    }
+    long delayMs = Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * attemptCount * attemptCount);
+    // The key spreads the retries of different writers over time.
+    return context
+        .awaitDelay(delayMs / 2 + Math.floorMod(key.hashCode(), delayMs / 2))
+        .thenApply(_ -> true);
+  }
+}

@@ -1,0 +1,160 @@
+package io.tidelog.history.maintenance;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.history.AsyncLoops;
+import io.tidelog.history.HistorySettings;
+import io.tidelog.history.format.BlockPayload;
+import io.tidelog.history.format.ObjectBuilder;
+import io.tidelog.history.format.ObjectContent;
+import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.history.format.PendingExtent;
+import io.tidelog.history.io.ReadFailures;
+import io.tidelog.history.upload.ObjectPacker;
+import io.tidelog.history.upload.ObjectPacker.Item;
+import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.IndexCodec;
+import io.tidelog.metadata.history.MaintenanceJob;
+import io.tidelog.metadata.history.MaintenanceJob.PartitionExtents;
+import io.tidelog.metadata.history.RetentionPolicy;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges each partition's contiguous small extents and sorts them into retention classes. It reads
+ * the parts of one output at a time, so its memory is one object, whatever the number of inputs.
+ */
+final class CompactionJob {
+  private static final Logger LOG = LoggerFactory.getLogger(CompactionJob.class);
+  private static final int MAX_CLASS_COUNT = 8;
+
+  /** An extent expires as a whole, so it may span only this fraction of the retention time. */
+  private static final int RETENTION_SPAN_DIVISOR = 16;
+
+  /** Contiguous extents that become one. */
+  private record Merge(long partitionId, List<Extent> parts) {}
+
+  private final JobContext context;
+  private final MaintenanceJob.Compaction job;
+  private final List<HistoryCommand.NewObject> outputs = new ArrayList<>();
+  private final Map<Long, List<Extent>> mergedExtents = new TreeMap<>();
+
+  CompactionJob(JobContext context, MaintenanceJob.Compaction job) {
+    this.context = context;
+    this.job = job;
+  }
+
+  CompletableFuture<Long> runJob() {
+    int objectBytes = context.getSetting(HistorySettings.OBJECT_BYTES);
+    int extentBytes = context.getSetting(HistorySettings.EXTENT_BYTES);
+    List<Item<Merge>> merges =
+        job.partitions().stream()
+            .flatMap(partition -> planMerges(partition, extentBytes).stream())
+            .toList();
+    boolean staged =
+        ObjectPacker.sumSizeBytes(merges) < objectBytes / ObjectPacker.MIN_OBJECT_SIZE_DIVISOR;
+    List<List<Merge>> objects =
+        ObjectPacker.groupByLifetime(merges, staged ? 1 : MAX_CLASS_COUNT).stream()
+            .flatMap(
+                items ->
+                    ObjectPacker.splitEvenly(
+                        items, Math.ceilDiv(ObjectPacker.sumSizeBytes(items), objectBytes))
+                        .stream())
+            .toList();
+    return AsyncLoops.runForEach(
+            context.getExecutor(),
+            objects,
+            object ->
+                writeOutput(
+                    object, staged ? ObjectFooter.Kind.STAGED_DATA : ObjectFooter.Kind.DATA))
+        .thenCompose(
+            _ ->
+                context
+                    .writer()
+                    .commitCommand(
+                        new HistoryCommand.CommitCompaction(
+                            context.brokerEpoch(),
+                            context.timeMs(),
+                            job.inputs(),
+                            outputs,
+                            mergedExtents.entrySet().stream()
+                                .map(
+                                    entry ->
+                                        new PartitionExtents(
+                                            entry.getKey(),
+                                            IndexCodec.encodeEntries(entry.getValue())))
+                                .toList())));
+  }
+
+  private List<Item<Merge>> planMerges(PartitionExtents partition, int extentBytes) {
+    RetentionPolicy policy = context.history().getRetentionPolicy(partition.partitionId());
+    List<Extent> extents = IndexCodec.decodeExtents(partition.extents());
+    List<Item<Merge>> merges = new ArrayList<>();
+    long maxSizeBytes = Math.min(extentBytes, policy.retentionBytes() / RETENTION_SPAN_DIVISOR);
+    for (int endIndex = 0; endIndex < extents.size(); ) {
+      int startIndex = endIndex;
+      long sizeBytes = extents.get(endIndex++).dataSizeBytes();
+      while (endIndex < extents.size()
+          && extents.get(endIndex).startOffset() == extents.get(endIndex - 1).endOffset()
+          && sizeBytes + extents.get(endIndex).dataSizeBytes() <= maxSizeBytes
+          && extents.get(endIndex).maxTimestamp() - extents.get(startIndex).maxTimestamp()
+              <= policy.retentionMs() / RETENTION_SPAN_DIVISOR) {
+        sizeBytes += extents.get(endIndex++).dataSizeBytes();
+      }
+      merges.add(
+          new Item<>(
+              new Merge(partition.partitionId(), extents.subList(startIndex, endIndex)),
+              sizeBytes,
+              ObjectPacker.estimateLifetimeMs(policy)));
+    }
+    return merges;
+  }
+
+  /** Leaves the parts where they are if one is unreadable, so that it does not block compaction. */
+  private CompletableFuture<Void> writeOutput(List<Merge> merges, ObjectFooter.Kind kind) {
+    return ReadFailures.handleDamage(
+        context
+            .extentLoader()
+            .readExtents(merges.stream().flatMap(merge -> merge.parts().stream()).toList())
+            .thenCompose(
+                payloads ->
+                    CompletableFuture.supplyAsync(
+                            () -> buildOutput(merges, payloads, kind), context.getExecutor())
+                        .thenCompose(context.writer()::writeObject)
+                        .whenComplete((_, _) -> payloads.forEach(ByteBuf::release))),
+        failure ->
+            LOG.warn(
+                "Compaction leaves extentCount={} unmerged: {}",
+                merges.size(),
+                failure.getMessage()));
+  }
+
+  private ObjectContent buildOutput(
+      List<Merge> merges, List<ByteBuf> payloads, ObjectFooter.Kind kind) {
+    ObjectBuilder builder = context.startObject(kind);
+    int payloadIndex = 0;
+    for (Merge merge : merges) {
+      List<Extent> parts = merge.parts();
+      Extent merged =
+          builder.addExtent(
+              new PendingExtent(
+                  merge.partitionId(),
+                  parts.getFirst().startOffset(),
+                  parts.getLast().endOffset(),
+                  parts.stream().mapToLong(Extent::maxTimestamp).max().orElseThrow(),
+                  parts.stream().flatMap(part -> part.abortedTransactions().stream()).toList(),
+                  BlockPayload.concatenateBuffers(
+                      payloads.subList(payloadIndex, payloadIndex + parts.size()))));
+      mergedExtents.computeIfAbsent(merge.partitionId(), _ -> new ArrayList<>()).add(merged);
+      payloadIndex += parts.size();
+    }
+    ObjectContent content = builder.finishObject();
+    outputs.add(content.describeObject());
+    return content;
+  }
+}

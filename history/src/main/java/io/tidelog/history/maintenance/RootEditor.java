@@ -1,0 +1,202 @@
+package io.tidelog.history.maintenance;
+
+import io.tidelog.history.cleaner.CleanedOutput;
+import io.tidelog.history.cleaner.PartitionCleaner;
+import io.tidelog.history.format.ObjectBuilder;
+import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.IndexCodec;
+import io.tidelog.metadata.history.IndexEntries;
+import io.tidelog.metadata.history.IndexEntry;
+import io.tidelog.metadata.history.IndexRoot;
+import io.tidelog.metadata.history.IndexRoot.CleanerState;
+import io.tidelog.metadata.history.IndexRoot.FirstExtent;
+import io.tidelog.metadata.history.MaintenanceJob;
+import io.tidelog.metadata.history.PageReference;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the next root page of one partition. A root lists its oldest extents, then references to
+ * leaf pages, then its newest extents. Folding and retention thus change only the root, and a leaf
+ * is written once and read once more, when its first extent is the next to expire.
+ */
+final class RootEditor {
+  private final MaintenanceJob.IndexedPartition partition;
+  private final LedgerChanges ledgerChanges;
+  private final List<Extent> foldedExtents;
+  private final List<Extent> unfoldedExtents;
+  private final List<IndexEntry> entries;
+  private long totalSizeBytes;
+  private long logStartOffset;
+  private @Nullable CleanerState cleanerState;
+
+  /**
+   * Folds the recent extents into {@code rootPage}, which is empty if the partition has no root.
+   */
+  RootEditor(
+      MaintenanceJob.IndexedPartition partition, byte[] rootPage, LedgerChanges ledgerChanges) {
+    this.partition = partition;
+    this.ledgerChanges = ledgerChanges;
+    List<Extent> recent = partition.index().history().decodeRecentExtents();
+    foldedExtents = recent.subList(0, partition.foldCount());
+    unfoldedExtents = recent.subList(partition.foldCount(), recent.size());
+    entries = IndexCodec.decodeEntries(rootPage);
+    entries.addAll(foldedExtents);
+    totalSizeBytes =
+        IndexEntries.sumDataSizeBytes(entries) + IndexEntries.sumDataSizeBytes(unfoldedExtents);
+    logStartOffset = partition.index().logStartOffset();
+    cleanerState =
+        partition.policy().compacted() && !entries.isEmpty()
+            ? addFoldedExtentsToCleanerState()
+            : null;
+  }
+
+  long getPartitionId() {
+    return partition.index().history().partitionId();
+  }
+
+  /**
+   * Drops the expired extents. Returns the leaf page that must be passed to {@link #inlinePage}
+   * before the next call, or null when done.
+   */
+  @Nullable PageReference applyRetention(long timeMs) {
+    int expiredCount = 0;
+    while (expiredCount < entries.size()
+        && entries.get(expiredCount) instanceof Extent extent
+        && !ledgerChanges.isFull()
+        && expireExtent(extent, timeMs)) {
+      ledgerChanges.releaseBlock(extent.location());
+      expiredCount++;
+    }
+    entries.subList(0, expiredCount).clear();
+    if (!entries.isEmpty()) {
+      return entries.getFirst() instanceof PageReference page ? page : null;
+    }
+    // The controller releases the recent extents that fall below the new logStartOffset.
+    for (Extent extent : unfoldedExtents) {
+      if (extent.endOffset() > partition.index().getUploadedOffset()
+          || !expireExtent(extent, timeMs)) {
+        break;
+      }
+    }
+    return null;
+  }
+
+  /** Replaces a reference by the extents of its page, and releases that page. */
+  void inlinePage(PageReference page, byte[] payload) {
+    int index = IndexEntries.findFirstEndingAfter(entries, page.startOffset());
+    entries.remove(index);
+    entries.addAll(index, IndexCodec.decodeExtents(payload));
+    ledgerChanges.releaseBlock(page.location());
+  }
+
+  /** Compacts the partition by key, which inlines every leaf page. */
+  CompletableFuture<Void> cleanKeys(JobContext context, CleanedOutput output) {
+    CleanerState state = cleanerState;
+    if (state == null || entries.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<PageReference> pages =
+        entries.stream()
+            .filter(PageReference.class::isInstance)
+            .map(PageReference.class::cast)
+            .toList();
+    return context
+        .reader()
+        .readPages(pages.stream().map(PageReference::location).toList())
+        .thenCompose(
+            payloads -> {
+              IntStream.range(0, pages.size())
+                  .forEach(index -> inlinePage(pages.get(index), payloads.get(index)));
+              return new PartitionCleaner(
+                      context.history(),
+                      context.reader(),
+                      output,
+                      getPartitionId(),
+                      entries.stream().map(Extent.class::cast).toList())
+                  .cleanPartition(partition.policy(), state, context.timeMs());
+            })
+        .thenAccept(
+            result -> {
+              result
+                  .releasedExtents()
+                  .forEach(extent -> ledgerChanges.releaseBlock(extent.location()));
+              entries.clear();
+              entries.addAll(result.extents());
+              cleanerState = result.state();
+            });
+  }
+
+  /**
+   * Moves the newest extents to leaf pages, if they fill any. A leaf has at least as many extents
+   * as the root has references, so both grow with the square root of the partition's size.
+   */
+  void sealPages(int minPageExtentCount, Supplier<ObjectBuilder> leafObject) {
+    int startIndex = entries.size();
+    while (startIndex > 0 && entries.get(startIndex - 1) instanceof Extent) {
+      startIndex--;
+    }
+    int pageCount = (int) entries.stream().filter(PageReference.class::isInstance).count();
+    for (int index = startIndex == 0 ? minPageExtentCount : startIndex;
+        index + Math.max(minPageExtentCount, pageCount) <= entries.size();
+        index++) {
+      List<IndexEntry> extents =
+          entries.subList(index, index + Math.max(minPageExtentCount, pageCount++));
+      PageReference page = leafObject.get().addPage(getPartitionId(), extents);
+      extents.clear();
+      extents.add(page);
+    }
+  }
+
+  /** Adds the root page, if it has an entry, and returns the change to commit. */
+  HistoryCommand.IndexChange writeRoot(ObjectBuilder rootObject) {
+    IndexRoot root = null;
+    if (!entries.isEmpty()) {
+      PageReference page = rootObject.addPage(getPartitionId(), entries);
+      root =
+          new IndexRoot(
+              page.location(),
+              page.dataSizeBytes(),
+              FirstExtent.of(entries.getFirst()),
+              cleanerState);
+    }
+    return new HistoryCommand.IndexChange(
+        getPartitionId(),
+        root,
+        foldedExtents.isEmpty() ? 0 : foldedExtents.getLast().endOffset(),
+        logStartOffset);
+  }
+
+  private boolean expireExtent(Extent extent, long timeMs) {
+    if (extent.endOffset() > logStartOffset
+        && !partition.policy().isExpired(FirstExtent.of(extent), totalSizeBytes, timeMs)) {
+      return false;
+    }
+    logStartOffset = Math.max(logStartOffset, extent.endOffset());
+    totalSizeBytes -= extent.dataSizeBytes();
+    return true;
+  }
+
+  private CleanerState addFoldedExtentsToCleanerState() {
+    IndexRoot root = partition.index().history().root();
+    CleanerState previous = root == null ? null : root.cleanerState();
+    if (previous == null) {
+      return new CleanerState(
+          0,
+          IndexEntries.sumDataSizeBytes(entries),
+          entries.getFirst().maxTimestamp(),
+          Long.MAX_VALUE);
+    }
+    return new CleanerState(
+        previous.cleanOffset(),
+        previous.dirtySizeBytes() + IndexEntries.sumDataSizeBytes(foldedExtents),
+        previous.dirtySizeBytes() > 0 || foldedExtents.isEmpty()
+            ? previous.firstDirtyTimestamp()
+            : foldedExtents.getFirst().maxTimestamp(),
+        previous.deleteHorizonMs());
+  }
+}

@@ -1,0 +1,127 @@
+package io.tidelog.history.read;
+
+import static io.tidelog.common.Invariants.checkState;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.history.HistoryContext;
+import io.tidelog.history.HistoryMetrics;
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.history.io.BlockReader;
+import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.IndexEntry;
+import io.tidelog.metadata.history.PartitionIndex;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Builds the result of a read from cached extents. Confined to the scheduler, on which its futures
+ * complete.
+ */
+final class BatchReader {
+  private final HistoryMetrics metrics;
+  private final IndexReader indexReader;
+  private final BlockCache extents;
+  private final ReadAhead readAhead;
+
+  BatchReader(HistoryContext context, IndexReader indexReader, BlockCache extents) {
+    metrics = context.metrics();
+    this.indexReader = indexReader;
+    this.extents = extents;
+    readAhead = new ReadAhead(context.scheduler(), indexReader, extents);
+  }
+
+  CompletableFuture<ReadResult> readBatches(PartitionIndex index, OffsetRange range, int maxBytes) {
+    checkState(
+        range.startOffset() >= index.logStartOffset(),
+        "%s is below logStartOffset=%d",
+        range,
+        index.logStartOffset());
+    return indexReader
+        .listEntries(index, range.startOffset())
+        .thenCompose(entries -> indexReader.expandEntries(entries, range, 1))
+        .thenCompose(
+            entries -> {
+              if (entries.isEmpty() || !range.overlapsEntry(entries.getFirst())) {
+                return CompletableFuture.completedFuture(
+                    new ReadResult(Unpooled.EMPTY_BUFFER, range.endOffset(), List.of()));
+              }
+              CompletableFuture<ByteBuf> firstPayload =
+                  extents.readPayload(entries.getFirst().location());
+              boolean waited = !firstPayload.isDone();
+              return firstPayload.thenCompose(
+                  payload -> assembleResult(entries, range, maxBytes, payload, waited));
+            });
+  }
+
+  /**
+   * Returns batches of the first extent, and the following extents that are in memory and fit
+   * whole. Ending at an extent's end frees its memory, which matters when many partitions are
+   * replayed.
+   */
+  private CompletableFuture<ReadResult> assembleResult(
+      List<IndexEntry> entries,
+      OffsetRange range,
+      int maxBytes,
+      ByteBuf firstPayload,
+      boolean waited) {
+    IndexEntry first = entries.getFirst();
+    ByteBuf remaining =
+        BlockReader.skipBatchesBelow(
+            firstPayload, Math.max(range.startOffset(), first.startOffset()));
+    List<ByteBuf> parts = new ArrayList<>();
+    long nextOffset = first.endOffset();
+    int sizeBytes = remaining.readableBytes();
+    if (sizeBytes > maxBytes || nextOffset > range.endOffset()) {
+      nextOffset = range.endOffset();
+      sizeBytes = 0;
+      while (sizeBytes < remaining.readableBytes()
+          && RecordBatches.getBaseOffset(remaining, sizeBytes) < range.endOffset()
+          && (sizeBytes == 0
+              || sizeBytes + RecordBatches.getSizeBytes(remaining, sizeBytes) <= maxBytes)) {
+        nextOffset = RecordBatches.getEndOffset(remaining, sizeBytes);
+        sizeBytes += RecordBatches.getSizeBytes(remaining, sizeBytes);
+      }
+    }
+    parts.add(remaining.slice(0, sizeBytes));
+    if (nextOffset == first.endOffset()) {
+      extents.markConsumed(first.location());
+      for (IndexEntry entry : entries.subList(1, entries.size())) {
+        boolean fits =
+            entry instanceof Extent
+                && entry.endOffset() <= range.endOffset()
+                && sizeBytes + entry.dataSizeBytes() <= maxBytes;
+        ByteBuf payload = fits ? extents.findPayload(entry.location()) : null;
+        if (payload == null) {
+          break;
+        }
+        extents.markConsumed(entry.location());
+        parts.add(BlockReader.skipBatchesBelow(payload, entry.startOffset()));
+        sizeBytes += parts.getLast().readableBytes();
+        nextOffset = entry.endOffset();
+      }
+    }
+    readAhead.recordRead(range, nextOffset, entries, waited);
+    metrics.deliveredBytes().inc(sizeBytes);
+    return addAbortedTransactions(
+        entries,
+        range,
+        Unpooled.wrappedBuffer(parts.size(), parts.toArray(ByteBuf[]::new)),
+        nextOffset);
+  }
+
+  private CompletableFuture<ReadResult> addAbortedTransactions(
+      List<IndexEntry> entries, OffsetRange range, ByteBuf batches, long nextOffset) {
+    return indexReader
+        .findAbortedTransactions(entries, range.startOffset(), nextOffset)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                batches.release();
+              }
+            })
+        .thenApply(aborted -> new ReadResult(batches, nextOffset, aborted));
+  }
+}

@@ -1,0 +1,117 @@
+package io.tidelog.history.read;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.cloud.object.ObjectStoreException;
+import io.tidelog.common.Scheduler;
+import io.tidelog.history.HistoryContext;
+import io.tidelog.history.HistoryMetrics;
+import io.tidelog.history.io.BlockReader;
+import io.tidelog.history.io.ReadFailures;
+import io.tidelog.metadata.history.BlockLocation;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Reads a block with up to three attempts: another starts when one fails or is slow. Hedges are
+ * limited to a twentieth of the reads, and stop while the store throttles. Confined to the
+ * scheduler.
+ */
+final class HedgedReader {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final long HEDGE_DELAY_MS = 250;
+  private static final long MIN_BYTES_PER_MS = 25_000;
+  private static final long RETRY_DELAY_MS = 50;
+  private static final long LONG_RETRY_DELAY_MS = 500;
+  private static final long HEDGE_SUSPENSION_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final int READS_PER_HEDGE = 20;
+  private static final int MAX_CREDIT = 16 * READS_PER_HEDGE;
+
+  private final Scheduler scheduler;
+  private final HistoryMetrics metrics;
+  private final BlockReader reader;
+  private int credit = MAX_CREDIT;
+  private long hedgingResumeTimeNs;
+
+  HedgedReader(HistoryContext context, BlockReader reader) {
+    scheduler = context.scheduler();
+    metrics = context.metrics();
+    this.reader = reader;
+    hedgingResumeTimeNs = scheduler.getTimeNs();
+  }
+
+  /** Calls one of the callbacks, in a later task. The first one owns the payload. */
+  void readBlock(
+      BlockLocation location, Consumer<ByteBuf> onSuccess, Consumer<Throwable> onFailure) {
+    credit = Math.min(MAX_CREDIT, credit + 1);
+    new Read(location, onSuccess, onFailure).startAttempt();
+  }
+
+  private final class Read {
+    private final BlockLocation location;
+    private final Consumer<ByteBuf> onSuccess;
+    private final Consumer<Throwable> onFailure;
+    private Scheduler.Timer timer = () -> {};
+    private int startedCount;
+    private int failedCount;
+    private boolean finished;
+
+    Read(BlockLocation location, Consumer<ByteBuf> onSuccess, Consumer<Throwable> onFailure) {
+      this.location = location;
+      this.onSuccess = onSuccess;
+      this.onFailure = onFailure;
+    }
+
+    void startAttempt() {
+      if (++startedCount < MAX_ATTEMPT_COUNT) {
+        timer =
+            scheduler.scheduleMs(
+                startedCount * (HEDGE_DELAY_MS + location.sizeBytes() / MIN_BYTES_PER_MS),
+                this::startHedge);
+      }
+      scheduler.onCompletion(reader.readBlock(location), this::handleSuccess, this::handleFailure);
+    }
+
+    private void startHedge() {
+      if (credit >= READS_PER_HEDGE && scheduler.getTimeNs() - hedgingResumeTimeNs >= 0) {
+        credit -= READS_PER_HEDGE;
+        metrics.hedgedReads().inc();
+        startAttempt();
+      }
+    }
+
+    private void handleSuccess(ByteBuf payload) {
+      if (finished) {
+        payload.release();
+        return;
+      }
+      finished = true;
+      timer.cancelTask();
+      onSuccess.accept(payload);
+    }
+
+    private void handleFailure(Throwable failure) {
+      boolean throttled =
+          failure instanceof ObjectStoreException refusal
+              && refusal.getKind() == ObjectStoreException.Kind.THROTTLED;
+      if (throttled) {
+        hedgingResumeTimeNs = scheduler.getTimeNs() + HEDGE_SUSPENSION_NS;
+      }
+      if (finished) {
+        return;
+      }
+      timer.cancelTask();
+      if (++failedCount == MAX_ATTEMPT_COUNT || ReadFailures.isMissing(failure)) {
+        finished = true;
+        onFailure.accept(failure);
+      } else if (startedCount < MAX_ATTEMPT_COUNT) {
+        timer =
+            scheduler.scheduleMs(
+                failedCount
+                    * (throttled || ReadFailures.isMissingOrCorrupt(failure)
+                        ? LONG_RETRY_DELAY_MS
+                        : RETRY_DELAY_MS),
+                this::startAttempt);
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.tidelog.history.read;
+
+import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.history.IndexEntries;
+import io.tidelog.metadata.history.IndexEntry;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Detects sequential readers and prefetches for them. A reader's window grows whenever it has to
+ * wait, up to its share of the cache. Confined to the scheduler.
+ */
+final class ReadAhead {
+  private static final int MAX_WINDOW_EXTENT_COUNT = 96;
+  private static final int WINDOW_GROWTH_FACTOR = 3;
+  private static final int MAX_READER_COUNT = 32_768;
+  private static final long READER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private record Position(long partitionId, long offset) {}
+
+  private record Reader(int windowExtentCount, long readTimeNs) {
+    int computeNextWindow(boolean waited) {
+      return waited
+          ? Math.min(MAX_WINDOW_EXTENT_COUNT, WINDOW_GROWTH_FACTOR * windowExtentCount + 2)
+          : windowExtentCount;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final IndexReader indexReader;
+  private final BlockCache extents;
+
+  /** By the offset that each is expected to read next, least recent first. */
+  private final LinkedHashMap<Position, Reader> readers = new LinkedHashMap<>();
+
+  ReadAhead(Scheduler scheduler, IndexReader indexReader, BlockCache extents) {
+    this.scheduler = scheduler;
+    this.indexReader = indexReader;
+    this.extents = extents;
+  }
+
+  /**
+   * Records a read of {@code range} up to {@code nextOffset}, and prefetches what follows.
+   *
+   * @param entries those that end after the range's startOffset
+   * @param waited whether the read's first extent was not in memory
+   */
+  void recordRead(OffsetRange range, long nextOffset, List<IndexEntry> entries, boolean waited) {
+    long timeNs = scheduler.getTimeNs();
+    Reader previous = readers.remove(new Position(range.partitionId(), range.startOffset()));
+    while (!readers.isEmpty()
+        && (readers.size() >= MAX_READER_COUNT
+            || timeNs - readers.firstEntry().getValue().readTimeNs() > READER_TIMEOUT_NS)) {
+      readers.pollFirstEntry();
+    }
+    int windowExtentCount = previous == null ? 0 : previous.computeNextWindow(waited);
+    readers.putLast(
+        new Position(range.partitionId(), nextOffset), new Reader(windowExtentCount, timeNs));
+    if (windowExtentCount > 0) {
+      var remaining = new OffsetRange(range.partitionId(), nextOffset, range.endOffset());
+      List<IndexEntry> following = IndexEntries.listEndingAfter(entries, nextOffset);
+      // A failure is reported by the read that needs the same page.
+      scheduler.onCompletion(
+          indexReader.expandEntries(following, remaining, windowExtentCount),
+          expanded -> prefetchExtents(expanded, remaining, windowExtentCount),
+          _ -> {});
+    }
+  }
+
+  private void prefetchExtents(List<IndexEntry> entries, OffsetRange range, int windowExtentCount) {
+    long remainingBytes = extents.getPrefetchCapacityBytes() / Math.max(1, readers.size());
+    for (IndexEntry entry : entries.subList(0, Math.min(windowExtentCount, entries.size()))) {
+      if (remainingBytes <= 0
+          || !range.overlapsEntry(entry)
+          || !extents.prefetchBlock(entry.location())) {
+        return;
+      }
+      remainingBytes -= entry.dataSizeBytes();
+    }
+  }
+}

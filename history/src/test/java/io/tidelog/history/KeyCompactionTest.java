@@ -1,0 +1,251 @@
+package io.tidelog.history;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.object.FakeObjectStore;
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.metadata.model.Topic;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyCompactionTest {
+  private record Visible(long offset, String key, String value) {}
+
+  private static final Map<String, String> EAGER =
+      Map.of(
+          "cleanup.policy",
+          "compact",
+          "segment.ms",
+          "1",
+          "min.cleanable.dirty.ratio",
+          "0",
+          "delete.retention.ms",
+          "100000");
+
+  private HistoryFixture fixture = new HistoryFixture(1, 2, Map.of());
+  private int markerCount;
+
+  @Test
+  void keepsATombstoneUntilItsHorizonAndThenAnEmptyLastBatch() {
+    PartitionModel model = fixture.createPartition(EAGER);
+    model.appendRecords(
+        Compression.gzip().build(),
+        createRecord("a", "1"),
+        createRecord("b", "1"),
+        createRecord("a", "2"));
+    model.appendRecords(Compression.NONE, createRecord("b", null));
+    flushAndRun(40_000);
+    assertEquals(
+        List.of(new Visible(2, "a", "2"), new Visible(3, "b", null)), readCommitted(model));
+
+    fixture.scheduler.runFor(120_000);
+    assertEquals(List.of(new Visible(2, "a", "2")), readCommitted(model));
+    assertEquals(0, fixture.getPartition(model).logStartOffset());
+    fixture.verifyBucket();
+
+    long putCount = fixture.store.getCounters().putCount();
+    fixture.scheduler.runFor(600_000);
+    assertEquals(putCount, fixture.store.getCounters().putCount());
+  }
+
+  @Test
+  void letsNeitherAnOpenNorAnAbortedTransactionSupersedeARecord() {
+    PartitionModel model = fixture.createPartition(EAGER);
+    model.appendRecords(Compression.NONE, createRecord("a", "1"), createRecord("a", "2"));
+    model.appendTransactional(7, createRecord("a", "open"));
+    flushAndRun(40_000);
+    assertEquals(
+        List.of(new Visible(1, "a", "2"), new Visible(2, "a", "open")), readCommitted(model));
+
+    model.appendMarker(7, false, fixture.scheduler.getWallTimeMs());
+    model.appendTransactional(8, createRecord("b", "1"));
+    model.appendMarker(8, true, fixture.scheduler.getWallTimeMs());
+    flushAndRun(40_000);
+    List<Visible> expected = List.of(new Visible(1, "a", "2"), new Visible(4, "b", "1"));
+    assertEquals(expected, readCommitted(model));
+    assertEquals(2, markerCount);
+
+    fixture.scheduler.runFor(120_000);
+    assertEquals(expected, readCommitted(model));
+    assertEquals(1, markerCount);
+  }
+
+  @Test
+  void leavesRecordsWithinTheMinimumLag() {
+    Map<String, String> configs = new HashMap<>(EAGER);
+    configs.put("min.compaction.lag.ms", "100000");
+    PartitionModel model = fixture.createPartition(configs);
+    model.appendRecords(Compression.NONE, createRecord("a", "1"), createRecord("a", "2"));
+    flushAndRun(80_000);
+    assertEquals(2, readCommitted(model).size());
+    fixture.scheduler.runFor(60_000);
+    assertEquals(List.of(new Visible(1, "a", "2")), readCommitted(model));
+  }
+
+  @Test
+  void compactsAnInternalTopicAndNeverExpiresIt() {
+    PartitionModel model = fixture.createPartition(Map.of());
+    fixture.controller.putTopic(
+        1,
+        Topic.CONSUMER_OFFSETS,
+        Map.of("retention.ms", "1", "cleanup.policy", "delete", "segment.ms", "1000"));
+    model.appendRecords(Compression.NONE, createRecord("group", "1"), createRecord("group", "2"));
+    flushAndRun(300_000);
+    assertEquals(List.of(new Visible(1, "group", "2")), readCommitted(model));
+  }
+
+  @Test
+  void appliesRetentionTooIfThePolicySaysSo() {
+    PartitionModel model =
+        fixture.createPartition(
+            Map.of("cleanup.policy", "compact,delete", "retention.ms", "60000", "segment.ms", "1"));
+    model.appendRecords(Compression.NONE, createRecord("a", "1"), createRecord("a", "2"));
+    flushAndRun(30_000);
+    assertEquals(1, readCommitted(model).size());
+    fixture.scheduler.runFor(60_000);
+    assertEquals(2, fixture.getPartition(model).logStartOffset());
+  }
+
+  /**
+   * Has more keys than the map's 34, so that compaction needs many runs that end within a batch.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void convergesToTheLatestCommittedValuesWithASmallMap(int seed) {
+    fixture = new HistoryFixture(seed, 2, Map.of("history.cleaner.map.bytes", "1024"));
+    PartitionModel model = fixture.createPartition(EAGER);
+    fixture.controller.setFaultProbability(0.02);
+    Arrays.stream(FakeObjectStore.Fault.values())
+        .forEach(fault -> fixture.store.setFaultProbability(fault, 0.003));
+    for (int round = 0; round < 15; round++) {
+      for (int count = 0; count < 30; count++) {
+        appendRandomBatch(model);
+      }
+      flushAndRun(fixture.random.nextInt(20_000));
+    }
+    List.copyOf(model.openTransactions.keySet())
+        .forEach(
+            producerId -> model.appendMarker(producerId, true, fixture.scheduler.getWallTimeMs()));
+    fixture.store.clearFaults();
+    flushAndRun(0);
+    Map<String, Visible> expected =
+        findLatestValues(listCommitted(model.batches, model.aborted, 0));
+    assertEquals(expected, findLatestValues(readCommitted(model)));
+
+    fixture.scheduler.runFor(900_000);
+    assertEquals(
+        expected.values().stream().sorted(Comparator.comparingLong(Visible::offset)).toList(),
+        readCommitted(model));
+    assertEquals(0, fixture.verifyBucket().unreferencedObjectCount());
+  }
+
+  private void appendRandomBatch(PartitionModel model) {
+    SplittableRandom random = fixture.random;
+    SimpleRecord[] records =
+        Stream.generate(
+                () ->
+                    createRecord(
+                        "key-" + random.nextInt(80),
+                        random.nextInt(5) == 0 ? null : "value-" + random.nextInt()))
+            .limit(1 + random.nextInt(4))
+            .toArray(SimpleRecord[]::new);
+    switch (random.nextInt(6)) {
+      case 0, 1 -> model.appendTransactional(random.nextInt(3), records);
+      case 2 ->
+          model.appendMarker(
+              random.nextInt(3), random.nextBoolean(), fixture.scheduler.getWallTimeMs());
+      case 3 -> model.appendRecords(Compression.gzip().build(), records);
+      default -> model.appendRecords(Compression.NONE, records);
+    }
+  }
+
+  private static Map<String, Visible> findLatestValues(List<Visible> records) {
+    Map<String, Visible> latest = new HashMap<>();
+    records.forEach(record -> latest.put(record.key(), record));
+    latest.values().removeIf(record -> record.value() == null);
+    return latest;
+  }
+
+  private SimpleRecord createRecord(String key, String value) {
+    return new SimpleRecord(
+        fixture.scheduler.getWallTimeMs(),
+        Utils.utf8(key),
+        value == null ? null : Utils.utf8(value));
+  }
+
+  private void flushAndRun(long durationMs) {
+    fixture.uploadFlush();
+    fixture.scheduler.runFor(durationMs);
+  }
+
+  /** Reads as a consumer does: its position advances only past the batches that it receives. */
+  private List<Visible> readCommitted(PartitionModel model) {
+    markerCount = 0;
+    List<Visible> records = new ArrayList<>();
+    for (long offset = 0; offset < model.endOffset; ) {
+      ReadResult result =
+          fixture.scheduler.awaitResult(
+              fixture.startRead(fixture.members.getLast(), model, offset, 500));
+      List<ByteBuf> batches = new ArrayList<>();
+      while (result.batches().isReadable()) {
+        batches.add(
+            Unpooled.copiedBuffer(
+                result
+                    .batches()
+                    .readSlice(
+                        RecordBatches.getSizeBytes(
+                            result.batches(), result.batches().readerIndex()))));
+      }
+      result.batches().release();
+      records.addAll(listCommitted(batches, result.abortedTransactions(), offset));
+      offset = RecordBatches.getEndOffset(batches.getLast(), 0);
+    }
+    return records;
+  }
+
+  private List<Visible> listCommitted(
+      List<ByteBuf> batches, List<AbortedTransaction> aborted, long startOffset) {
+    List<Visible> records = new ArrayList<>();
+    for (ByteBuf buffer : batches) {
+      RecordBatch batch = RecordBatches.wrapBatch(buffer, 0);
+      batch.ensureValid();
+      boolean isAborted =
+          aborted.stream()
+              .anyMatch(
+                  range ->
+                      range.producerId() == batch.producerId()
+                          && range.firstOffset() <= batch.baseOffset()
+                          && batch.baseOffset() < range.markerOffset());
+      for (Record record : batch) {
+        if (batch.isControlBatch()) {
+          markerCount++;
+        } else if (!isAborted && record.offset() >= startOffset) {
+          records.add(
+              new Visible(
+                  record.offset(),
+                  Utils.utf8(record.key()),
+                  record.hasValue() ? Utils.utf8(record.value()) : null));
+        }
+      }
+    }
+    return records;
+  }
+}

@@ -1,0 +1,184 @@
+package io.tidelog.history;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.cloud.object.ByteArrayBody;
+import io.tidelog.cloud.object.FakeObjectStore;
+import io.tidelog.history.format.ObjectKeys;
+import io.tidelog.history.inspect.BucketVerifier;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.model.PartitionIds;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MaintenanceTest {
+  private final HistoryFixture fixture = new HistoryFixture(1, 2, Map.of());
+
+  @Test
+  void mergesSmallExtents() {
+    List<PartitionModel> models = fixture.createTopic(10, Map.of());
+    for (int round = 0; round < 4; round++) {
+      models.forEach(model -> fixture.appendBatches(model, 1, 100));
+      fixture.uploadFlush();
+    }
+    fixture.scheduler.runFor(10_000);
+    assertEquals(10, fixture.verifyBucket().extentCount());
+    assertEquals(1, fixture.store.getKeys().size());
+    models.forEach(fixture::verifyPartition);
+  }
+
+  /** No object size may be too large for one kind of compaction and too small to be final. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 400, 950, 1100, 3900})
+  void accumulatesNoSmallObjects(int valueSizeBytes) {
+    PartitionModel model = fixture.createPartition(Map.of());
+    for (int round = 0; round < 200; round++) {
+      fixture.appendBatches(model, 1, valueSizeBytes);
+      fixture.uploadFlush();
+      fixture.scheduler.runFor(3000);
+    }
+    fixture.scheduler.runFor(30_000);
+    long smallCount =
+        fixture.store.getKeys().stream()
+            .filter(
+                key ->
+                    fixture.readFooter(key).kind().name().endsWith("DATA")
+                        && fixture.store.getContent(key).length < 4096)
+            .count();
+    assertTrue(smallCount <= 4, "smallCount=" + smallCount);
+    fixture.verifyPartition(model);
+  }
+
+  @Test
+  void expiresByTimeAndDeletesTheObjects() {
+    PartitionModel model = fixture.createPartition(Map.of("retention.ms", "60000"));
+    fixture.appendBatches(model, 300, 200);
+    fixture.uploadFlush();
+    fixture.scheduler.runFor(50_000);
+    fixture.appendBatches(model, 100, 200);
+    fixture.uploadFlush();
+    assertEquals(0, fixture.getPartition(model).logStartOffset());
+
+    fixture.scheduler.runFor(35_000);
+    assertEquals(300, fixture.getPartition(model).logStartOffset());
+    assertTrue(
+        fixture.store.getStoredBytes() < 30_000, "storedBytes=" + fixture.store.getStoredBytes());
+    fixture.verifyPartition(model);
+  }
+
+  @Test
+  void keepsAtLeastRetentionBytes() {
+    PartitionModel model = fixture.createPartition(Map.of("retention.bytes", "20000"));
+    fixture.appendBatches(model, 500, 200);
+    fixture.uploadFlush();
+    fixture.scheduler.runFor(30_000);
+    long dataBytes = fixture.verifyBucket().dataBytes();
+    assertTrue(dataBytes >= 20_000 && dataBytes < 22_048, "dataBytes=" + dataBytes);
+    fixture.verifyPartition(model);
+  }
+
+  @Test
+  void expiresNothingBeyondATailThatIsNotUploaded() {
+    PartitionModel model = fixture.createPartition(Map.of("retention.ms", "1000"));
+    fixture.appendBatches(model, 200, 200);
+    fixture.controller.movePartition(model.partitionId, fixture.members.getLast().walEpoch(), 100);
+    fixture.uploadFlush(fixture.members.getLast());
+    fixture.scheduler.runFor(60_000);
+    assertEquals(0, fixture.getPartition(model).logStartOffset());
+    fixture.uploadFlush();
+    fixture.scheduler.runFor(60_000);
+    assertEquals(200, fixture.getPartition(model).logStartOffset());
+  }
+
+  @Test
+  void keepsAnObjectThatAnotherTopicStillUses() {
+    PartitionModel deleted = fixture.createPartition(Map.of());
+    PartitionModel kept = fixture.createPartition(Map.of());
+    fixture.appendBatches(deleted, 20, 200);
+    fixture.appendBatches(kept, 100, 200);
+    fixture.uploadFlush();
+    fixture.controller.deleteTopic(PartitionIds.getTopicNumber(deleted.partitionId));
+    fixture.scheduler.runFor(300_000);
+    assertEquals(1, fixture.verifyBucket().partitionCount());
+    fixture.verifyPartition(kept);
+  }
+
+  @Test
+  void deletesOrphansButNeitherCommittableNorForeignObjects() {
+    long walEpoch = fixture.members.getFirst().walEpoch();
+    String committable = putObject(new ObjectId(walEpoch, 1000));
+    String ofFutureEpoch = putObject(new ObjectId(1000, 0));
+    String foreign = ObjectKeys.formatPrefix("test-cluster", 0) + "notes.txt";
+    fixture.scheduler.awaitResult(fixture.store.putObject(foreign, new ByteArrayBody(new byte[1])));
+    fixture.scheduler.runFor(200_000);
+    assertEquals(Set.of(committable, ofFutureEpoch, foreign), Set.copyOf(fixture.store.getKeys()));
+
+    fixture.controller.revokeWal(walEpoch, 1);
+    fixture.scheduler.runFor(200_000);
+    assertEquals(Set.of(ofFutureEpoch, foreign), Set.copyOf(fixture.store.getKeys()));
+  }
+
+  @Test
+  void deletesNothingWhileTheLedgersAreUnreadable() {
+    for (PartitionModel model : fixture.createTopic(200, Map.of())) {
+      fixture.appendBatches(model, 80, 200);
+    }
+    fixture.uploadFlush();
+    fixture.scheduler.runFor(60_000);
+    fixture
+        .controller
+        .createSnapshot()
+        .shards()
+        .forEach(
+            shard ->
+                fixture.store.corruptObject(
+                    ObjectKeys.formatKey("test-cluster", shard.ledger().objectId()),
+                    shard.ledger().position()));
+    List<String> keys = fixture.store.getKeys();
+    fixture.scheduler.runFor(400_000);
+    assertEquals(keys, fixture.store.getKeys());
+    assertTrue(
+        HistoryFixture.getCounter(fixture.members.getFirst(), "jobs", "OrphanScan", "failed") > 0);
+  }
+
+  @Test
+  void continuesToCompactAfterACorruptStagedObject() {
+    PartitionModel model = fixture.createPartition(Map.of());
+    fixture.appendBatches(model, 1, 100);
+    fixture.uploadFlush();
+    fixture.store.corruptObject(fixture.store.getKeys().getFirst(), 0);
+    for (int round = 0; round < 11; round++) {
+      fixture.appendBatches(model, 1, 100);
+      fixture.uploadFlush();
+      fixture.scheduler.runFor(2000);
+    }
+    fixture.scheduler.runFor(30_000);
+    BucketVerifier.Report report = fixture.runVerifier();
+    assertEquals(1, report.problemCount(), report.toString());
+    assertTrue(report.extentCount() <= 7, report.toString());
+  }
+
+  @Test
+  void makesOneQueryPerPollAndNoWriteWhenIdle() {
+    PartitionModel model = fixture.createPartition(Map.of());
+    fixture.appendBatches(model, 300, 200);
+    fixture.uploadFlush();
+    fixture.scheduler.runFor(60_000);
+    FakeObjectStore.Counters counters = fixture.store.getCounters();
+    long queryCount = fixture.controller.getQueryCount();
+    fixture.scheduler.runFor(50_000);
+    assertEquals(counters, fixture.store.getCounters());
+    assertTrue(fixture.controller.getQueryCount() - queryCount <= 2 * 50);
+  }
+
+  private String putObject(ObjectId objectId) {
+    String key = ObjectKeys.formatKey("test-cluster", objectId);
+    fixture.scheduler.awaitResult(fixture.store.putObject(key, new ByteArrayBody(new byte[1])));
+    return key;
+  }
+}

@@ -1,0 +1,65 @@
+package io.tidelog.history;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.history.api.ReadResult;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** The rate of an unthrottled replay, on the simulated clock, while producers report latencies. */
+class ReadBackoffTest {
+  private static final int MIB = 1 << 20;
+
+  private final HistoryFixture fixture =
+      new HistoryFixture(
+          1,
+          1,
+          Map.of(
+              "cache.cold.bytes", "" + 8 * MIB,
+              "history.extent.bytes", "16384",
+              "history.index.page.extent.count", "1000",
+              "history.read.bytes.per.second", "" + 4 * MIB,
+              "history.read.min.bytes.per.second", "" + MIB));
+  private final HistoryFixture.Member member = fixture.members.getFirst();
+  private final PartitionModel model = fixture.createPartition(Map.of());
+  private long produceLatencyMs;
+  private long offset;
+
+  @Test
+  void slowsDownWhileProducersAreDelayedAndRecovers() {
+    fixture.appendBatches(model, 4000, 4000);
+    fixture.uploadFlush();
+    fixture.store.setLatencyMs(5, 20);
+    replayFor(1);
+    assertEquals(4, replayFor(2), 0.4, "without producers");
+
+    produceLatencyMs = 30;
+    reportLatencyRepeatedly();
+    replayFor(1);
+    assertEquals(1, replayFor(2), 0.2, "with delayed producers");
+
+    produceLatencyMs = 3;
+    replayFor(10);
+    assertEquals(4, replayFor(2), 0.4, "with producers that are not delayed");
+  }
+
+  private void reportLatencyRepeatedly() {
+    member.history().recordProduceLatency(TimeUnit.MILLISECONDS.toNanos(produceLatencyMs));
+    fixture.scheduler.scheduleMs(10, this::reportLatencyRepeatedly);
+  }
+
+  /** Reads the partition in a loop, and returns the rate in MiB per second. */
+  private double replayFor(int durationSeconds) {
+    long endTimeNs = fixture.scheduler.getTimeNs() + TimeUnit.SECONDS.toNanos(durationSeconds);
+    long sizeBytes = 0;
+    while (fixture.scheduler.getTimeNs() < endTimeNs) {
+      ReadResult result =
+          fixture.scheduler.awaitResult(fixture.startRead(member, model, offset, 16_384));
+      sizeBytes += result.batches().readableBytes();
+      result.batches().release();
+      offset = result.nextOffset() % model.endOffset;
+    }
+    return (double) sizeBytes / MIB / durationSeconds;
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidelog.history;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.object.FakeObjectStore;
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.common.Scheduler;
+import io.tidelog.history.format.ObjectContent;
+import io.tidelog.history.format.ObjectFooter;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A bucket that keeps the content of index objects, and only the size of data objects. */
+final class SizedStore implements ObjectStore {
+  private record StoredObject(ObjectFooter.Kind kind, long sizeBytes, byte[] content) {}
+
+  final long[] putCountByKind = new long[ObjectFooter.Kind.values().length];
+  final long[] writtenBytesByKind = new long[ObjectFooter.Kind.values().length];
+  long otherWriteCount;
+  long indexReadCount;
+  long dataReadCount;
+
+  private final Scheduler scheduler;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final TreeMap<String, StoredObject> objects = new TreeMap<>();
+
+  SizedStore(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  long getStoredBytes() {
+    return objects.values().stream().mapToLong(StoredObject::sizeBytes).sum();
+  }
+
+  @Override
+  public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
+    throw new UnsupportedOperationException("The history makes no conditional put");
+  }
+
+  @Override
+  public CompletableFuture<Void> putObject(String key, ObjectBody body) {
+    ObjectFooter.Kind kind = ((ObjectContent.Body) body).getKind();
+    boolean index = kind == ObjectFooter.Kind.LEAF_PAGES || kind == ObjectFooter.Kind.ROOT_PAGES;
+    return scheduleResponse(
+        body.getSizeBytes(),
+        () -> {
+          putCountByKind[kind.ordinal()]++;
+          writtenBytesByKind[kind.ordinal()] += body.getSizeBytes();
+          objects.put(
+              key,
+              new StoredObject(
+                  kind, body.getSizeBytes(), index ? FakeObjectStore.readBody(body) : null));
+          return null;
+        });
+  }
+
+  /** Counts a read of a data object and never answers it. */
+  @Override
+  public CompletableFuture<ByteBuf> readRange(String key, long position, int sizeBytes) {
+    byte[] content = objects.get(key).content();
+    if (content == null) {
+      dataReadCount++;
+      return new CompletableFuture<>();
+    }
+    indexReadCount++;
+    return scheduleResponse(
+        sizeBytes, () -> Unpooled.wrappedBuffer(content, (int) position, sizeBytes));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteObjects(List<String> keys) {
+    return scheduleResponse(
+        0,
+        () -> {
+          otherWriteCount++;
+          keys.forEach(objects::remove);
+          return null;
+        });
+  }
+
+  @Override
+  public CompletableFuture<ObjectPage> listObjects(String prefix, String continuationToken) {
+    return scheduleResponse(
+        0,
+        () -> {
+          otherWriteCount++;
+          return FakeObjectStore.createPage(
+              objects, StoredObject::sizeBytes, prefix, continuationToken);
+        });
+  }
+
+  @Override
+  public void close() {}
+
+  /** Takes 50 to 200 ms, and a transfer at 55 MB/s. */
+  private <T> CompletableFuture<T> scheduleResponse(long sizeBytes, Supplier<T> operation) {
+    var response = new CompletableFuture<T>();
+    scheduler.scheduleMs(
+        random.nextInt(50, 200) + sizeBytes / 55_000, () -> response.complete(operation.get()));
+    return response;
+  }
+}

@@ -1,0 +1,222 @@
+package io.tidelog.log;
+
+import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.History;
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Tail;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read or search of a partition's chain of extents and tails. A tail can be uploaded or change
+ * its holder meanwhile, so a step that a holder refuses is repeated on the current view. Guarded by
+ * the log's lock.
+ */
+final class ChainReader {
+  /** Offsets up to {@code endOffset} that are all in {@code tail}, or all in objects. */
+  private record Link(@Nullable Tail tail, long endOffset, long uploadedOffset) {}
+
+  private static final long TAIL_TIMEOUT_MS = 3_000;
+  private static final long RETRY_DELAY_MS = 25;
+  private static final int MAX_RETRY_COUNT = 8;
+  private static final int UNKNOWN_LEADER_EPOCH = -1;
+
+  private final LogContext context;
+  private final OwnedPartition partition;
+  private final long partitionId;
+  private int retryCount;
+
+  ChainReader(LogContext context, OwnedPartition partition) {
+    this.context = context;
+    this.partition = partition;
+    this.partitionId = partition.getPartitionId();
+  }
+
+  CompletableFuture<ReadResult> readBatches(long offset, long endOffset, int maxBytes) {
+    var result = new CompletableFuture<ReadResult>();
+    readLink(offset, endOffset, maxBytes, result);
+    return result;
+  }
+
+  CompletableFuture<Optional<TimestampedOffset>> findOffset(long timestamp) {
+    var result = new CompletableFuture<Optional<TimestampedOffset>>();
+    searchLinks(
+        timestamp,
+        new TimestampSearch(timestamp),
+        partition.getLogStartOffset(),
+        partition.getHighWatermark(),
+        result);
+    return result;
+  }
+
+  private void readLink(
+      long offset, long endOffset, int maxBytes, CompletableFuture<ReadResult> result) {
+    Link link = findLink(offset, endOffset, result);
+    if (link == null) {
+      return;
+    }
+    // The objects have the aborted transactions below uploadedOffset. The state keeps some of them
+    // for the hot cache, also after key compaction has removed their markers.
+    List<AbortedTransaction> recent =
+        partition.getAbortedTransactions(Math.max(offset, link.uploadedOffset()), link.endOffset());
+    Tail tail = link.tail();
+    if (tail == null) {
+      context.scheduler.onCompletion(
+          context
+              .dependencies
+              .history()
+              .readBatches(partitionId, offset, link.endOffset(), maxBytes, link.uploadedOffset()),
+          read -> completeRead(result, fillGap(read, offset), recent),
+          result::completeExceptionally);
+      return;
+    }
+    context.countEvent(LogEvent.TAIL_READ);
+    callHolder(
+        new PeerRequest.ReadTail(
+            tail.walEpoch(),
+            new TailKey(partitionId, tail.leaderEpoch()),
+            offset,
+            link.endOffset(),
+            maxBytes),
+        PeerResponse.TailBatches.class,
+        read ->
+            completeRead(
+                result,
+                new ReadResult(
+                    Unpooled.wrappedBuffer(read.batches()), read.nextOffset(), List.of()),
+                recent),
+        () -> readLink(offset, endOffset, maxBytes, result),
+        result);
+  }
+
+  /** Key compaction can remove every batch of a range, which a consumer must still pass. */
+  private static ReadResult fillGap(ReadResult read, long offset) {
+    if (read.batches().isReadable()) {
+      return read;
+    }
+    read.batches().release();
+    long endOffset = Math.min(read.nextOffset(), offset + Integer.MAX_VALUE);
+    return new ReadResult(
+        RecordBatches.createEmptyBatch(offset, endOffset, UNKNOWN_LEADER_EPOCH),
+        endOffset,
+        List.of());
+  }
+
+  private static void completeRead(
+      CompletableFuture<ReadResult> result, ReadResult read, List<AbortedTransaction> recent) {
+    List<AbortedTransaction> aborted =
+        recent.isEmpty()
+            ? read.abortedTransactions()
+            : Stream.concat(read.abortedTransactions().stream(), recent.stream())
+                .filter(transaction -> transaction.firstOffset() < read.nextOffset())
+                .distinct()
+                .toList();
+    if (!result.complete(new ReadResult(read.batches(), read.nextOffset(), aborted))) {
+      read.batches().release();
+    }
+  }
+
+  private void searchLinks(
+      long timestamp,
+      TimestampSearch search,
+      long startOffset,
+      long endOffset,
+      CompletableFuture<Optional<TimestampedOffset>> result) {
+    if (startOffset >= endOffset || !search.canImprove(startOffset, Long.MAX_VALUE)) {
+      result.complete(search.getMatch());
+      return;
+    }
+    Link link = findLink(startOffset, endOffset, result);
+    if (link == null) {
+      return;
+    }
+    Consumer<Optional<TimestampedOffset>> onSearched =
+        match -> {
+          search.offerMatch(match);
+          searchLinks(timestamp, search, link.endOffset(), endOffset, result);
+        };
+    Tail tail = link.tail();
+    if (tail == null) {
+      History history = context.dependencies.history();
+      context.scheduler.onCompletion(
+          timestamp == RecordBatches.HIGHEST_TIMESTAMP
+              ? history.findMaxTimestamp(partitionId, startOffset, link.endOffset())
+              : history.findOffset(partitionId, timestamp, startOffset, link.endOffset()),
+          onSearched,
+          result::completeExceptionally);
+    } else {
+      callHolder(
+          new PeerRequest.SearchTail(
+              tail.walEpoch(),
+              new TailKey(partitionId, tail.leaderEpoch()),
+              timestamp,
+              startOffset,
+              link.endOffset()),
+          PeerResponse.TailOffset.class,
+          found -> onSearched.accept(Optional.ofNullable(found.match())),
+          () -> searchLinks(timestamp, search, startOffset, endOffset, result),
+          result);
+    }
+  }
+
+  /** Returns the link that has {@code offset}, or fails {@code result} if the owner changed. */
+  private @Nullable Link findLink(long offset, long endOffset, CompletableFuture<?> result) {
+    Partition current = context.getView().findPartition(partitionId);
+    if (current == null
+        || current.leaderEpoch() != partition.getLeaderEpoch()
+        || partition.getStatus() == LeaderPartition.Status.CLOSED) {
+      result.completeExceptionally(
+          new IOException("This broker no longer owns partitionId=" + partitionId));
+      return null;
+    }
+    Tail next =
+        current.tails().stream()
+            .filter(tail -> offset < tail.endOffset())
+            .findFirst()
+            .orElseThrow();
+    boolean inTail = offset >= next.startOffset();
+    return new Link(
+        inTail ? next : null,
+        Math.min(endOffset, inTail ? next.endOffset() : next.startOffset()),
+        current.tails().getFirst().startOffset());
+  }
+
+  private <T extends PeerResponse> void callHolder(
+      PeerRequest request,
+      Class<T> responseType,
+      Consumer<T> onResponse,
+      Runnable retry,
+      CompletableFuture<?> result) {
+    Consumer<Object> onFailure =
+        reason -> {
+          if (retryCount++ < MAX_RETRY_COUNT && !result.isDone()) {
+            context.scheduler.scheduleMs(RETRY_DELAY_MS, retry);
+          } else {
+            result.completeExceptionally(
+                new IOException(
+                    "Cannot read partitionId=%d from walEpoch=%d: %s"
+                        .formatted(partitionId, request.walEpoch(), reason)));
+          }
+        };
+    context.scheduler.onCompletion(
+        context.callHolder(request, TAIL_TIMEOUT_MS),
+        response -> {
+          if (responseType.isInstance(response)) {
+            onResponse.accept(responseType.cast(response));
+          } else {
+            onFailure.accept(response);
+          }
+        },
+        onFailure::accept);
+  }
+}

@@ -1,0 +1,221 @@
+package io.tidelog.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.wal.GroupCommitter;
+import io.tidelog.wal.StateWriter;
+import io.tidelog.wal.WalVolume;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the state ring sufficient for recovery: a descriptor for every batch, and a snapshot of
+ * every tail in rotation. Once a rotation is durable, everything before it is free.
+ */
+final class Checkpointer {
+  private static final int MAX_DESCRIPTOR_RECORD_BYTES = 128 << 10;
+  private static final long MAX_QUEUED_DESCRIPTOR_BYTES = 16 << 20;
+  private static final long MAX_QUEUED_BYTES = 256 << 20;
+  private static final long MIN_ROTATION_INTERVAL_BYTES = 8 << 20;
+
+  // One step of a rotation holds the lock for well under a millisecond.
+  private static final int ROTATION_STEP_TAIL_COUNT = 32;
+  private static final int ROTATION_STEP_BYTES = 256 << 10;
+
+  private final LogContext context;
+  private final TailTable tails;
+  private final GroupCommitter<?> committer;
+  private final StateWriter writer;
+  private final Runnable onSpaceFreed;
+  private final long ringSizeBytes;
+  private final ByteBuf descriptors = Unpooled.buffer();
+  private final ArrayDeque<WalTail> rotationQueue = new ArrayDeque<>();
+
+  private long segmentNumber;
+  private long queuedDescriptorBytes;
+  private long durableScanPosition;
+  private boolean rotating;
+  private boolean movingStart;
+  private long rotationStartPosition;
+  private long rotationBytes;
+
+  /** The size of the snapshots from handoffs since the last rotation began. */
+  private long receivedBytes;
+
+  Checkpointer(
+      LogContext context,
+      TailTable tails,
+      WalVolume volume,
+      GroupCommitter<?> committer,
+      Runnable onSpaceFreed) {
+    this.context = context;
+    this.tails = tails;
+    this.committer = committer;
+    this.writer = new StateWriter(volume, committer::getDurablePosition);
+    this.onSpaceFreed = onSpaceFreed;
+    this.ringSizeBytes = volume.getLayout().stateRing().getSizeBytes();
+  }
+
+  /** Describes the batch that was just applied to {@code tail}. */
+  void describeBatch(WalTail tail, ByteBuf segment, int batchIndex, int batchSizeBytes) {
+    int sizeBytes =
+        DataEntries.HEADER_SIZE_BYTES
+            + (tail.state.needsRecords(segment, batchIndex)
+                ? batchSizeBytes
+                : RecordBatches.HEADER_SIZE_BYTES);
+    descriptors
+        .writeInt(sizeBytes)
+        .writeBytes(segment, batchIndex - DataEntries.HEADER_SIZE_BYTES, sizeBytes);
+    if (descriptors.writerIndex() >= Math.min(MAX_DESCRIPTOR_RECORD_BYTES, ringSizeBytes / 32)) {
+      queueDescriptors(null, this::startRotationIfDue);
+    }
+  }
+
+  /** Ends the previous segment's descriptors, so that recovery scans about one segment. */
+  void startSegment(long number) {
+    queueDescriptors(null, this::startRotationIfDue);
+    segmentNumber = number;
+  }
+
+  /** Stores tails received in a handoff. Returns false, and stores nothing, if they do not fit. */
+  boolean storeSnapshots(List<StateRecord.TailSnapshot> snapshots, Runnable onDurable) {
+    long sizeBytes = snapshots.stream().mapToLong(snapshot -> snapshot.state().length).sum();
+    if (tails.sumOverTails(WalTail::getSnapshotSizeBytes) + sizeBytes > ringSizeBytes / 3
+        || writer.getUsedBytes() + writer.getQueuedBytes() + sizeBytes > ringSizeBytes * 5 / 8
+        || writer.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      startRotation();
+      return false;
+    }
+    receivedBytes += sizeBytes;
+    for (int index = 0; index < snapshots.size(); index++) {
+      writer.queueRecord(
+          StateRecord.CODEC.encodeValue(snapshots.get(index)),
+          committer.getAllocatedPosition(),
+          null,
+          index == snapshots.size() - 1 ? onDurable : () -> {});
+    }
+    writer.submitFrames();
+    return true;
+  }
+
+  void onDurablePositionAdvanced() {
+    writer.submitFrames();
+  }
+
+  /** Returns whether appends must wait, so that the ring keeps room for a rotation to finish. */
+  boolean isBacklogged() {
+    return queuedDescriptorBytes > Math.min(MAX_QUEUED_DESCRIPTOR_BYTES, ringSizeBytes / 16)
+        || writer.getUsedBytes() > ringSizeBytes * 5 / 8;
+  }
+
+  /** Returns whether the ring filled up before a rotation finished, which is permanent. */
+  boolean isExhausted() {
+    return writer.isFull() && !movingStart;
+  }
+
+  /** Returns the bytes of producer state for which the ring has room. */
+  long getProducerBudgetBytes() {
+    return ringSizeBytes / 4;
+  }
+
+  /** Returns the data position from which recovery would scan. */
+  long getDurableScanPosition() {
+    return durableScanPosition;
+  }
+
+  /** Starts a rotation once it halves what recovery would replay, relative to the state's size. */
+  void startRotationIfDue() {
+    if (rotating || writer.getUsedBytes() <= rotationBytes) {
+      return;
+    }
+    // The tails know only their size in memory, which is several times their encoded size.
+    long stateBytes =
+        Math.max(
+            rotationBytes,
+            Math.min(
+                rotationBytes + receivedBytes, tails.sumOverTails(WalTail::getSnapshotSizeBytes)));
+    long intervalBytes =
+        Math.min(Math.max(MIN_ROTATION_INTERVAL_BYTES, stateBytes / 2), ringSizeBytes / 8);
+    if (writer.getUsedBytes() > stateBytes + intervalBytes
+        || writer.getUsedBytes() > ringSizeBytes * 5 / 8) {
+      startRotation();
+    }
+  }
+
+  private void startRotation() {
+    if (!rotating) {
+      rotating = true;
+      rotationBytes = 0;
+      receivedBytes = 0;
+      rotationQueue.addAll(tails.getAllTails());
+      queueDescriptors(position -> rotationStartPosition = position, this::continueRotation);
+    }
+  }
+
+  private void continueRotation() {
+    List<byte[]> records = new ArrayList<>();
+    long stepBytes = 0;
+    while (!rotationQueue.isEmpty()
+        && records.size() < ROTATION_STEP_TAIL_COUNT
+        && stepBytes < ROTATION_STEP_BYTES) {
+      WalTail tail = rotationQueue.removeFirst();
+      if (tail.phase != WalTail.Phase.RELEASED) {
+        records.add(StateRecord.CODEC.encodeValue(tail.toSnapshot()));
+        stepBytes += records.getLast().length;
+      }
+    }
+    if (records.isEmpty()) {
+      // This frame states that the snapshots were durable, so damage to one is not taken for the
+      // end.
+      queueDescriptors(null, this::moveStart);
+      return;
+    }
+    rotationBytes += stepBytes;
+    for (int index = 0; index < records.size(); index++) {
+      writer.queueRecord(
+          records.get(index),
+          committer.getAllocatedPosition(),
+          null,
+          index == records.size() - 1 ? this::continueRotation : () -> {});
+    }
+    writer.submitFrames();
+  }
+
+  private void moveStart() {
+    movingStart = true;
+    writer.moveStart(rotationStartPosition, this::finishRotation);
+  }
+
+  private void finishRotation() {
+    rotating = false;
+    movingStart = false;
+    context.countEvent(LogEvent.SNAPSHOT_ROTATION);
+    onSpaceFreed.run();
+  }
+
+  private void queueDescriptors(@Nullable LongConsumer onStartPosition, Runnable onDurable) {
+    long scanPosition = committer.getFramePosition();
+    byte[] record =
+        StateRecord.CODEC.encodeValue(
+            new StateRecord.BatchDescriptors(
+                segmentNumber, scanPosition, ByteBufUtil.getBytes(descriptors)));
+    descriptors.clear();
+    queuedDescriptorBytes += record.length;
+    writer.queueRecord(
+        record,
+        committer.getAllocatedPosition(),
+        onStartPosition,
+        () -> {
+          queuedDescriptorBytes -= record.length;
+          durableScanPosition = scanPosition;
+          onDurable.run();
+          onSpaceFreed.run();
+        });
+    writer.submitFrames();
+  }
+}

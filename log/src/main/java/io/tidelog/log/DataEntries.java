@@ -1,0 +1,55 @@
+package io.tidelog.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.wal.CorruptWalException;
+
+/**
+ * The payload of a data frame: entries of an 8-byte partition id and a record batch, whose header
+ * has its size, offsets and leader epoch.
+ */
+final class DataEntries {
+  /** Receives the batch at {@code batchIndex}. */
+  interface EntryVisitor {
+    void visitEntry(TailKey key, ByteBuf buffer, int batchIndex);
+  }
+
+  static final int HEADER_SIZE_BYTES = Long.BYTES;
+
+  private DataEntries() {}
+
+  /** Writes an entry and returns the index of its batch. */
+  static int writeEntry(
+      ByteBuf target,
+      int index,
+      long partitionId,
+      ByteBuf source,
+      int sourceIndex,
+      int batchSizeBytes) {
+    target
+        .setLong(index, partitionId)
+        .setBytes(index + HEADER_SIZE_BYTES, source, sourceIndex, batchSizeBytes);
+    return index + HEADER_SIZE_BYTES;
+  }
+
+  static TailKey getKey(ByteBuf buffer, int batchIndex) {
+    return new TailKey(
+        buffer.getLong(batchIndex - HEADER_SIZE_BYTES),
+        RecordBatches.getLeaderEpoch(buffer, batchIndex));
+  }
+
+  static void visitEntries(
+      ByteBuf buffer, int payloadIndex, int payloadSizeBytes, EntryVisitor visitor) {
+    for (int index = payloadIndex; index < payloadIndex + payloadSizeBytes; ) {
+      int batchIndex = index + HEADER_SIZE_BYTES;
+      int sizeBytes = RecordBatches.getSizeBytes(buffer, batchIndex);
+      if (sizeBytes < RecordBatches.HEADER_SIZE_BYTES
+          || sizeBytes > payloadIndex + payloadSizeBytes - batchIndex) {
+        throw new CorruptWalException(
+            "Batch of sizeBytes=%d in a frame of payloadSizeBytes=%d", sizeBytes, payloadSizeBytes);
+      }
+      visitor.visitEntry(getKey(buffer, batchIndex), buffer, batchIndex);
+      index = batchIndex + sizeBytes;
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.tidelog.log;
+
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.wal.CorruptWalException;
+import io.tidelog.wal.Ring;
+import io.tidelog.wal.WalLayout;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when one WAL is uploaded, oldest segments first, one flush at a time. Guarded by the
+ * log's lock.
+ */
+final class Flusher {
+  private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
+  private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The longest wait of a WAL that takes no appends; its handoffs get the bandwidth first. */
+  private static final long INACTIVE_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private final LogContext context;
+  private final Wal wal;
+  private final Ring ring;
+  private final TailTable tails;
+  private final LongFunction<CompletableFuture<SegmentLoader.LoadedSegment>> loadSegment;
+  private final long flushSegmentCount;
+  private final long intervalNs;
+
+  private boolean flushing;
+  private long lastCommitVersion;
+  private long lastFlushTimeNs;
+  private long retryTimeNs;
+
+  Flusher(
+      LogContext context,
+      Wal wal,
+      TailTable tails,
+      LongFunction<CompletableFuture<SegmentLoader.LoadedSegment>> loadSegment) {
+    this.context = context;
+    this.wal = wal;
+    this.ring = WalLayout.of(wal).dataRing();
+    this.tails = tails;
+    this.loadSegment = loadSegment;
+    long flushBytes =
+        Math.min(
+            context.getSetting(LogSettings.FLUSH_BYTES),
+            Math.min(context.hotCacheBytes / 2, ring.getSizeBytes() / 3));
+    flushSegmentCount = Math.max(1, flushBytes / ring.segmentSizeBytes());
+    intervalNs = TimeUnit.MILLISECONDS.toNanos(context.getSetting(LogSettings.FLUSH_INTERVAL_MS));
+    lastFlushTimeNs = context.scheduler.getTimeNs();
+    // After a takeover, the handoffs and then the consumers' reads of the newest segments go first.
+    boolean recovered = wal.phase() == Wal.Phase.REVOKED;
+    retryTimeNs = lastFlushTimeNs + (recovered ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0);
+  }
+
+  /**
+   * Starts a flush if one is due.
+   *
+   * @param backlog what the tails need now
+   * @param active whether the WAL takes appends and is expected to stay
+   */
+  void flushIfDue(Backlog backlog, boolean active) {
+    long nowNs = context.scheduler.getTimeNs();
+    if (backlog.isEmpty()) {
+      lastFlushTimeNs = nowNs;
+      return;
+    }
+    if (flushing || context.getView().version() < lastCommitVersion || nowNs - retryTimeNs < 0) {
+      return;
+    }
+    long delayNs =
+        active ? intervalNs : backlog.hasOpenTail() ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0;
+    boolean full =
+        active && backlog.lastSegmentNumber() - backlog.firstSegmentNumber() >= flushSegmentCount;
+    if (full || nowNs - lastFlushTimeNs >= delayNs) {
+      long segmentCount =
+          backlog.firstSegmentCached()
+              ? flushSegmentCount
+              : Math.min(flushSegmentCount, context.getColdSegmentCount(ring));
+      long endSegmentNumber = backlog.firstSegmentNumber() + segmentCount;
+      // What a flush leaves behind keeps its age, unless it is the start of the next full flush.
+      if (full || endSegmentNumber > backlog.lastSegmentNumber()) {
+        lastFlushTimeNs = nowNs;
+      }
+      startFlush(new Flush(tails.getAllTails(), endSegmentNumber, loadSegment));
+    }
+  }
+
+  private void startFlush(Flush flush) {
+    if (flush.isEmpty()) {
+      return;
+    }
+    flushing = true;
+    context.scheduler.onCompletion(
+        flush.createSlices(context.dependencies.worker()),
+        slices ->
+            context.scheduler.onCompletion(
+                context
+                    .dependencies
+                    .history()
+                    .uploadFlush(wal.walEpoch(), wal.holderEpoch(), slices),
+                version -> {
+                  context.countEvent(LogEvent.FLUSH_COMMITTED);
+                  lastCommitVersion = version;
+                  flushing = false;
+                  flush.releaseSegments();
+                },
+                error -> failFlush(flush, error)),
+        error -> failFlush(flush, error));
+  }
+
+  private void failFlush(Flush flush, Throwable error) {
+    LOG.warn("Flush of walEpoch={} failed: {}", wal.walEpoch(), error.toString());
+    context.countEvent(
+        error instanceof CorruptWalException ? LogEvent.WAL_CORRUPT : LogEvent.FLUSH_FAILED);
+    retryTimeNs = context.scheduler.getTimeNs() + RETRY_DELAY_NS;
+    flushing = false;
+    flush.releaseSegments();
+  }
+}

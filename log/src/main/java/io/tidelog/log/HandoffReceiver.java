@@ -1,0 +1,78 @@
+package io.tidelog.log;
+
+import io.tidelog.log.state.PartitionState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The target's side of the handoffs to one WAL. Guarded by the log's lock. */
+final class HandoffReceiver {
+  private final LogContext context;
+  private final TailTable tails;
+  private final Consumer<List<WalTail>> onTailsAdded;
+  private final List<CompletableFuture<PeerResponse>> pendingResponses = new ArrayList<>();
+
+  HandoffReceiver(LogContext context, TailTable tails, Consumer<List<WalTail>> onTailsAdded) {
+    this.context = context;
+    this.tails = tails;
+    this.onTailsAdded = onTailsAdded;
+  }
+
+  /**
+   * Responds once the states are durable. They need no confirmation: the commit fails if this WAL
+   * is revoked, which precedes a fence.
+   */
+  CompletableFuture<PeerResponse> receiveStates(
+      PeerRequest.TransferStates request, Checkpointer checkpointer) {
+    List<StateRecord.TailSnapshot> snapshots = new ArrayList<>();
+    List<WalTail> newTails = new ArrayList<>();
+    for (PeerRequest.TransferredState transferred : request.states()) {
+      WalTail existing = tails.findTail(transferred.key());
+      if (existing != null) {
+        snapshots.add(existing.toSnapshot());
+        continue;
+      }
+      PartitionState state;
+      try {
+        state = PartitionState.decodeState(transferred.state());
+      } catch (RuntimeException e) {
+        // The source may have taken the state from a corrupt WAL.
+        context.countEvent(LogEvent.WAL_CORRUPT);
+        return refuseStates(request, "the state of " + transferred.key() + " is invalid: " + e);
+      }
+      var tail = new WalTail(transferred.key(), state, WalTail.Phase.INCOMING);
+      tail.attemptVersion = request.viewVersion();
+      newTails.add(tail);
+      snapshots.add(new StateRecord.TailSnapshot(tail.key, List.of(), transferred.state()));
+    }
+    var response = new CompletableFuture<PeerResponse>();
+    Runnable onDurable =
+        () -> {
+          response.complete(new PeerResponse.StatesStored());
+          pendingResponses.removeIf(CompletableFuture::isDone);
+        };
+    if (snapshots.isEmpty() || !checkpointer.storeSnapshots(snapshots, onDurable)) {
+      return refuseStates(request, "the request is empty or the state ring has no room");
+    }
+    context.countEvent(LogEvent.HANDOFF_RECEIVED);
+    pendingResponses.add(response);
+    newTails.forEach(tails::addTail);
+    onTailsAdded.accept(newTails);
+    return response;
+  }
+
+  CompletableFuture<PeerResponse> refuseStates(PeerRequest.TransferStates request, String reason) {
+    context.countEvent(LogEvent.HANDOFF_REFUSED);
+    return PeerResponse.refuseRequest(
+        "walEpoch=%d takes no handoff: %s", request.walEpoch(), reason);
+  }
+
+  /** Refuses the transfers that are not yet durable, because the WAL has stopped writing. */
+  void refusePendingTransfers() {
+    List<CompletableFuture<PeerResponse>> responses = List.copyOf(pendingResponses);
+    pendingResponses.clear();
+    responses.forEach(
+        response -> response.complete(new PeerResponse.Refused("The target stopped writing")));
+  }
+}

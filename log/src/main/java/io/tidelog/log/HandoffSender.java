@@ -1,0 +1,209 @@
+package io.tidelog.log;
+
+import static io.tidelog.common.Invariants.checkState;
+
+import io.tidelog.log.state.PartitionState;
+import io.tidelog.metadata.model.Attempt;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The source's side of the handoffs from one WAL: moves, drains and takeovers alike.
+///
+///     queued     the view shows an attempt; the tail still takes appends
+///     frozen     no appends; once the last is confirmed, the state goes to the target
+///     abandoned  the target refused or timed out: resume, and abort the attempt
+///     submitted  the commit is submitted: stay frozen until the view shows the outcome
+///
+/// Tails are frozen a few transfers at a time, so each pauses only for its own transfer.
+final class HandoffSender {
+  /** The source WAL. */
+  interface Source {
+    boolean isClosed();
+
+    boolean isWritable();
+
+    /** Runs {@code task} once every append so far is confirmed or undone. */
+    void runAfterAppends(Runnable task);
+
+    /** The tail has been frozen or resumed. */
+    void onFrozenChanged(List<WalTail> tails);
+  }
+
+  private record Move(WalTail tail, int attemptEpoch) {
+    boolean isFrozen() {
+      return tail.phase == WalTail.Phase.OPEN && tail.frozenAttemptEpoch == attemptEpoch;
+    }
+
+    BrokerCommand.Handoff toHandoff() {
+      return new BrokerCommand.Handoff(
+          tail.key.partitionId(), attemptEpoch, tail.state.getEndOffset());
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(HandoffSender.class);
+  private static final long MAX_TRANSFER_BYTES = 2 << 20;
+  private static final int MAX_TRANSFER_TAIL_COUNT = 256;
+
+  // A tail that takes no appends loses nothing by being frozen early or for long.
+  private static final int WRITABLE_TRANSFER_COUNT = 3;
+  private static final int UNWRITABLE_TRANSFER_COUNT = 16;
+  private static final long WRITABLE_TIMEOUT_MS = 1_000;
+  private static final long UNWRITABLE_TIMEOUT_MS = 3_000;
+
+  private final LogContext context;
+  private final Wal wal;
+  private final Source source;
+  private final LinkedHashMap<Long, ArrayDeque<Move>> movesByTargetWalEpoch = new LinkedHashMap<>();
+  private int transferCount;
+
+  HandoffSender(LogContext context, Wal wal, Source source) {
+    this.context = context;
+    this.wal = wal;
+    this.source = source;
+  }
+
+  /** Follows the view's attempt for an open tail. {@link #startTransfers} acts on new ones. */
+  void applyAttempt(WalTail tail, @Nullable Attempt attempt) {
+    if (tail.frozenAttemptEpoch != WalTail.NOT_FROZEN
+        && (attempt == null || attempt.leaderEpoch() != tail.frozenAttemptEpoch)) {
+      context.countEvent(LogEvent.HANDOFF_ABORTED_WHILE_FROZEN);
+      tail.frozenAttemptEpoch = WalTail.NOT_FROZEN;
+    }
+    if (attempt != null && attempt.leaderEpoch() > tail.lastAttemptEpoch) {
+      tail.lastAttemptEpoch = attempt.leaderEpoch();
+      movesByTargetWalEpoch
+          .computeIfAbsent(attempt.targetWalEpoch(), _ -> new ArrayDeque<>())
+          .add(new Move(tail, attempt.leaderEpoch()));
+    }
+  }
+
+  /** Starts transfers up to the limit, taking the targets in turn. */
+  void startTransfers() {
+    int maxTransferCount =
+        source.isWritable() ? WRITABLE_TRANSFER_COUNT : UNWRITABLE_TRANSFER_COUNT;
+    while (transferCount < maxTransferCount
+        && !movesByTargetWalEpoch.isEmpty()
+        && !source.isClosed()) {
+      Map.Entry<Long, ArrayDeque<Move>> target = movesByTargetWalEpoch.pollFirstEntry();
+      List<Move> moves = freezeTails(target.getValue());
+      if (!target.getValue().isEmpty()) {
+        movesByTargetWalEpoch.put(target.getKey(), target.getValue());
+      }
+      if (!moves.isEmpty()) {
+        transferCount++;
+        source.onFrozenChanged(moves.stream().map(Move::tail).toList());
+        source.runAfterAppends(() -> sendStates(target.getKey(), moves));
+      }
+    }
+  }
+
+  private List<Move> freezeTails(ArrayDeque<Move> queue) {
+    List<Move> moves = new ArrayList<>();
+    long sizeBytes = 0;
+    while (!queue.isEmpty()
+        && sizeBytes < MAX_TRANSFER_BYTES
+        && moves.size() < MAX_TRANSFER_TAIL_COUNT) {
+      Move move = queue.removeFirst();
+      Partition partition = context.getView().findPartition(move.tail().key.partitionId());
+      Attempt attempt = partition == null ? null : partition.attempt();
+      if (move.tail().phase == WalTail.Phase.OPEN
+          && attempt != null
+          && attempt.leaderEpoch() == move.attemptEpoch()) {
+        move.tail().frozenAttemptEpoch = move.attemptEpoch();
+        sizeBytes += move.tail().state.getSizeBytes();
+        moves.add(move);
+      }
+    }
+    return moves;
+  }
+
+  private void sendStates(long targetWalEpoch, List<Move> moves) {
+    List<PeerRequest.TransferredState> states = new ArrayList<>();
+    for (Move move : getFrozenMoves(moves)) {
+      PartitionState state = move.tail().state;
+      checkState(
+          state.getHighWatermark() == state.getEndOffset(),
+          "%s is frozen with highWatermark=%d below endOffset=%d",
+          move.tail().key,
+          state.getHighWatermark(),
+          state.getEndOffset());
+      states.add(
+          new PeerRequest.TransferredState(
+              new TailKey(move.tail().key.partitionId(), move.attemptEpoch()),
+              state.encodeState()));
+    }
+    if (states.isEmpty()) {
+      finishTransfer();
+      return;
+    }
+    var request =
+        new PeerRequest.TransferStates(targetWalEpoch, context.getView().version(), states);
+    context.scheduler.onCompletion(
+        context.callHolder(
+            request, source.isWritable() ? WRITABLE_TIMEOUT_MS : UNWRITABLE_TIMEOUT_MS),
+        response -> {
+          if (response instanceof PeerResponse.StatesStored) {
+            submitCommit(getFrozenMoves(moves));
+          } else {
+            abandonMoves(targetWalEpoch, moves, response);
+          }
+        },
+        error -> abandonMoves(targetWalEpoch, moves, error));
+  }
+
+  private void submitCommit(List<Move> moves) {
+    if (!moves.isEmpty()) {
+      context.countEvent(LogEvent.HANDOFF_SUBMITTED);
+      var commit =
+          new BrokerCommand.CommitHandoffs(
+              wal.walEpoch(), wal.holderEpoch(), moves.stream().map(Move::toHandoff).toList());
+      context.submitUntilDecided(commit, () -> !source.isClosed(), _ -> {});
+    }
+    finishTransfer();
+  }
+
+  // The other tails queued for this target are abandoned too, rather than each freezing in turn.
+  private void abandonMoves(long targetWalEpoch, List<Move> transferred, Object reason) {
+    List<Move> frozen = getFrozenMoves(transferred);
+    frozen.forEach(move -> move.tail().frozenAttemptEpoch = WalTail.NOT_FROZEN);
+    source.onFrozenChanged(frozen.stream().map(Move::tail).toList());
+    List<Move> abandoned = new ArrayList<>(frozen);
+    abandoned.addAll(
+        Objects.requireNonNullElse(movesByTargetWalEpoch.remove(targetWalEpoch), List.of()));
+    LOG.info(
+        "Abandoning handoffCount={} from walEpoch={} to walEpoch={}: {}",
+        abandoned.size(),
+        wal.walEpoch(),
+        targetWalEpoch,
+        reason.toString());
+    context.countEvent(LogEvent.HANDOFF_ABANDONED);
+    abandoned.stream()
+        .map(Move::toHandoff)
+        .gather(Gatherers.windowFixed(MAX_TRANSFER_TAIL_COUNT))
+        .forEach(
+            handoffs ->
+                context.submitUntilDecided(
+                    new BrokerCommand.AbortHandoffs(handoffs), () -> !source.isClosed(), _ -> {}));
+    finishTransfer();
+  }
+
+  private void finishTransfer() {
+    transferCount--;
+    startTransfers();
+  }
+
+  private List<Move> getFrozenMoves(List<Move> moves) {
+    return source.isClosed() ? List.of() : moves.stream().filter(Move::isFrozen).toList();
+  }
+}

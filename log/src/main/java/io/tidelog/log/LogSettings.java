@@ -1,0 +1,51 @@
+package io.tidelog.log;
+
+import io.tidelog.common.settings.Setting;
+
+/** Settings of a broker's log. */
+public final class LogSettings {
+  public static final Setting<Long> HOT_CACHE_BYTES =
+      Setting.ofLong(
+          "cache.hot.bytes",
+          1L << 30,
+          64 << 10,
+          1L << 40,
+          "Off-heap memory for the newest WAL segments, which serve tail consumers and uploads. At least two segments are kept.");
+  public static final Setting<Long> FLUSH_BYTES =
+      Setting.ofLong(
+          "flush.bytes",
+          512L << 20,
+          16 << 10,
+          4L << 30,
+          "The WAL bytes after which a broker uploads. It is limited to half the hot cache and a third of the WAL's data ring.");
+  public static final Setting<Long> FLUSH_INTERVAL_MS =
+      Setting.ofLong(
+          "flush.interval.ms",
+          30_000,
+          10,
+          86_400_000,
+          "The time after which a broker uploads although it has less than flush.bytes.");
+  public static final Setting<Integer> COMMIT_INTERVAL_US =
+      Setting.ofInt(
+          "wal.commit.interval.us",
+          2_000,
+          1,
+          100_000,
+          "The time between group commits under load. An acknowledgement takes up to two intervals; a light load does not wait.");
+  public static final Setting<Integer> STALL_TIMEOUT_MS =
+      Setting.ofInt(
+          "wal.stall.timeout.ms",
+          1_500,
+          250,
+          600_000,
+          "The duration of a volume write after which a broker retires its WAL and hands its partitions off.");
+  public static final Setting<Integer> PRODUCER_EXPIRATION_MS =
+      Setting.ofInt(
+          "producer.id.expiration.ms",
+          86_400_000,
+          1_000,
+          Integer.MAX_VALUE,
+          "The idle time after which a partition forgets a producer's sequence numbers.");
+
+  private LogSettings() {}
+}

@@ -1,0 +1,229 @@
+package io.tidelog.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.wal.WalLayout;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A revoked WAL that this broker recovers, hands off and uploads.
+ *
+ * <p>Its tails come from a volume and may violate any invariant. Stopping the process for that
+ * would stop every broker that inherits the WAL, in turn. All code that reads the tails therefore
+ * runs in a {@link ContainedScheduler}, calls nothing outside this WAL synchronously, and on an
+ * exception closes only this WAL.
+ */
+final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Holder {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveredWal.class);
+
+  private final LogContext context;
+  private final Wal wal;
+  private final Runnable onRecovered;
+  private final TailTable tails = new TailTable();
+  private final WalOpener opener;
+  private final ContainedScheduler containedScheduler;
+  private final LogContext containedContext;
+
+  private @Nullable SegmentLoader segmentLoader;
+  private @Nullable TailManager tailManager;
+
+  /** The view version from which the tails are known to match the view. */
+  private long readyVersion = Long.MAX_VALUE;
+
+  /**
+   * After {@code onRecovered}, the WAL can {@link #becomeReady} with the current or a later view.
+   */
+  RecoveredWal(LogContext context, Wal wal, Runnable onRecovered) {
+    this.context = context;
+    this.wal = wal;
+    this.onRecovered = onRecovered;
+    opener = new WalOpener(context, wal, this);
+    containedScheduler = new ContainedScheduler(context.scheduler, this::closeAsCorrupt);
+    containedContext = context.withScheduler(containedScheduler);
+  }
+
+  @Override
+  public Wal getWal() {
+    return wal;
+  }
+
+  @Override
+  public void openWal() {
+    if (wal.isLost()) {
+      readyVersion = 0;
+    } else {
+      opener.openVolume();
+    }
+  }
+
+  @Override
+  public boolean becomeReady() {
+    if (tailManager != null || isClosed() || context.getView().version() < readyVersion) {
+      return false;
+    }
+    containedScheduler.runTask(
+        () -> {
+          // One missing tail keeps all partitions offline, before any is handed off.
+          if (!wal.isLost()) {
+            tails.checkCoverage(wal.walEpoch(), context.getView());
+          }
+          tailManager = new TailManager(containedContext, wal, tails, this, segmentLoader);
+        });
+    return isReady();
+  }
+
+  @Override
+  public boolean isReady() {
+    return tailManager != null && !isClosed();
+  }
+
+  @Override
+  public boolean isClosed() {
+    return opener.isClosed();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return false;
+  }
+
+  @Override
+  public List<WalTail> getAllTails() {
+    return tails.getAllTails();
+  }
+
+  @Override
+  public long sumOverTails(ToLongFunction<WalTail> getValue) {
+    return containedScheduler.callTask(() -> tails.sumOverTails(getValue), () -> 0L);
+  }
+
+  @Override
+  public void reconcilePartition(long partitionId, @Nullable Partition partition) {
+    containedScheduler.runTask(() -> getTailManager().reconcilePartition(partitionId, partition));
+  }
+
+  @Override
+  public void finishReconciliation() {
+    containedScheduler.runTask(getTailManager()::finishReconciliation);
+  }
+
+  @Override
+  public void runTick() {
+    containedScheduler.runTask(getTailManager()::maintainBacklog);
+  }
+
+  @Override
+  public CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request) {
+    TailReader reader = getTailManager().getReader();
+    return containedScheduler.callTask(
+        () ->
+            switch (request) {
+              case PeerRequest.TransferStates _ ->
+                  PeerResponse.refuseRequest("walEpoch=%d is revoked", wal.walEpoch());
+              case PeerRequest.ReadTail read -> reader.readTail(read);
+              case PeerRequest.SearchTail search -> reader.searchTail(search);
+            },
+        () -> PeerResponse.refuseRequest("walEpoch=%d is corrupt", wal.walEpoch()));
+  }
+
+  @Override
+  public void close(boolean fenced) {
+    if (!isClosed()) {
+      LOG.info("Closing walEpoch={}, fenced={}", wal.walEpoch(), fenced);
+      opener.close();
+      tails.removeAllTails();
+    }
+  }
+
+  @Override
+  public void onReserved(BlockVolume volume) {
+    context.scheduler.onCompletion(
+        WalRecovery.recoverWal(volume, wal, context.dependencies.worker(), context.getView()),
+        result -> {
+          if (wal.endPosition() == Wal.UNKNOWN_END) {
+            commitEnd(volume, result);
+          } else if (!isClosed()) {
+            context.countEvent(LogEvent.WAL_RECOVERED_AT_COMMITTED_END);
+            adoptTails(volume, result, 0);
+          }
+        },
+        error -> opener.retryStep(() -> onReserved(volume), error));
+  }
+
+  @Override
+  public void onSuperseded() {
+    close(true);
+  }
+
+  /** Only an operator may declare the volume lost. */
+  @Override
+  public void onVolumeMissing() {}
+
+  @Override
+  public void runAfterAppends(Runnable task) {
+    containedScheduler.execute(task);
+  }
+
+  /** No client reaches these tails. */
+  @Override
+  public void onFrozenChanged(List<WalTail> changedTails) {}
+
+  /** The volume is deleted as a whole. */
+  @Override
+  public void trimSegments(long number) {}
+
+  private TailManager getTailManager() {
+    return requireNonNull(tailManager);
+  }
+
+  private void commitEnd(BlockVolume volume, WalRecovery.Result recovered) {
+    context.submitUntilDecided(
+        new BrokerCommand.CommitWalEnd(wal.walEpoch(), wal.holderEpoch(), recovered.endPosition()),
+        () -> !isClosed(),
+        result -> {
+          if (result.status() == CommandResult.Status.OK) {
+            context.countEvent(LogEvent.WAL_RECOVERED);
+            adoptTails(volume, recovered, result.version());
+          } else {
+            onSuperseded();
+          }
+        });
+  }
+
+  private void adoptTails(BlockVolume volume, WalRecovery.Result result, long commitVersion) {
+    LOG.info(
+        "Recovered walEpoch={} with endPosition={}, tailCount={}, stateReadBytes={}, dataReadBytes={}",
+        wal.walEpoch(),
+        result.endPosition(),
+        result.tails().size(),
+        result.stateReadBytes(),
+        result.dataReadBytes());
+    result.tails().forEach(tails::addTail);
+    long endPosition = result.endPosition();
+    segmentLoader =
+        new SegmentLoader(
+            containedContext,
+            volume,
+            WalLayout.of(wal).dataRing(),
+            () -> endPosition,
+            () -> endPosition);
+    // The writer released tails on views of up to this version.
+    readyVersion = commitVersion;
+    onRecovered.run();
+  }
+
+  private void closeAsCorrupt(RuntimeException error) {
+    opener.reportCorruption(error);
+    close(false);
+  }
+}

@@ -1,0 +1,28 @@
+package io.tidelog.log;
+
+import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Stored;
+import io.tidelog.common.codec.Tag;
+import java.util.List;
+
+/** A record of the state ring. The frames that carry it have the format version. */
+@Stored("wal-state-record")
+sealed interface StateRecord {
+  RecordCodec<StateRecord> CODEC = RecordCodec.of(StateRecord.class);
+
+  /** A tail as of its state's end offset. */
+  @Tag(1)
+  record TailSnapshot(TailKey key, List<SegmentRun.Snapshot> runs, byte[] state)
+      implements StateRecord {}
+
+  /**
+   * The batches appended to one segment since the previous record of this type. Each entry is a
+   * 4-byte size and a {@link DataEntries data entry}, cut after the batch header unless the state
+   * needs the records.
+   *
+   * @param scanPosition the data frame from which later batches are found
+   */
+  @Tag(2)
+  record BatchDescriptors(long segmentNumber, long scanPosition, byte[] entries)
+      implements StateRecord {}
+}

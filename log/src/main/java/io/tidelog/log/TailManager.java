@@ -1,0 +1,136 @@
+package io.tidelog.log;
+
+import static io.tidelog.common.Invariants.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.log.state.PartitionState;
+import io.tidelog.metadata.model.Attempt;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.Wal;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a writer and a recoverer both do with the tails of a ready WAL: reconcile them with the
+ * view, hand them off, serve them and upload them. Guarded by the log's lock.
+ */
+final class TailManager {
+  /** The WAL that has the tails. */
+  interface Holder extends HandoffSender.Source {
+    /** No tail needs the segments below {@code number}. */
+    void trimSegments(long number);
+  }
+
+  private final LogContext context;
+  private final Wal wal;
+  private final TailTable tails;
+  private final Holder holder;
+  private final @Nullable SegmentLoader segmentLoader;
+  private final TailReader reader;
+  private final HandoffSender handoffSender;
+  private final Flusher flusher;
+  private boolean backlogShrank;
+
+  /** {@code segmentLoader} is null for a lost WAL, whose tails are entirely in memory. */
+  TailManager(
+      LogContext context,
+      Wal wal,
+      TailTable tails,
+      Holder holder,
+      @Nullable SegmentLoader segmentLoader) {
+    this.context = context;
+    this.wal = wal;
+    this.tails = tails;
+    this.holder = holder;
+    this.segmentLoader = segmentLoader;
+    reader = new TailReader(tails, number -> loadSegment(number, SegmentLoader.Purpose.READ));
+    handoffSender = new HandoffSender(context, wal, holder);
+    flusher =
+        new Flusher(
+            context, wal, tails, number -> loadSegment(number, SegmentLoader.Purpose.UPLOAD));
+  }
+
+  TailReader getReader() {
+    return reader;
+  }
+
+  /** Makes the tails of one partition match the view, in which it is {@code partition}. */
+  void reconcilePartition(long partitionId, @Nullable Partition partition) {
+    if (partition != null) {
+      for (Tail bounds : partition.tails()) {
+        if (bounds.walEpoch() == wal.walEpoch()
+            && tails.findTail(new TailKey(partitionId, bounds.leaderEpoch())) == null) {
+          tails.addTail(createTail(partitionId, bounds));
+        }
+      }
+    }
+    for (WalTail tail : tails.getTails(partitionId)) {
+      Tail bounds = partition == null ? null : partition.findTail(tail.key.leaderEpoch());
+      backlogShrank |=
+          (bounds == null || bounds.startOffset() > tail.getUploadedOffset())
+              && !tail.getUnuploadedRuns().isEmpty();
+      if (partition != null && bounds != null && bounds.walEpoch() == wal.walEpoch()) {
+        tail.applyBounds(bounds);
+        if (tail.phase == WalTail.Phase.OPEN) {
+          handoffSender.applyAttempt(tail, partition.attempt());
+          tail.state.removeAbortedTransactions(
+              Math.min(partition.tails().getFirst().startOffset(), tail.getFirstOffset()));
+        }
+      } else if (tail.phase != WalTail.Phase.INCOMING) {
+        tails.removeTail(tail);
+      } else if (context.getView().version() >= tail.attemptVersion
+          && (partition == null
+              || !new Attempt(tail.key.leaderEpoch(), wal.walEpoch())
+                  .equals(partition.attempt()))) {
+        context.countEvent(LogEvent.HANDOFF_DISCARDED);
+        tails.removeTail(tail);
+      }
+    }
+  }
+
+  /**
+   * Starts the handoffs that reconciliation queued. The backlog takes O(tails) to compute, so after
+   * a mere handoff it waits for the next tick.
+   */
+  void finishReconciliation() {
+    handoffSender.startTransfers();
+    if (backlogShrank) {
+      maintainBacklog();
+    }
+  }
+
+  /** Trims the WAL and starts a flush if one is due. */
+  void maintainBacklog() {
+    backlogShrank = false;
+    Backlog backlog = Backlog.of(tails.getAllTails());
+    holder.trimSegments(backlog.firstSegmentNumber());
+    if (segmentLoader != null && backlog.firstSegmentCached()) {
+      segmentLoader.clearCache();
+    }
+    Broker broker = context.getView().brokers().get(wal.holderBrokerId());
+    flusher.flushIfDue(
+        backlog, holder.isWritable() && broker != null && broker.phase() == Broker.Phase.ACTIVE);
+  }
+
+  private WalTail createTail(long partitionId, Tail bounds) {
+    boolean internal = requireNonNull(context.getView().findTopic(partitionId)).isInternal();
+    if (wal.isLost()) {
+      return LostTails.createTail(partitionId, bounds, internal);
+    }
+    checkState(
+        bounds.leaderEpoch() == 0,
+        "walEpoch=%d has no state for %s of partitionId=%d",
+        wal.walEpoch(),
+        bounds,
+        partitionId);
+    return new WalTail(
+        new TailKey(partitionId, 0), PartitionState.createEmpty(0, internal), WalTail.Phase.OPEN);
+  }
+
+  private CompletableFuture<SegmentLoader.LoadedSegment> loadSegment(
+      long number, SegmentLoader.Purpose purpose) {
+    return requireNonNull(segmentLoader).loadSegment(number, purpose);
+  }
+}

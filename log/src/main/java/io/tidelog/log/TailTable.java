@@ -1,0 +1,97 @@
+package io.tidelog.log;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.TopicView;
+import io.tidelog.wal.CorruptWalException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The tails of one WAL, in a deterministic order. Guarded by the log's lock. */
+final class TailTable {
+  private final Map<Long, List<WalTail>> tailsByPartitionId = new LinkedHashMap<>();
+
+  void addTail(WalTail tail) {
+    List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
+    tails.add(tail);
+    tailsByPartitionId.put(tail.key.partitionId(), tails);
+  }
+
+  void removeTail(WalTail tail) {
+    tail.phase = WalTail.Phase.RELEASED;
+    List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
+    tails.remove(tail);
+    tailsByPartitionId.compute(tail.key.partitionId(), (_, _) -> tails.isEmpty() ? null : tails);
+  }
+
+  @CanIgnoreReturnValue
+  List<WalTail> removeAllTails() {
+    List<WalTail> tails = getAllTails();
+    tails.forEach(this::removeTail);
+    return tails;
+  }
+
+  @Nullable WalTail findTail(TailKey key) {
+    for (WalTail tail : getTails(key.partitionId())) {
+      if (tail.key.leaderEpoch() == key.leaderEpoch()) {
+        return tail;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a partition's tails. Later changes to the table do not affect the list. */
+  List<WalTail> getTails(long partitionId) {
+    return tailsByPartitionId.getOrDefault(partitionId, List.of());
+  }
+
+  /** Returns every tail. Later changes to the table do not affect the list. */
+  List<WalTail> getAllTails() {
+    List<WalTail> tails = new ArrayList<>(tailsByPartitionId.size());
+    for (List<WalTail> partitionTails : tailsByPartitionId.values()) {
+      for (int index = 0; index < partitionTails.size(); index++) {
+        tails.add(partitionTails.get(index));
+      }
+    }
+    return tails;
+  }
+
+  /** Throws if a tail that the view has in this WAL is missing from this table or shorter. */
+  void checkCoverage(long walEpoch, ClusterView view) {
+    for (TopicView topic : view.topicsByNumber().values()) {
+      for (Partition partition : topic.partitions()) {
+        for (Tail bounds : partition.tails()) {
+          if (bounds.walEpoch() == walEpoch && !coversBounds(partition.partitionId(), bounds)) {
+            throw new CorruptWalException("The WAL lacks %s of %s", bounds, partition);
+          }
+        }
+      }
+    }
+  }
+
+  /** A partition's first tail has no state until its first append. */
+  private boolean coversBounds(long partitionId, Tail bounds) {
+    WalTail tail = findTail(new TailKey(partitionId, bounds.leaderEpoch()));
+    long requiredOffset =
+        bounds.endOffset() == Tail.OPEN_END ? bounds.startOffset() : bounds.endOffset();
+    return tail == null
+        ? bounds.leaderEpoch() == 0 && requiredOffset == 0
+        : requiredOffset <= tail.state.getHighWatermark();
+  }
+
+  long sumOverTails(ToLongFunction<WalTail> getValue) {
+    long sum = 0;
+    for (List<WalTail> tails : tailsByPartitionId.values()) {
+      for (int index = 0; index < tails.size(); index++) {
+        sum += getValue.applyAsLong(tails.get(index));
+      }
+    }
+    return sum;
+  }
+}

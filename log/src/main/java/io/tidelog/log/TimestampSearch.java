@@ -1,0 +1,38 @@
+package io.tidelog.log;
+
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.history.api.TimestampedOffset;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The best match so far of a search that follows the rules of {@link RecordBatches#findOffset}. */
+final class TimestampSearch {
+  private final long timestamp;
+  private @Nullable TimestampedOffset match;
+
+  TimestampSearch(long timestamp) {
+    this.timestamp = timestamp;
+  }
+
+  /**
+   * Returns whether records from {@code startOffset}, up to {@code maxTimestamp}, can be better.
+   */
+  boolean canImprove(long startOffset, long maxTimestamp) {
+    if (match == null) {
+      return maxTimestamp >= timestamp;
+    }
+    return timestamp == RecordBatches.HIGHEST_TIMESTAMP
+        && (maxTimestamp > match.timestamp()
+            || (maxTimestamp == match.timestamp() && startOffset < match.offset()));
+  }
+
+  void offerMatch(Optional<TimestampedOffset> candidate) {
+    candidate
+        .filter(found -> canImprove(found.offset(), found.timestamp()))
+        .ifPresent(found -> match = found);
+  }
+
+  Optional<TimestampedOffset> getMatch() {
+    return Optional.ofNullable(match);
+  }
+}

@@ -1,0 +1,122 @@
+package io.tidelog.log;
+
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.wal.ReopeningVolume;
+import io.tidelog.wal.VolumeFencer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens and reserves the volume of a WAL, with retries, and owns its handle. Guarded by the log's
+ * lock.
+ */
+final class WalOpener {
+  /** Receives the outcome, unless the opener has been closed. */
+  interface Listener {
+    void onReserved(BlockVolume volume);
+
+    void onSuperseded();
+
+    void onVolumeMissing();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(WalOpener.class);
+  private static final long MIN_RETRY_DELAY_MS = 20;
+  private static final long MAX_RETRY_DELAY_MS = 1_000;
+
+  private final LogContext context;
+  private final Wal wal;
+  private final Listener listener;
+  private @Nullable BlockVolume openedVolume;
+  private long retryDelayMs = MIN_RETRY_DELAY_MS;
+  private boolean closed;
+
+  WalOpener(LogContext context, Wal wal, Listener listener) {
+    this.context = context;
+    this.wal = wal;
+    this.listener = listener;
+  }
+
+  void openVolume() {
+    VolumeHost host = context.dependencies.volumeHost();
+    context.scheduler.onCompletion(
+        host.openVolume(wal.volumeId()),
+        handle -> {
+          if (closed) {
+            handle.close();
+          } else {
+            openedVolume = new ReopeningVolume(host, wal.volumeId(), handle, context.scheduler);
+            reserveVolume(openedVolume);
+          }
+        },
+        error -> retryStep(this::openVolume, error));
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Stops the retries and closes the volume. The reservation remains. */
+  void close() {
+    closed = true;
+    if (openedVolume != null) {
+      openedVolume.close();
+    }
+  }
+
+  /** Reports {@code error}, and runs {@code step} after a growing delay. */
+  void retryStep(Runnable step, Throwable error) {
+    if (closed) {
+      return;
+    }
+    if (error instanceof VolumeException) {
+      LOG.warn(
+          "Cannot open walEpoch={} on volumeId={}: {}",
+          wal.walEpoch(),
+          wal.volumeId(),
+          error.getMessage());
+    } else {
+      reportCorruption(error);
+    }
+    if (VolumeException.hasKind(error, VolumeException.Kind.NOT_FOUND)) {
+      listener.onVolumeMissing();
+    }
+    context.scheduler.scheduleMs(
+        retryDelayMs,
+        () -> {
+          if (!closed) {
+            step.run();
+          }
+        });
+    retryDelayMs = Math.min(retryDelayMs * 2, MAX_RETRY_DELAY_MS);
+  }
+
+  void reportCorruption(Throwable error) {
+    context.countEvent(LogEvent.WAL_CORRUPT);
+    LOG.error(
+        "Cannot recover walEpoch={} on volumeId={}; its partitions stay offline",
+        wal.walEpoch(),
+        wal.volumeId(),
+        error);
+  }
+
+  private void reserveVolume(BlockVolume volume) {
+    context.scheduler.onCompletion(
+        VolumeFencer.reserveVolume(
+            volume, context.dependencies.volumeHost().getHostId(), wal.holderEpoch()),
+        outcome -> {
+          if (closed) {
+            return;
+          }
+          switch (outcome) {
+            case RESERVED -> listener.onReserved(volume);
+            case SUPERSEDED -> listener.onSuperseded();
+          }
+        },
+        error -> retryStep(() -> reserveVolume(volume), error));
+  }
+}

@@ -1,0 +1,298 @@
+package io.tidelog.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.wal.GroupCommitter;
+import io.tidelog.wal.WalLayout;
+import io.tidelog.wal.WalVolume;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A WAL that this broker writes, until its volume fails or it is retired or fenced. */
+final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder {
+  /** The log that holds the WAL. */
+  interface Owner extends WalAppender.Listener {
+    /** The WAL can {@link #becomeReady}. */
+    void onOpened();
+
+    /** The status of these tails' partitions may have changed. */
+    void onTailsChanged(List<WalTail> tails);
+
+    /** Tickets have failed; if {@code fenced}, because the WAL has another holder. */
+    void onWritesStopped(boolean fenced);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(WriterWal.class);
+  private static final int TICKS_PER_SECOND = (int) (1000 / TICK_MS);
+
+  /**
+   * How long a write may remain stalled while the controller does not retire the WAL. With the
+   * default stall timeout, every request gets an answer within a Kafka client's default of 30 s.
+   */
+  private static final int MAX_STALLED_TICK_COUNT = 20 * TICKS_PER_SECOND;
+
+  private final LogContext context;
+  private final Wal wal;
+  private final Tickets tickets;
+  private final Owner owner;
+  private final TailTable tails = new TailTable();
+  private final WalOpener opener;
+  private final HandoffReceiver handoffReceiver;
+  private final ProducerExpiry producerExpiry;
+  private final long stallTickCount;
+
+  private @Nullable WalAppender appender;
+  private @Nullable SegmentLoader segmentLoader;
+  private @Nullable TailManager tailManager;
+  private boolean writable;
+  private boolean retired;
+  private long tickCount;
+
+  WriterWal(LogContext context, Wal wal, Tickets tickets, Owner owner) {
+    this.context = context;
+    this.wal = wal;
+    this.tickets = tickets;
+    this.owner = owner;
+    opener = new WalOpener(context, wal, this);
+    handoffReceiver = new HandoffReceiver(context, tails, owner::onTailsChanged);
+    producerExpiry = new ProducerExpiry(context);
+    stallTickCount = context.getSetting(LogSettings.STALL_TIMEOUT_MS) / TICK_MS;
+  }
+
+  WalAppender getAppender() {
+    return requireNonNull(appender);
+  }
+
+  List<WalTail> getTails(long partitionId) {
+    return tails.getTails(partitionId);
+  }
+
+  /** Stops writing, because the view shows the WAL as RETIRED. */
+  void retireWal() {
+    retired = true;
+    stopWrites(false);
+  }
+
+  @Override
+  public Wal getWal() {
+    return wal;
+  }
+
+  @Override
+  public void openWal() {
+    opener.openVolume();
+  }
+
+  @Override
+  public boolean becomeReady() {
+    if (appender == null || tailManager != null || isClosed()) {
+      return false;
+    }
+    tailManager = new TailManager(context, wal, tails, this, segmentLoader);
+    return true;
+  }
+
+  @Override
+  public boolean isReady() {
+    return tailManager != null && !isClosed();
+  }
+
+  @Override
+  public boolean isClosed() {
+    return opener.isClosed();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return writable;
+  }
+
+  @Override
+  public List<WalTail> getAllTails() {
+    return tails.getAllTails();
+  }
+
+  @Override
+  public long sumOverTails(ToLongFunction<WalTail> getValue) {
+    return tails.sumOverTails(getValue);
+  }
+
+  @Override
+  public void reconcilePartition(long partitionId, @Nullable Partition partition) {
+    getTailManager().reconcilePartition(partitionId, partition);
+  }
+
+  @Override
+  public void finishReconciliation() {
+    getTailManager().finishReconciliation();
+  }
+
+  @Override
+  public void runTick() {
+    boolean newSecond = ++tickCount % TICKS_PER_SECOND == 0;
+    getTailManager().maintainBacklog();
+    if (writable) {
+      detectStall();
+    }
+    if (!writable) {
+      return;
+    }
+    Checkpointer checkpointer = getAppender().getCheckpointer();
+    if (checkpointer.isExhausted()) {
+      failWrites(
+          new IllegalStateException(
+              "The partition state exceeds the state ring of capacityBytes="
+                  + wal.capacityBytes()));
+    } else if (newSecond) {
+      // The write lets an idle broker notice that it has been fenced.
+      getAppender().getCommitter().requestTicket();
+      checkpointer.startRotationIfDue();
+      List<WalTail> allTails = tails.getAllTails();
+      producerExpiry.advanceSecond(allTails, checkpointer.getProducerBudgetBytes());
+      // An attempt can begin and end between two views, and then no update names its partition.
+      owner.onTailsChanged(
+          allTails.stream().filter(tail -> tail.phase == WalTail.Phase.INCOMING).toList());
+    }
+  }
+
+  @Override
+  public CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request) {
+    return switch (request) {
+      case PeerRequest.TransferStates transfer when writable ->
+          handoffReceiver.receiveStates(transfer, getAppender().getCheckpointer());
+      case PeerRequest.TransferStates transfer ->
+          handoffReceiver.refuseStates(transfer, "it is not writable");
+      case PeerRequest.ReadTail read -> getTailManager().getReader().readTail(read);
+      case PeerRequest.SearchTail search -> getTailManager().getReader().searchTail(search);
+    };
+  }
+
+  @Override
+  public void close(boolean fenced) {
+    if (isClosed()) {
+      return;
+    }
+    LOG.info("Closing walEpoch={}, fenced={}", wal.walEpoch(), fenced);
+    opener.close();
+    owner.onTailsChanged(tails.removeAllTails());
+    stopWrites(fenced);
+    if (appender != null) {
+      appender.trimSegments(Long.MAX_VALUE);
+    }
+  }
+
+  @Override
+  public void onReserved(BlockVolume volume) {
+    if (retired) {
+      return;
+    }
+    var layout = WalLayout.of(wal);
+    var walVolume = new WalVolume(volume, layout, context.scheduler, this::failWrites);
+    appender = new WalAppender(context, tails, walVolume, tickets.getResolvedTicket() + 1, owner);
+    GroupCommitter<?> committer = appender.getCommitter();
+    segmentLoader =
+        new SegmentLoader(
+            context,
+            volume,
+            layout.dataRing(),
+            committer::getConfirmedPosition,
+            committer::getFramePosition);
+    writable = true;
+    context.submitUntilDecided(new BrokerCommand.OpenWal(wal.walEpoch()), () -> writable, _ -> {});
+    owner.onOpened();
+  }
+
+  @Override
+  public void onSuperseded() {
+    close(true);
+  }
+
+  @Override
+  public void onVolumeMissing() {
+    if (!retired) {
+      context.submitCommand(new BrokerCommand.RetireWal(wal.walEpoch(), true), _ -> {});
+    }
+  }
+
+  @Override
+  public void runAfterAppends(Runnable task) {
+    if (writable) {
+      tickets.awaitTicket(
+          getAppender().getCommitter().requestTicket(), _ -> context.scheduler.execute(task));
+    } else {
+      context.scheduler.execute(task);
+    }
+  }
+
+  @Override
+  public void onFrozenChanged(List<WalTail> changedTails) {
+    owner.onTailsChanged(changedTails);
+  }
+
+  @Override
+  public void trimSegments(long number) {
+    getAppender().trimSegments(number);
+  }
+
+  private TailManager getTailManager() {
+    return requireNonNull(tailManager);
+  }
+
+  /** The controller may be unreachable, and it does not retire the last WAL for being slow. */
+  private void detectStall() {
+    long writeAgeTickCount = getAppender().getVolume().advanceTick();
+    long stalledTickCount = writeAgeTickCount - stallTickCount;
+    if (stalledTickCount >= MAX_STALLED_TICK_COUNT) {
+      failWrites(
+          new TimeoutException("A write is pending after ageMs=" + writeAgeTickCount * TICK_MS));
+    } else if (stalledTickCount >= 0 && stalledTickCount % TICKS_PER_SECOND == 0) {
+      LOG.warn(
+          "A write to volumeId={} exceeds {}; retiring walEpoch={}",
+          wal.volumeId(),
+          LogSettings.STALL_TIMEOUT_MS.key(),
+          wal.walEpoch());
+      context.countEvent(LogEvent.WAL_STALLED);
+      context.submitCommand(new BrokerCommand.RetireSlowWal(wal.walEpoch()), _ -> {});
+    }
+  }
+
+  private void failWrites(Throwable error) {
+    if (VolumeException.hasKind(error, VolumeException.Kind.RESERVATION_CONFLICT)) {
+      close(true);
+      return;
+    }
+    LOG.warn(
+        "Retiring walEpoch={} on volumeId={}: {}",
+        wal.walEpoch(),
+        wal.volumeId(),
+        error.toString());
+    context.countEvent(LogEvent.WAL_FAILED);
+    context.submitUntilDecided(
+        new BrokerCommand.RetireWal(wal.walEpoch(), true), () -> !isClosed(), _ -> {});
+    stopWrites(false);
+  }
+
+  private void stopWrites(boolean fenced) {
+    if (!writable) {
+      return;
+    }
+    writable = false;
+    getAppender().getVolume().stopWrites();
+    tickets.failTickets(getAppender().getCommitter().getOpenTicket());
+    List<WalTail> allTails = tails.getAllTails();
+    allTails.forEach(tail -> tail.state.truncateUnconfirmed());
+    handoffReceiver.refusePendingTransfers();
+    owner.onTailsChanged(allTails);
+    owner.onWritesStopped(fenced);
+  }
+}

@@ -1,0 +1,117 @@
+package io.tidelog.log.state;
+
+import io.tidelog.metadata.model.AbortedTransaction;
+import java.util.List;
+import java.util.TreeMap;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The transactions of one partition that are not yet stable, and the recently aborted ones. */
+final class TransactionIndex {
+  /** A transaction above the last stable offset; {@code markerOffset} is OPEN until it ends. */
+  record Unstable(long producerId, long firstOffset, long markerOffset) {}
+
+  /** The stored form. */
+  record Snapshot(List<Unstable> unstable, List<AbortedTransaction> aborted) {}
+
+  private static final long OPEN = Long.MAX_VALUE;
+
+  private final TreeMap<Long, Unstable> unstableByFirstOffset = new TreeMap<>();
+  private final Long2ObjectHashMap<Unstable> openByProducerId = new Long2ObjectHashMap<>();
+  private final TreeMap<Long, Unstable> endedByMarkerOffset = new TreeMap<>();
+  private final TreeMap<Long, AbortedTransaction> abortedByMarkerOffset = new TreeMap<>();
+
+  /** Spares a partition without transactions the cache misses of reading the maps. */
+  private boolean hasUnstable;
+
+  static TransactionIndex fromSnapshot(Snapshot snapshot) {
+    var index = new TransactionIndex();
+    snapshot.unstable().forEach(index::addUnstable);
+    snapshot
+        .aborted()
+        .forEach(aborted -> index.abortedByMarkerOffset.put(aborted.markerOffset(), aborted));
+    return index;
+  }
+
+  Snapshot toSnapshot() {
+    return new Snapshot(
+        List.copyOf(unstableByFirstOffset.values()), List.copyOf(abortedByMarkerOffset.values()));
+  }
+
+  int getSizeBytes() {
+    return (unstableByFirstOffset.size() + abortedByMarkerOffset.size()) * 3 * Long.BYTES;
+  }
+
+  /** Returns the first offset of the producer's open transaction, or -1. */
+  long getOpenStartOffset(long producerId) {
+    Unstable open = hasUnstable ? openByProducerId.get(producerId) : null;
+    return open == null ? -1 : open.firstOffset();
+  }
+
+  long getLastStableOffset(long highWatermark) {
+    return hasUnstable ? Math.min(highWatermark, unstableByFirstOffset.firstKey()) : highWatermark;
+  }
+
+  void recordBatch(long producerId, long baseOffset) {
+    if (!openByProducerId.containsKey(producerId)) {
+      addUnstable(new Unstable(producerId, baseOffset, OPEN));
+    }
+  }
+
+  void recordMarker(long producerId, long markerOffset, boolean aborted) {
+    Unstable open = openByProducerId.remove(producerId);
+    if (open != null) {
+      addUnstable(new Unstable(producerId, open.firstOffset(), markerOffset));
+      if (aborted) {
+        abortedByMarkerOffset.put(
+            markerOffset, new AbortedTransaction(producerId, open.firstOffset(), markerOffset));
+      }
+    }
+  }
+
+  void confirmOffsets(long highWatermark) {
+    while (hasUnstable
+        && !endedByMarkerOffset.isEmpty()
+        && endedByMarkerOffset.firstKey() < highWatermark) {
+      unstableByFirstOffset.remove(endedByMarkerOffset.pollFirstEntry().getValue().firstOffset());
+      hasUnstable = !unstableByFirstOffset.isEmpty();
+    }
+  }
+
+  /** Undoes the batches and markers from {@code highWatermark}. */
+  void truncateBatches(long highWatermark) {
+    List<Unstable> started = List.copyOf(unstableByFirstOffset.headMap(highWatermark).values());
+    hasUnstable = false;
+    unstableByFirstOffset.clear();
+    openByProducerId.clear();
+    endedByMarkerOffset.clear();
+    abortedByMarkerOffset.tailMap(highWatermark).clear();
+    started.forEach(
+        transaction ->
+            addUnstable(new Unstable(transaction.producerId(), transaction.firstOffset(), OPEN)));
+  }
+
+  /** Returns the aborted transactions that overlap [startOffset, endOffset). */
+  List<AbortedTransaction> getAborted(long startOffset, long endOffset) {
+    if (abortedByMarkerOffset.isEmpty()) {
+      return List.of();
+    }
+    return abortedByMarkerOffset.tailMap(startOffset).values().stream()
+        .filter(aborted -> aborted.firstOffset() < endOffset)
+        .toList();
+  }
+
+  /** Forgets the aborted transactions whose marker is below {@code offset}. */
+  void removeAborted(long offset) {
+    abortedByMarkerOffset.headMap(offset).clear();
+  }
+
+  private void addUnstable(Unstable transaction) {
+    hasUnstable = true;
+    unstableByFirstOffset.put(transaction.firstOffset(), transaction);
+    if (transaction.markerOffset() == OPEN) {
+      openByProducerId.put(transaction.producerId(), transaction);
+    } else {
+      endedByMarkerOffset.put(transaction.markerOffset(), transaction);
+    }
+  }
+}

@@ -1,0 +1,265 @@
+package io.tidelog.wal;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.common.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes the data ring as group commits, several in flight, and decides when each is confirmed.
+ *
+ * <p>A commit is confirmed once it and all before it are durable and a write submitted after that
+ * has succeeded. A preempt does not stop an admitted write, so only the second write proves that
+ * the first completed before any fence. Under load the next frame is that write; otherwise the
+ * probe block is. A commit without data is a probe, and its own success confirms it.
+ *
+ * <p>Commits are paced by a token bucket, so a light load waits for no timer and a heavy load costs
+ * one write per interval. Confined to the scheduler.
+ *
+ * @param <T> what the listener attaches to each commit
+ */
+public final class GroupCommitter<T> {
+  /** The owner's side of the committer. */
+  public interface Listener<T> {
+    /** Returns memory for a segment. The committer does not retain it beyond its writes. */
+    ByteBuf openSegment(long segmentNumber);
+
+    /** Returns the attachment for the entries allocated since the previous call. */
+    T onCommitSubmitted();
+
+    /** The commits with these attachments are confirmed, in this order. */
+    void onCommitsConfirmed(List<T> attachments);
+
+    void onDurablePositionAdvanced();
+  }
+
+  private static final class Commit<T> {
+    final long ticket;
+    final long durableTicketAtSubmit;
+    final boolean hasData;
+    final T attachment;
+    long endPosition;
+    boolean written;
+
+    Commit(long ticket, long durableTicketAtSubmit, boolean hasData, T attachment) {
+      this.ticket = ticket;
+      this.durableTicketAtSubmit = durableTicketAtSubmit;
+      this.hasData = hasData;
+      this.attachment = attachment;
+    }
+  }
+
+  private static final int MAX_IN_FLIGHT_COUNT = 8;
+  private static final int BURST_COMMIT_COUNT = 6;
+  private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 3;
+
+  private final WalVolume volume;
+  private final Ring ring;
+  private final Scheduler scheduler;
+  private final long intervalNs;
+  private final Listener<T> listener;
+  private final ArrayDeque<Commit<T>> unconfirmedCommits = new ArrayDeque<>();
+  private final List<T> confirmedAttachments = new ArrayList<>();
+  private final Runnable submitTask = this::submitScheduledCommit;
+
+  private ByteBuf segment = Unpooled.EMPTY_BUFFER;
+  private long segmentNumber = -1;
+  private long framePosition;
+  private int payloadSizeBytes;
+  private long firstRetainedSegmentNumber;
+  private long durablePosition;
+  private long confirmedPosition;
+
+  private long openTicket;
+  private long durableTicket;
+  private long durableDataTicket;
+  private long provenTicket;
+  private long confirmedTicket;
+  private long durableTicketAtLastSubmit;
+  private boolean ticketRequested;
+
+  private int inFlightCount;
+  private boolean submitScheduled;
+  private long nextTokenTimeNs;
+
+  public GroupCommitter(
+      WalVolume volume,
+      Scheduler scheduler,
+      long intervalNs,
+      long firstTicket,
+      Listener<T> listener) {
+    this.volume = volume;
+    this.ring = volume.getLayout().dataRing();
+    this.scheduler = scheduler;
+    this.intervalNs = intervalNs;
+    this.listener = listener;
+    openTicket = firstTicket;
+    confirmedTicket = firstTicket - 1;
+    nextTokenTimeNs = scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs;
+  }
+
+  /**
+   * Allocates an entry in the open commit and returns its index in the last opened segment, or -1
+   * if the ring is full or too much is unconfirmed. The caller fills it before its task ends.
+   */
+  public int allocateEntry(int sizeBytes) {
+    int remainingBytes = ring.getRemainingBytes(framePosition);
+    boolean fits = Frames.HEADER_SIZE_BYTES + payloadSizeBytes + sizeBytes <= remainingBytes;
+    long entrySegmentNumber = ring.getSegmentNumber(framePosition) + (fits ? 0 : 1);
+    if (entrySegmentNumber != segmentNumber) {
+      if (!canOpenSegment(entrySegmentNumber)) {
+        return -1;
+      }
+      if (!fits) {
+        submitCommit(true);
+      }
+      segmentNumber = entrySegmentNumber;
+      segment = listener.openSegment(segmentNumber);
+    }
+    int index = getFrameIndex() + Frames.HEADER_SIZE_BYTES + payloadSizeBytes;
+    payloadSizeBytes += sizeBytes;
+    scheduleCommit();
+    return index;
+  }
+
+  /** Returns whether the ring has room for a segment, and few enough before it are unconfirmed. */
+  public boolean canOpenSegment(long number) {
+    return number - firstRetainedSegmentNumber < ring.segmentCount()
+        && number - ring.getSegmentNumber(confirmedPosition) <= MAX_UNCONFIRMED_SEGMENT_COUNT;
+  }
+
+  /** Returns the ticket of the commit that is not yet submitted. */
+  public long getOpenTicket() {
+    return openTicket;
+  }
+
+  /** Returns the open ticket, and has it submitted even if it gets no data. */
+  @CanIgnoreReturnValue
+  public long requestTicket() {
+    ticketRequested = true;
+    scheduleCommit();
+    return openTicket;
+  }
+
+  public long getConfirmedTicket() {
+    return confirmedTicket;
+  }
+
+  /** Returns the position of the open commit's frame. */
+  public long getFramePosition() {
+    return framePosition;
+  }
+
+  /** Returns the durable position at which every entry allocated so far is durable. */
+  public long getAllocatedPosition() {
+    return payloadSizeBytes == 0 ? framePosition : framePosition + 1;
+  }
+
+  public long getDurablePosition() {
+    return durablePosition;
+  }
+
+  public long getConfirmedPosition() {
+    return confirmedPosition;
+  }
+
+  /** Allows the segments below {@code number} to be overwritten. */
+  public void trimSegments(long number) {
+    firstRetainedSegmentNumber = Math.max(firstRetainedSegmentNumber, number);
+  }
+
+  private int getFrameIndex() {
+    return ring.segmentSizeBytes() - ring.getRemainingBytes(framePosition);
+  }
+
+  private boolean needsCommit() {
+    return (payloadSizeBytes > 0
+            || ticketRequested
+            || durableDataTicket > durableTicketAtLastSubmit)
+        && inFlightCount < MAX_IN_FLIGHT_COUNT
+        && !volume.isStopped();
+  }
+
+  private void scheduleCommit() {
+    if (submitScheduled || !needsCommit()) {
+      return;
+    }
+    submitScheduled = true;
+    // A timer runs after the tasks that are queued with it. Those may complete writes, which this
+    // commit then confirms.
+    scheduler.scheduleNs(Math.max(0, nextTokenTimeNs - scheduler.getTimeNs()), submitTask);
+  }
+
+  private void submitScheduledCommit() {
+    submitScheduled = false;
+    if (needsCommit()) {
+      nextTokenTimeNs =
+          Math.max(nextTokenTimeNs, scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs)
+              + intervalNs;
+      submitCommit(false);
+    }
+  }
+
+  private void submitCommit(boolean endsSegment) {
+    boolean writesFrame = endsSegment || payloadSizeBytes > 0;
+    var commit =
+        new Commit<>(openTicket++, durableTicket, writesFrame, listener.onCommitSubmitted());
+    unconfirmedCommits.add(commit);
+    durableTicketAtLastSubmit = durableTicket;
+    ticketRequested = false;
+    inFlightCount++;
+    if (writesFrame) {
+      ByteBuf frame =
+          segment.retainedSlice(getFrameIndex(), Frames.getFrameSizeBytes(payloadSizeBytes));
+      framePosition =
+          volume.writeFrame(
+              ring,
+              framePosition,
+              durablePosition,
+              frame,
+              payloadSizeBytes,
+              endsSegment,
+              () -> completeWrite(commit));
+      payloadSizeBytes = 0;
+    } else {
+      volume.writeProbe(durablePosition, () -> completeWrite(commit));
+    }
+    commit.endPosition = framePosition;
+  }
+
+  private void completeWrite(Commit<T> completed) {
+    inFlightCount--;
+    completed.written = true;
+    provenTicket = Math.max(provenTicket, completed.durableTicketAtSubmit);
+    long previousDurablePosition = durablePosition;
+    for (Commit<T> commit : unconfirmedCommits) {
+      if (!commit.written) {
+        break;
+      }
+      durableTicket = commit.ticket;
+      durablePosition = commit.endPosition;
+      durableDataTicket = commit.hasData ? commit.ticket : durableDataTicket;
+    }
+    while (!unconfirmedCommits.isEmpty() && isConfirmed(unconfirmedCommits.getFirst())) {
+      Commit<T> commit = unconfirmedCommits.removeFirst();
+      confirmedTicket = commit.ticket;
+      confirmedPosition = commit.endPosition;
+      confirmedAttachments.add(commit.attachment);
+    }
+    scheduleCommit();
+    if (durablePosition > previousDurablePosition) {
+      listener.onDurablePositionAdvanced();
+    }
+    if (!confirmedAttachments.isEmpty()) {
+      listener.onCommitsConfirmed(confirmedAttachments);
+      confirmedAttachments.clear();
+    }
+  }
+
+  private boolean isConfirmed(Commit<T> commit) {
+    return commit.written && (!commit.hasData || commit.ticket <= provenTicket);
+  }
+}

@@ -1,0 +1,172 @@
+package io.tidelog.wal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.volume.BlockVolume;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Reads a ring's frames, one segment at a time, into heap memory. Parses on the given executor.
+ * Futures fail with a VolumeException or a {@link CorruptWalException}.
+ */
+public final class RingReader {
+  /** Receives the payload of each frame, in order. The buffer stays valid. */
+  public interface FrameVisitor {
+    void visitFrame(long position, ByteBuf buffer, int payloadIndex, int payloadSizeBytes);
+  }
+
+  // A small read delays a WAL write that shares the host's bandwidth by about a millisecond.
+  private static final int READ_SIZE_BYTES = 512 << 10;
+
+  private final BlockVolume volume;
+  private final Ring ring;
+  private final Executor executor;
+  private final int parallelism;
+  private final AtomicLong readBytes = new AtomicLong();
+
+  /** {@code parallelism} is the number of reads in flight. */
+  public RingReader(BlockVolume volume, Ring ring, Executor executor, int parallelism) {
+    this.volume = volume;
+    this.ring = ring;
+    this.executor = executor;
+    this.parallelism = parallelism;
+  }
+
+  /** Returns the bytes that have been requested from the volume. */
+  public long getReadBytes() {
+    return readBytes.get();
+  }
+
+  /** Visits the frames in [startPosition, endPosition), all of which must be valid. */
+  public CompletableFuture<Void> readFrames(
+      long startPosition, long endPosition, FrameVisitor visitor) {
+    if (startPosition >= endPosition) {
+      return CompletableFuture.completedFuture(null);
+    }
+    int sizeBytes =
+        (int) Math.min(ring.getRemainingBytes(startPosition), endPosition - startPosition);
+    return readBytes(startPosition, sizeBytes)
+        .thenComposeAsync(
+            buffer -> {
+              long position = visitFrames(buffer, startPosition, visitor);
+              if (position < startPosition + sizeBytes) {
+                throw new CorruptWalException(
+                    "Invalid frame at position=%d, below endPosition=%d", position, endPosition);
+              }
+              return readFrames(position, endPosition, visitor);
+            },
+            executor);
+  }
+
+  /**
+   * Visits the frames from {@code startPosition} up to the first hole, and returns its position.
+   * Fails if a frame in the same or the next segment states that the hole was durable.
+   *
+   * @param readAheadCount the segments after the current one that are being read, at least 1
+   */
+  public CompletableFuture<Long> scanFrames(
+      long startPosition, int readAheadCount, FrameVisitor visitor) {
+    var reads = new ArrayDeque<CompletableFuture<ByteBuf>>();
+    reads.add(readSegment(startPosition));
+    return scanSegment(startPosition, reads, readAheadCount, visitor);
+  }
+
+  /** {@code reads} has consecutive segments, the first from {@code startPosition}. */
+  private CompletableFuture<Long> scanSegment(
+      long startPosition,
+      ArrayDeque<CompletableFuture<ByteBuf>> reads,
+      int readAheadCount,
+      FrameVisitor visitor) {
+    long segmentNumber = ring.getSegmentNumber(startPosition);
+    while (reads.size() <= readAheadCount) {
+      reads.add(readSegment(ring.getSegmentPosition(segmentNumber + reads.size())));
+    }
+    long nextSegmentPosition = ring.getSegmentPosition(segmentNumber + 1);
+    return reads
+        .removeFirst()
+        .thenComposeAsync(
+            buffer -> {
+              long position = visitFrames(buffer, startPosition, visitor);
+              if (position == nextSegmentPosition) {
+                return scanSegment(position, reads, readAheadCount, visitor);
+              }
+              checkNoFrameCoversHole(buffer, startPosition, position);
+              return reads
+                  .getFirst()
+                  .thenApplyAsync(
+                      nextBuffer -> {
+                        checkNoFrameCoversHole(nextBuffer, nextSegmentPosition, position);
+                        return position;
+                      },
+                      executor);
+            },
+            executor);
+  }
+
+  private long visitFrames(ByteBuf buffer, long startPosition, FrameVisitor visitor) {
+    long position = startPosition;
+    while (position - startPosition < buffer.writerIndex()) {
+      int index = (int) (position - startPosition);
+      if (!Frames.isValid(buffer, index, ring, position)) {
+        break;
+      }
+      visitor.visitFrame(
+          position,
+          buffer,
+          index + Frames.HEADER_SIZE_BYTES,
+          Frames.getPayloadSizeBytes(buffer, index));
+      position = Frames.getNextPosition(buffer, index, ring);
+    }
+    return position;
+  }
+
+  private void checkNoFrameCoversHole(ByteBuf buffer, long startPosition, long holePosition) {
+    for (int index = (int) Math.max(0, holePosition - startPosition);
+        index < buffer.writerIndex();
+        index += BlockVolume.BLOCK_SIZE_BYTES) {
+      if (Frames.isValid(buffer, index, ring, startPosition + index)
+          && Frames.getDurablePosition(buffer, index) > holePosition) {
+        throw new CorruptWalException(
+            "Invalid frame at position=%d, below durablePosition=%d",
+            holePosition, Frames.getDurablePosition(buffer, index));
+      }
+    }
+  }
+
+  private CompletableFuture<ByteBuf> readSegment(long position) {
+    return readBytes(position, ring.getRemainingBytes(position));
+  }
+
+  private CompletableFuture<ByteBuf> readBytes(long position, int sizeBytes) {
+    readBytes.addAndGet(sizeBytes);
+    return CompletableFuture.supplyAsync(() -> new byte[sizeBytes], executor)
+        .thenCompose(
+            bytes -> {
+              var readers = new CompletableFuture<?>[parallelism];
+              Arrays.setAll(
+                  readers,
+                  readerIndex ->
+                      readParts(
+                          ring.toVolumePosition(position), bytes, readerIndex * READ_SIZE_BYTES));
+              return CompletableFuture.allOf(readers).thenApply(_ -> Unpooled.wrappedBuffer(bytes));
+            });
+  }
+
+  private CompletableFuture<Void> readParts(long volumePosition, byte[] bytes, int index) {
+    if (index >= bytes.length) {
+      return CompletableFuture.completedFuture(null);
+    }
+    int sizeBytes = Math.min(READ_SIZE_BYTES, bytes.length - index);
+    return volume
+        .readBlocks(volumePosition + index, sizeBytes)
+        .thenCompose(
+            part -> {
+              part.readBytes(bytes, index, sizeBytes).release();
+              return readParts(volumePosition, bytes, index + parallelism * READ_SIZE_BYTES);
+            });
+  }
+}

@@ -1,0 +1,180 @@
+package io.tidelog.wal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes length-prefixed records to the state ring as one byte stream, in small frames that do not
+ * delay the data ring's.
+ *
+ * <p>A record is submitted only after the data that it describes is durable. If it reaches the
+ * volume it was admitted before any fence, so every recoverer also finds that data. Confined to the
+ * scheduler.
+ */
+public final class StateWriter {
+  private static final class QueuedRecord {
+    final ByteBuf remainingBytes;
+    final long requiredDataPosition;
+    final @Nullable LongConsumer onStartPosition;
+    final Runnable onDurable;
+    boolean started;
+
+    QueuedRecord(
+        ByteBuf bytes,
+        long requiredDataPosition,
+        @Nullable LongConsumer onStartPosition,
+        Runnable onDurable) {
+      this.remainingBytes = bytes;
+      this.requiredDataPosition = requiredDataPosition;
+      this.onStartPosition = onStartPosition;
+      this.onDurable = onDurable;
+    }
+  }
+
+  private static final class Write {
+    final List<Runnable> callbacks = new ArrayList<>();
+    long endPosition;
+    boolean written;
+  }
+
+  private static final int MAX_FRAME_SIZE_BYTES = 256 << 10;
+  private static final int MAX_IN_FLIGHT_COUNT = 2;
+
+  private final WalVolume volume;
+  private final Ring ring;
+  private final LongSupplier getDurableDataPosition;
+  private final ArrayDeque<QueuedRecord> queuedRecords = new ArrayDeque<>();
+  private final ArrayDeque<Write> writes = new ArrayDeque<>();
+  private long queuedBytes;
+  private long position;
+  private long durablePosition;
+  private long startPosition;
+  private long markerCount;
+
+  public StateWriter(WalVolume volume, LongSupplier getDurableDataPosition) {
+    this.volume = volume;
+    this.ring = volume.getLayout().stateRing();
+    this.getDurableDataPosition = getDurableDataPosition;
+  }
+
+  /**
+   * Queues a record, which {@link #submitFrames} writes.
+   *
+   * @param onStartPosition if present, the record starts a frame, whose position this receives
+   */
+  public void queueRecord(
+      byte[] record,
+      long requiredDataPosition,
+      @Nullable LongConsumer onStartPosition,
+      Runnable onDurable) {
+    ByteBuf bytes =
+        Unpooled.wrappedBuffer(
+            ByteBuffer.allocate(Integer.BYTES).putInt(record.length).array(), record);
+    queuedBytes += bytes.readableBytes();
+    queuedRecords.add(new QueuedRecord(bytes, requiredDataPosition, onStartPosition, onDurable));
+  }
+
+  /** Makes recovery start at a position from onStartPosition, and then frees the ring below it. */
+  public void moveStart(long newStartPosition, Runnable onDurable) {
+    volume.writeStartMarker(
+        markerCount++,
+        newStartPosition,
+        () -> {
+          startPosition = newStartPosition;
+          onDurable.run();
+          submitFrames();
+        });
+  }
+
+  public long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Returns the bytes that recovery would read. */
+  public long getUsedBytes() {
+    return position - startPosition;
+  }
+
+  /** Returns whether nothing more can be written until the start moves. */
+  public boolean isFull() {
+    return ring.getSegmentNumber(position) - ring.getSegmentNumber(startPosition)
+        >= ring.segmentCount();
+  }
+
+  /** Writes the queued records whose data is durable. */
+  public void submitFrames() {
+    while (writes.size() < MAX_IN_FLIGHT_COUNT
+        && isNextRecordReady()
+        && !isFull()
+        && !volume.isStopped()) {
+      submitFrame();
+    }
+  }
+
+  private boolean isNextRecordReady() {
+    return !queuedRecords.isEmpty()
+        && queuedRecords.getFirst().requiredDataPosition <= getDurableDataPosition.getAsLong();
+  }
+
+  private void submitFrame() {
+    int capacityBytes =
+        Math.min(
+            ring.getRemainingBytes(position),
+            Frames.getFrameSizeBytes(
+                (int) Math.min(queuedBytes, MAX_FRAME_SIZE_BYTES - Frames.HEADER_SIZE_BYTES)));
+    ByteBuf frame =
+        ByteBufAllocator.DEFAULT
+            .directBuffer(capacityBytes, capacityBytes)
+            .writerIndex(Frames.HEADER_SIZE_BYTES);
+    var write = new Write();
+    while (frame.isWritable() && isNextRecordReady()) {
+      QueuedRecord record = queuedRecords.getFirst();
+      if (!record.started && record.onStartPosition != null) {
+        if (frame.writerIndex() > Frames.HEADER_SIZE_BYTES) {
+          break;
+        }
+        record.onStartPosition.accept(position);
+      }
+      record.started = true;
+      frame.writeBytes(
+          record.remainingBytes,
+          Math.min(frame.writableBytes(), record.remainingBytes.readableBytes()));
+      if (!record.remainingBytes.isReadable()) {
+        queuedRecords.removeFirst().remainingBytes.release();
+        write.callbacks.add(record.onDurable);
+      }
+    }
+    int payloadSizeBytes = frame.writerIndex() - Frames.HEADER_SIZE_BYTES;
+    queuedBytes -= payloadSizeBytes;
+    writes.add(write);
+    frame.writerIndex(Frames.getFrameSizeBytes(payloadSizeBytes));
+    position =
+        volume.writeFrame(
+            ring,
+            position,
+            durablePosition,
+            frame,
+            payloadSizeBytes,
+            false,
+            () -> completeWrite(write));
+    write.endPosition = position;
+  }
+
+  private void completeWrite(Write completed) {
+    completed.written = true;
+    while (!writes.isEmpty() && writes.getFirst().written) {
+      Write write = writes.removeFirst();
+      durablePosition = write.endPosition;
+      write.callbacks.forEach(Runnable::run);
+    }
+    submitFrames();
+  }
+}

@@ -1,0 +1,51 @@
+package io.tidelog.wal;
+
+import static io.tidelog.common.Invariants.checkState;
+
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.metadata.model.Wal;
+
+/// The regions of a WAL's volume.
+///
+///     blocks 0 and 1  start markers, written alternately: where recovery starts in the state ring
+///     block 2         probe: the target of a confirming write when there is no frame to write
+///     one quarter     state ring: partition snapshots and batch descriptors
+///     the rest        data ring: batches
+public record WalLayout(Ring markers, Ring stateRing, Ring dataRing) {
+  static final int START_MARKER_COUNT = 2;
+  static final int PROBE_BLOCK = 2;
+
+  private static final int MARKER_BLOCK_COUNT = 3;
+  private static final long MIN_CAPACITY_BYTES = 512 << 10;
+
+  /** Derives the layout from the WAL's capacity: segments are 1/512 of it, from 2 to 64 MiB. */
+  public static WalLayout of(Wal wal) {
+    long capacityBytes = wal.capacityBytes();
+    checkState(
+        capacityBytes >= MIN_CAPACITY_BYTES,
+        "capacityBytes=%d is less than %d",
+        capacityBytes,
+        MIN_CAPACITY_BYTES);
+    int segmentSizeBytes =
+        Integer.highestOneBit(
+            (int) Math.clamp(capacityBytes / 512, Math.min(2 << 20, capacityBytes / 32), 64 << 20));
+    int stateSegmentSizeBytes = Math.min(segmentSizeBytes, 4 << 20);
+    long seed = wal.walEpoch() << Integer.SIZE ^ Integer.toUnsignedLong(wal.volumeId().hashCode());
+    var markers = new Ring(0, BlockVolume.BLOCK_SIZE_BYTES, MARKER_BLOCK_COUNT, seed);
+    var stateRing =
+        new Ring(
+            markers.getSizeBytes(),
+            stateSegmentSizeBytes,
+            (int) (capacityBytes / 4 / stateSegmentSizeBytes),
+            seed + 1);
+    long dataOffset = stateRing.volumeOffset() + stateRing.getSizeBytes();
+    return new WalLayout(
+        markers,
+        stateRing,
+        new Ring(
+            dataOffset,
+            segmentSizeBytes,
+            (int) ((capacityBytes - dataOffset) / segmentSizeBytes),
+            seed + 2));
+  }
+}
