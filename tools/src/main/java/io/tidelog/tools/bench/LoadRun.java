@@ -10,6 +10,7 @@ import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.measure.Violations;
 import io.tidelog.tools.bench.protocol.LightClientPool;
 import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.client.ClientLibrary;
 import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.Deadline;
 import io.tidelog.tools.client.Librdkafka;
@@ -178,7 +179,7 @@ final class LoadRun {
           new StockClientPool(
               cluster,
               assignment,
-              new StockClientFactory.JavaClients(cluster.getConfig()),
+              new StockClientFactory(ClientLibrary.JAVA, cluster.getConfig()),
               manualAssignment);
       case LIBRDKAFKA -> {
         var config =
@@ -187,8 +188,7 @@ final class LoadRun {
         yield new StockClientPool(
             cluster,
             assignment,
-            new StockClientFactory.LibrdkafkaClients(
-                new Librdkafka(options.librdkafkaFile), config),
+            new StockClientFactory(new Librdkafka(options.librdkafkaFile), config),
             manualAssignment);
       }
     };

@@ -8,7 +8,6 @@ import io.tidelog.tools.client.TopicLayout;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -38,7 +37,7 @@ record RunVerifier(
 
   void verifyCommits() {
     for (GroupLedger group : groups) {
-      Map<TopicPartition, OffsetAndMetadata> committed =
+      Map<TopicPartition, Long> committed =
           cluster.readCommittedOffsets(
               group.getGroupId(),
               group.getConsumedIndexes().stream().map(layout::getPartition).toList());

@@ -2,7 +2,6 @@ package io.tidelog.tools.checker;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +28,12 @@ public final class Values {
   }
 
   /** Returns a negative id unless every byte is as it was sent. */
-  public static long parseValueId(byte @Nullable [] value) {
-    if (value == null || value.length < Long.BYTES) {
+  public static long parseValueId(@Nullable ByteBuffer value) {
+    if (value == null || value.remaining() < Long.BYTES) {
       return INVALID_ID;
     }
-    long valueId = ByteBuffer.wrap(value).getLong();
-    return Arrays.equals(value, createValue(valueId)) ? valueId : INVALID_ID;
+    long valueId = value.getLong(value.position());
+    return value.equals(ByteBuffer.wrap(createValue(valueId))) ? valueId : INVALID_ID;
   }
 
   /** A key is used for a few seconds only, so no later write hides the loss of its last record. */

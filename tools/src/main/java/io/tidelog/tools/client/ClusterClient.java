@@ -140,7 +140,7 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** Commits for a group that has no members. */
-  public void commitOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> offsets) {
+  public void commitOffsets(String groupId, Map<TopicPartition, Long> offsets) {
     Deadline deadline = startStep("Committing offsets of group " + groupId);
     offsets.keySet().stream()
         .gather(Gatherers.windowFixed(MAX_PARTITIONS_PER_REQUEST))
@@ -148,17 +148,27 @@ public final class ClusterClient implements AutoCloseable {
             partitions -> {
               Map<TopicPartition, OffsetAndMetadata> request =
                   partitions.stream()
-                      .collect(Collectors.toMap(partition -> partition, offsets::get));
+                      .collect(
+                          Collectors.toMap(
+                              partition -> partition,
+                              partition ->
+                                  new OffsetAndMetadata(
+                                      Objects.requireNonNull(offsets.get(partition)))));
               deadline.retryCall(() -> admin.alterConsumerGroupOffsets(groupId, request).all());
             });
   }
 
-  public Map<TopicPartition, OffsetAndMetadata> readCommittedOffsets(
+  /** Returns the offsets of those {@code partitions} that have one. */
+  public Map<TopicPartition, Long> readCommittedOffsets(
       String groupId, Collection<TopicPartition> partitions) {
     var request = Map.of(groupId, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions));
     return startStep("Reading offsets of group " + groupId)
         .retryCall(
-            () -> admin.listConsumerGroupOffsets(request).partitionsToOffsetAndMetadata(groupId));
+            () -> admin.listConsumerGroupOffsets(request).partitionsToOffsetAndMetadata(groupId))
+        .entrySet()
+        .stream()
+        .filter(entry -> entry.getValue() != null)
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
   }
 
   @Override

@@ -14,14 +14,15 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -29,41 +30,56 @@ import org.jspecify.annotations.Nullable;
  * Calls librdkafka's C API on a 64-bit platform. Thread-safe. An argument's C type follows from its
  * Java type: Integer is int, Long is int64_t or size_t, and String or MemorySegment is a pointer.
  */
-public final class Librdkafka {
-  /** The fields of an {@code rd_kafka_message_t}. */
-  public record Message(
-      int errorCode,
-      String topic,
-      int partitionIndex,
-      byte[] key,
-      byte[] value,
-      long offset,
-      long opaque) {}
+public final class Librdkafka implements ClientLibrary {
+  /** A view of an {@code rd_kafka_message_t}, which is valid until its event is destroyed. */
+  record Message(MemorySegment fields) {
+    int getErrorCode() {
+      return fields.get(JAVA_INT, 0);
+    }
 
-  public static final int EVENT_DELIVERY_REPORT = 0x1;
-  public static final int EVENT_FETCH = 0x2;
-  public static final int EVENT_ERROR = 0x8;
-  public static final int EVENT_REBALANCE = 0x10;
-  public static final int EVENT_OFFSET_COMMIT = 0x20;
+    MemorySegment getTopic() {
+      return fields.get(ADDRESS, 8);
+    }
 
-  /** The flag of {@code rd_kafka_produce} that copies the value. */
-  public static final int COPY_PAYLOAD = 0x2;
+    int getPartitionIndex() {
+      return fields.get(JAVA_INT, 16);
+    }
 
-  /** The error code of a rebalance event that assigns partitions. */
-  public static final int ASSIGN_PARTITIONS = -175;
+    @Nullable ByteBuffer copyValue() {
+      return copyBytes(24);
+    }
 
-  /**
-   * BAD_MSG, BAD_COMPRESSION, FATAL, AUTO_OFFSET_RESET and LOG_TRUNCATION; others are transient.
-   */
-  public static final Set<Integer> PERMANENT_ERROR_CODES = Set.of(-199, -198, -150, -140, -139);
+    @Nullable ByteBuffer copyKey() {
+      return copyBytes(40);
+    }
 
-  /**
-   * Nagle's algorithm, which old versions leave on, holds a request until the previous one's TCP
-   * ACK.
-   */
-  public static final Map<String, Object> LOAD_DEFAULTS =
-      Map.of("socket.nagle.disable", true, "log_level", 2);
+    long getOffset() {
+      return fields.get(JAVA_LONG, 56);
+    }
 
+    long getOpaque() {
+      return fields.get(JAVA_LONG, 64);
+    }
+
+    /** The field at {@code position} is a pointer, and the next field is its size in bytes. */
+    private @Nullable ByteBuffer copyBytes(int position) {
+      MemorySegment pointer = fields.get(ADDRESS, position);
+      long sizeBytes = fields.get(JAVA_LONG, position + Long.BYTES);
+      return pointer.address() == 0
+          ? null
+          : ByteBuffer.wrap(pointer.reinterpret(sizeBytes).toArray(JAVA_BYTE));
+    }
+  }
+
+  /** An {@code rd_kafka_topic_partition_list_t} that this process owns. */
+  record PartitionList(Librdkafka library, MemorySegment pointer) implements AutoCloseable {
+    @Override
+    public void close() {
+      library.callVoid("topic_partition_list_destroy", pointer);
+    }
+  }
+
+  private static final int EVENT_ERROR = 0x8;
   private static final int ERROR_TEXT_SIZE_BYTES = 512;
   private static final int MESSAGE_SIZE_BYTES = 72;
   private static final int LIST_SIZE_BYTES = 16;
@@ -84,12 +100,30 @@ public final class Librdkafka {
     }
   }
 
-  /** Returns an {@code rd_kafka_t} that reports the events in {@code eventMask} on its queues. */
-  public MemorySegment createClient(boolean consumer, int eventMask, Map<String, Object> config) {
+  @Override
+  public LibrdkafkaProducer createProducer(Map<String, Object> config) {
+    return new LibrdkafkaProducer(this, config);
+  }
+
+  @Override
+  public ConsumerClient createConsumer(Map<String, Object> config) {
+    return new LibrdkafkaConsumer(this, config);
+  }
+
+  @Override
+  public String toString() {
+    return "librdkafka";
+  }
+
+  /**
+   * Returns an {@code rd_kafka_t} that reports errors and the events in {@code eventMask} on its
+   * queues.
+   */
+  MemorySegment createClient(boolean consumer, int eventMask, Map<String, Object> config) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment errorText = arena.allocate(ERROR_TEXT_SIZE_BYTES);
       MemorySegment configuration = callPointer("conf_new");
-      callVoid("conf_set_events", configuration, eventMask);
+      callVoid("conf_set_events", configuration, eventMask | EVENT_ERROR);
       config.forEach(
           (key, value) -> {
             if (callInt(
@@ -111,13 +145,13 @@ public final class Librdkafka {
     }
   }
 
-  public void destroyClient(MemorySegment client, MemorySegment queue) {
+  void destroyClient(MemorySegment client, MemorySegment queue) {
     callVoid("queue_destroy", queue);
     callVoid("destroy_flags", client, DESTROY_WITHOUT_CONSUMER_CLOSE);
   }
 
   /** Passes the next event and its type to {@code handler}, and returns whether there was one. */
-  public boolean pollEvent(
+  boolean pollEvent(
       MemorySegment queue, int timeoutMs, BiConsumer<Integer, MemorySegment> handler) {
     MemorySegment event = callPointer("queue_poll", queue, timeoutMs);
     if (event.address() == 0) {
@@ -131,33 +165,17 @@ public final class Librdkafka {
     }
   }
 
-  public List<Message> readMessages(MemorySegment event) {
+  List<Message> readMessages(MemorySegment event) {
     var messages = new ArrayList<Message>();
     for (MemorySegment pointer = callPointer("event_message_next", event);
         pointer.address() != 0;
         pointer = callPointer("event_message_next", event)) {
-      MemorySegment message = pointer.reinterpret(MESSAGE_SIZE_BYTES);
-      messages.add(
-          new Message(
-              /* errorCode= */ message.get(JAVA_INT, 0),
-              /* topic= */ callString("topic_name", message.get(ADDRESS, 8)),
-              /* partitionIndex= */ message.get(JAVA_INT, 16),
-              /* key= */ message
-                  .get(ADDRESS, 40)
-                  .reinterpret(message.get(JAVA_LONG, 48))
-                  .toArray(JAVA_BYTE),
-              /* value= */ message
-                  .get(ADDRESS, 24)
-                  .reinterpret(message.get(JAVA_LONG, 32))
-                  .toArray(JAVA_BYTE),
-              /* offset= */ message.get(JAVA_LONG, 56),
-              /* opaque= */ message.get(JAVA_LONG, 64)));
+      messages.add(new Message(pointer.reinterpret(MESSAGE_SIZE_BYTES)));
     }
     return messages;
   }
 
-  /** Returns an {@code rd_kafka_topic_partition_list_t}, which the caller destroys. */
-  public MemorySegment createPartitionList(Map<TopicPartition, Long> offsets) {
+  PartitionList createPartitionList(Map<TopicPartition, Long> offsets) {
     MemorySegment list = callPointer("topic_partition_list_new", offsets.size());
     offsets.forEach(
         (partition, offset) -> {
@@ -171,11 +189,11 @@ public final class Librdkafka {
               partition.partition(),
               offset);
         });
-    return list;
+    return new PartitionList(this, list);
   }
 
   /** Returns the offsets of those elements of a partition list that have no error. */
-  public Map<TopicPartition, Long> readPartitionList(MemorySegment pointer) {
+  static Map<TopicPartition, Long> readPartitionList(MemorySegment pointer) {
     MemorySegment list = pointer.reinterpret(LIST_SIZE_BYTES);
     var offsets = new HashMap<TopicPartition, Long>();
     for (int index = 0; index < list.get(JAVA_INT, 0); index++) {
@@ -194,26 +212,28 @@ public final class Librdkafka {
     return offsets;
   }
 
-  public void callVoid(String name, Object... arguments) {
+  void callVoid(String name, Object... arguments) {
     var _ = callFunction(name, null, arguments);
   }
 
-  public int callInt(String name, Object... arguments) {
+  int callInt(String name, Object... arguments) {
     return (int) callFunction(name, JAVA_INT, arguments);
   }
 
-  public MemorySegment callPointer(String name, Object... arguments) {
+  MemorySegment callPointer(String name, Object... arguments) {
     return (MemorySegment) callFunction(name, ADDRESS, arguments);
   }
 
-  public String callString(String name, Object... arguments) {
+  String callString(String name, Object... arguments) {
     return callPointer(name, arguments).reinterpret(Integer.MAX_VALUE).getString(0);
   }
 
   /** Calls a function that returns an error code, which must be 0. */
-  public void callChecked(String name, Object... arguments) {
+  void callChecked(String name, Object... arguments) {
     int errorCode = callInt(name, arguments);
-    checkState(errorCode == 0, "rd_kafka_%s returned errorCode=%d", name, errorCode);
+    if (errorCode != 0) {
+      throw new KafkaException("rd_kafka_" + name + " failed: " + callString("err2str", errorCode));
+    }
   }
 
   private Object callFunction(

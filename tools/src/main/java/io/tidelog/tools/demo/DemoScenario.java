@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /** Kills a broker under verified load from Kafka's Java clients, and prints the outcome. */
@@ -38,8 +37,7 @@ final class DemoScenario {
   private final LocalCluster cluster;
 
   private final ClusterClient client;
-  private CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> idlePositions =
-      new CompletableFuture<>();
+  private CompletableFuture<Map<TopicPartition, Long>> idlePositions = new CompletableFuture<>();
   private CompletableFuture<Void> kill = new CompletableFuture<>();
 
   DemoScenario(LocalCluster cluster) {
@@ -60,7 +58,7 @@ final class DemoScenario {
               new ProgressPrinter(System.out, this::startStepIfDue));
       System.out.print("\n" + ResultFormatter.formatResult(result));
       client.startStep("Killing a broker").retryCall(() -> kill);
-      Map<TopicPartition, OffsetAndMetadata> expected = idlePositions.join();
+      Map<TopicPartition, Long> expected = idlePositions.join();
       List<String> mismatchedGroupIds =
           listIdleGroups().stream()
               .filter(
@@ -99,15 +97,13 @@ final class DemoScenario {
   /**
    * The active groups' next commit would hide a lost position, so these groups commit only once.
    */
-  private Map<TopicPartition, OffsetAndMetadata> commitIdlePositions() {
+  private Map<TopicPartition, Long> commitIdlePositions() {
     TopicLayout layout = client.describeTopics(client.listTopics(TOPIC_PREFIX));
     List<Integer> partitionIndexes = layout.listPartitionIndexes();
     long[] endOffsets = client.listOffsets(layout, partitionIndexes, OffsetSpec.latest());
-    Map<TopicPartition, OffsetAndMetadata> positions =
+    Map<TopicPartition, Long> positions =
         partitionIndexes.stream()
-            .collect(
-                Collectors.toMap(
-                    layout::getPartition, index -> new OffsetAndMetadata(endOffsets[index])));
+            .collect(Collectors.toMap(layout::getPartition, index -> endOffsets[index]));
     listIdleGroups().forEach(groupId -> client.commitOffsets(groupId, positions));
     return positions;
   }

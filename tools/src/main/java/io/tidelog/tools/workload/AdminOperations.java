@@ -20,10 +20,10 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
-import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -38,11 +38,7 @@ final class AdminOperations implements AutoCloseable {
 
   AdminOperations(WorkloadContext context) {
     this.context = context;
-    admin =
-        Admin.create(
-            context.createConfig(
-                "admin",
-                Map.of("default.api.timeout.ms", (int) WorkloadContext.CALL_TIMEOUT.toMillis())));
+    admin = context.getClients().createAdmin();
   }
 
   /** Returns whether the topic is known to exist. */
@@ -75,13 +71,20 @@ final class AdminOperations implements AutoCloseable {
 
   /** Commits offset 0 for every partition, so that a consumer never has a reason to reset. */
   boolean initializeGroup(String group) throws InterruptedException {
-    Map<TopicPartition, Long> offsets =
-        context.getRetainedPartitions().stream()
-            .collect(Collectors.toMap(partition -> partition, _ -> 0L));
+    return commitOffset(group, context.getRetainedPartitions(), 0);
+  }
+
+  /** Makes one attempt, and returns whether it was acknowledged. */
+  boolean commitOffset(String group, List<TopicPartition> partitions, long offset)
+      throws InterruptedException {
+    Map<TopicPartition, Long> offsets = mapEachTo(partitions, offset);
     long startNs = context.getTimeNs();
     boolean succeeded =
         awaitSuccess(
-            admin.alterConsumerGroupOffsets(group, JavaConsumer.toKafkaOffsets(offsets)).all());
+            admin
+                .alterConsumerGroupOffsets(
+                    group, mapEachTo(partitions, new OffsetAndMetadata(offset)))
+                .all());
     context.addOffsetCommit(
         group,
         offsets,
@@ -95,8 +98,8 @@ final class AdminOperations implements AutoCloseable {
   @CanIgnoreReturnValue
   List<OffsetQuery> queryOffsets(List<TopicPartition> partitions) throws InterruptedException {
     long startNs = context.getTimeNs();
-    var earliest = listOffsets(partitions, OffsetSpec.earliest());
-    var latest = listOffsets(partitions, OffsetSpec.latest());
+    var earliest = admin.listOffsets(mapEachTo(partitions, OffsetSpec.earliest()));
+    var latest = admin.listOffsets(mapEachTo(partitions, OffsetSpec.latest()));
     var queries = new ArrayList<OffsetQuery>();
     for (TopicPartition partition : partitions) {
       if (awaitSuccess(earliest.partitionResult(partition))
@@ -166,9 +169,8 @@ final class AdminOperations implements AutoCloseable {
     admin.close(Duration.ZERO);
   }
 
-  private ListOffsetsResult listOffsets(List<TopicPartition> partitions, OffsetSpec specification) {
-    return admin.listOffsets(
-        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> specification)));
+  private static <V> Map<TopicPartition, V> mapEachTo(List<TopicPartition> partitions, V value) {
+    return partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> value));
   }
 
   /** Returns false after a retriable error, and throws any other. */

@@ -3,6 +3,8 @@ package io.tidelog.tools.workload;
 import io.tidelog.tools.checker.Event.Entry;
 import io.tidelog.tools.checker.Event.FinalRead;
 import io.tidelog.tools.checker.Event.OffsetQuery;
+import io.tidelog.tools.client.ClientLibrary;
+import io.tidelog.tools.client.ConsumerClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +47,10 @@ record FinalReader(WorkloadContext context, AdminOperations admin) {
   private FinalRead readRange(OffsetQuery bounds, boolean committedOnly) {
     TopicPartition partition = bounds.partition();
     var entries = new ArrayList<Entry>();
-    try (JavaConsumer consumer =
-        JavaConsumer.createUnassigned(context, "final-read", committedOnly, Map.of())) {
+    try (ConsumerClient consumer =
+        context
+            .getClients()
+            .createConsumer(ClientLibrary.JAVA, "final-read", committedOnly, Map.of())) {
       consumer.assignPositions(Map.of(partition, bounds.earliestOffset()));
       for (long deadlineNs = context.getTimeNs() + Workload.PROGRESS_TIMEOUT.toNanos();
           consumer.getPosition(partition) < bounds.latestOffset(); ) {
@@ -55,7 +59,11 @@ record FinalReader(WorkloadContext context, AdminOperations admin) {
               "The read of %s with committedOnly=%s stopped at position=%d"
                   .formatted(bounds, committedOnly, consumer.getPosition(partition)));
         }
-        entries.addAll(consumer.pollRecords().getOrDefault(partition, List.of()));
+        entries.addAll(
+            RecordFormat.parseEntries(
+                consumer
+                    .pollRecords(ClientFactory.POLL_TIMEOUT)
+                    .getOrDefault(partition, List.of())));
       }
     }
     return new FinalRead(

@@ -1,18 +1,22 @@
 package io.tidelog.tools.workload;
 
+import io.tidelog.tools.checker.Event;
 import io.tidelog.tools.checker.Values;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 
-/** How the Java clients turn a value id into a record, and back. */
+/** How clients turn a value id into a record, and back. */
 enum RecordFormat {
   /** A value with the current time. */
   PLAIN,
-  /** With the key and timestamp of {@link Values}. A tombstone carries its value in a header. */
+  /**
+   * With the key and timestamp of {@link Values}. A tombstone carries its value in a header. Only
+   * the Java clients support it.
+   */
   KEYED;
 
   private static final String TOMBSTONE_HEADER = "v";
@@ -36,13 +40,20 @@ enum RecordFormat {
     return record;
   }
 
+  static List<Event.Entry> parseEntries(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+    return records.stream()
+        .map(record -> new Event.Entry(record.offset(), parseValueId(record)))
+        .toList();
+  }
+
   /** Returns a negative id unless the record is as either format created it. */
-  static long parseValueId(ConsumerRecord<byte[], byte[]> record) {
+  private static long parseValueId(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
     Header header = record.headers().lastHeader(TOMBSTONE_HEADER);
-    long valueId = Values.parseValueId(header == null ? record.value() : header.value());
+    long valueId =
+        Values.parseValueId(header == null ? record.value() : ByteBuffer.wrap(header.value()));
     boolean intact =
         record.key() == null
-            || (Arrays.equals(record.key(), createKey(valueId))
+            || (record.key().equals(ByteBuffer.wrap(createKey(valueId)))
                 && record.timestamp() == Values.getTimestampMs(valueId)
                 && Values.isTombstone(valueId) == (record.value() == null));
     return intact ? valueId : -1;

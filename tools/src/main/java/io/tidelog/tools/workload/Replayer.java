@@ -1,6 +1,6 @@
 package io.tidelog.tools.workload;
 
-import java.util.HashMap;
+import io.tidelog.tools.client.ClientLibrary;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -13,10 +13,9 @@ final class Replayer implements Actor {
 
   private final WorkloadContext context;
   private final String name;
-  private final boolean committedOnly;
   private final String tailReader;
   private final Random random;
-  private final JavaConsumer client;
+  private final RecordingConsumer consumer;
 
   /** {@code tailReader} names a reader whose received offsets bound the replayed ones. */
   Replayer(
@@ -27,12 +26,15 @@ final class Replayer implements Actor {
       Random random) {
     this.context = context;
     this.name = name;
-    this.committedOnly = committedOnly;
     this.tailReader = tailReader;
     this.random = random;
-    client =
-        JavaConsumer.createUnassigned(
-            context, name, committedOnly, Map.of("max.partition.fetch.bytes", 50_000));
+    consumer =
+        new RecordingConsumer(
+            context,
+            ClientLibrary.JAVA,
+            name,
+            committedOnly,
+            Map.of("max.partition.fetch.bytes", 50_000));
     context.reportProgress(name, 0);
   }
 
@@ -43,13 +45,11 @@ final class Replayer implements Actor {
     TopicPartition partition = partitions.get(random.nextInt(partitions.size()));
     long offset =
         random.nextLong(Math.max(1, context.getHighestReceivedOffset(tailReader, partition)));
-    var recorder =
-        new PollRecorder(context, name, committedOnly, new HashMap<>(Map.of(partition, offset)));
-    client.assignPositions(recorder.positions());
+    consumer.assignPartitions(List.of(partition), offset);
     long progressId = context.allocateValueId();
     for (long deadlineNs = context.getTimeNs() + READ_TIMEOUT_NS;
         context.getTimeNs() < deadlineNs; ) {
-      if (recorder.recordPoll(client)) {
+      if (consumer.pollRecords()) {
         context.reportProgress(name, progressId);
         return;
       }
@@ -58,6 +58,6 @@ final class Replayer implements Actor {
 
   @Override
   public void close() {
-    client.close();
+    consumer.close();
   }
 }

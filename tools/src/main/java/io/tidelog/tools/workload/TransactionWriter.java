@@ -1,13 +1,16 @@
 package io.tidelog.tools.workload;
 
 import io.tidelog.tools.checker.Event.Outcome;
-import io.tidelog.tools.checker.Event.Send;
 import io.tidelog.tools.checker.Event.Transaction;
+import io.tidelog.tools.client.ClientLibrary;
+import io.tidelog.tools.client.Librdkafka;
+import io.tidelog.tools.client.ProducerClient;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -22,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class TransactionWriter implements Actor {
   private static final Logger LOG = LoggerFactory.getLogger(TransactionWriter.class);
   private static final int MAX_RECORD_COUNT = 8;
+  private static final int CALL_TIMEOUT_MS = 15_000;
   private static final int ABORT_PERCENT = 20;
   private static final int ABANDON_PERCENT = 2;
 
@@ -29,19 +33,22 @@ final class TransactionWriter implements Actor {
   private final String name;
   private final Random random;
   private final List<TopicPartition> partitions;
-  private final Supplier<TransactionClient> clientFactory;
-  private @Nullable TransactionClient client;
+  private final ClientLibrary library;
+  private final RecordFormat format;
+  private @Nullable RecordingProducer currentProducer;
 
   TransactionWriter(
       WorkloadContext context,
       String name,
       List<TopicPartition> partitions,
-      Supplier<TransactionClient> clientFactory,
+      ClientLibrary library,
+      RecordFormat format,
       Random random) {
     this.context = context;
     this.name = name;
     this.partitions = partitions;
-    this.clientFactory = clientFactory;
+    this.library = library;
+    this.format = format;
     this.random = random;
     context.reportProgress(name, 0);
   }
@@ -50,20 +57,25 @@ final class TransactionWriter implements Actor {
   public void runStep() throws InterruptedException {
     Thread.sleep(random.nextInt(40));
     try {
-      runTransaction(client == null ? initializeProducer() : client);
+      runTransaction(currentProducer == null ? initializeProducer() : currentProducer);
     } catch (KafkaException e) {
       LOG.info("{} replaces its producer after {}", name, e.toString());
       abandonProducer();
     }
   }
 
-  private TransactionClient initializeProducer() {
-    client = clientFactory.get();
-    client.initTransactions();
-    return client;
+  private RecordingProducer initializeProducer() {
+    var config = new HashMap<String, Object>(Map.of("transactional.id", context.qualifyName(name)));
+    if (library.equals(ClientLibrary.JAVA)) {
+      config.put("max.block.ms", CALL_TIMEOUT_MS);
+    }
+    currentProducer = context.createProducer(library, name, config).withFormat(format);
+    currentProducer.client().initTransactions();
+    return currentProducer;
   }
 
-  private void runTransaction(TransactionClient producer) {
+  private void runTransaction(RecordingProducer recorder) {
+    ProducerClient producer = recorder.client();
     long transactionId = context.allocateValueId();
     long startNs = context.getTimeNs();
     TopicPartition offsetPartition = context.getPlainPartitions().getFirst();
@@ -72,9 +84,10 @@ final class TransactionWriter implements Actor {
     try {
       producer.beginTransaction();
       for (int count = 1 + random.nextInt(MAX_RECORD_COUNT); count > 0; count--) {
-        sendRecord(producer, transactionId);
+        recorder.sendRecord(
+            partitions.get(random.nextInt(partitions.size())), transactionId, false);
       }
-      producer.sendOffset(offsetPartition, transactionId);
+      producer.sendOffset(context.qualifyName(name), offsetPartition, transactionId);
       int percentile = random.nextInt(100);
       if (percentile < ABANDON_PERCENT) {
         abandonProducer();
@@ -97,16 +110,17 @@ final class TransactionWriter implements Actor {
     if (outcome == Outcome.SUCCEEDED) {
       context.reportProgress(name, transactionId);
     }
-    // A request that timed out may still arrive, so a new epoch must fence it (KAFKA-17754).
-    if (!producer.isEpochPerTransaction()
+    // librdkafka has no epoch per transaction (KIP-890), so a request that timed out could reach
+    // its next transaction unless a new producer fences it (KAFKA-17754).
+    if (library instanceof Librdkafka
         && TimeUnit.NANOSECONDS.toMillis(context.getTimeNs() - startNs)
-            >= WorkloadContext.REQUEST_TIMEOUT_MS) {
+            >= ClientFactory.REQUEST_TIMEOUT_MS) {
       abandonProducer();
     }
   }
 
   /** Throws if the outcome is unknown. */
-  private Outcome commitTransaction(TransactionClient producer) {
+  private Outcome commitTransaction(ProducerClient producer) {
     try {
       producer.commitTransaction();
       return Outcome.SUCCEEDED;
@@ -119,31 +133,10 @@ final class TransactionWriter implements Actor {
     }
   }
 
-  private void sendRecord(TransactionClient producer, long transactionId) {
-    TopicPartition partition = partitions.get(random.nextInt(partitions.size()));
-    long valueId = context.allocateValueId();
-    long startNs = context.getTimeNs();
-    producer.sendRecord(
-        partition,
-        valueId,
-        (outcome, offset, _) ->
-            context.addSend(
-                new Send(
-                    name,
-                    true,
-                    partition,
-                    valueId,
-                    transactionId,
-                    startNs,
-                    context.getTimeNs(),
-                    outcome,
-                    offset)));
-  }
-
   private void abandonProducer() {
-    if (client != null) {
-      client.closeWithoutWaiting();
-      client = null;
+    if (currentProducer != null) {
+      currentProducer.client().close(Duration.ZERO);
+      currentProducer = null;
     }
   }
 

@@ -1,20 +1,20 @@
 package io.tidelog.tools.workload;
 
+import static io.tidelog.tools.client.ClientLibrary.JAVA;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.tools.checker.Anomaly;
 import io.tidelog.tools.checker.ClientHistory;
 import io.tidelog.tools.checker.Event.FinalRead;
 import io.tidelog.tools.checker.Event.Subscription;
+import io.tidelog.tools.client.ClientLibrary;
 import io.tidelog.tools.client.Librdkafka;
+import io.tidelog.tools.client.ProducerClient;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -42,7 +42,7 @@ public final class Workload {
   private Workload(String bootstrap, ClientHistory history, WorkloadOptions options) {
     this.history = history;
     librdkafka = options.loadLibrdkafka();
-    context = new WorkloadContext(bootstrap, history);
+    context = new WorkloadContext(new ClientFactory(bootstrap), history);
     seeds = new Random(options.getSeed());
     admin = new AdminOperations(context);
     cleanupTopics = new CleanupTopics(context, admin);
@@ -141,33 +141,22 @@ public final class Workload {
   private void startGroups() throws InterruptedException {
     startGroup(
         "classic",
-        group ->
-            new JavaConsumer(
-                context,
-                group,
-                Map.of(
-                    "group.id",
-                    group,
-                    "group.protocol",
-                    "classic",
-                    "session.timeout.ms",
-                    WorkloadContext.SESSION_TIMEOUT_MS,
-                    "heartbeat.interval.ms",
-                    500)));
+        JAVA,
+        Map.of(
+            "group.protocol", "classic", "session.timeout.ms", 6000, "heartbeat.interval.ms", 500));
+    startGroup("kip-848", JAVA, Map.of("group.protocol", "consumer"));
     startGroup(
-        "kip-848",
-        group ->
-            new JavaConsumer(
-                context, group, Map.of("group.id", group, "group.protocol", "consumer")));
-    startGroup("librdkafka", group -> new LibrdkafkaConsumer(context, group, librdkafka));
+        "librdkafka",
+        librdkafka,
+        Map.of("check.crcs", true, "session.timeout.ms", 6000, "heartbeat.interval.ms", 500));
   }
 
-  private void startGroup(String name, Function<String, ConsumerClient> clientFactory)
+  private void startGroup(String name, ClientLibrary library, Map<String, ?> config)
       throws InterruptedException {
     String group = startOffsetFetches(name);
     for (int memberIndex = 0; memberIndex < 2; memberIndex++) {
       readers.startActor(
-          name + "-" + memberIndex, new GroupMember(context, group, clientFactory.apply(group)));
+          name + "-" + memberIndex, new GroupMember(context, library, group, config));
     }
   }
 
@@ -181,12 +170,10 @@ public final class Workload {
   }
 
   private void startAssignedReaders() {
-    var recorder = new PollRecorder(context, TAIL_READER, false, new HashMap<>());
-    context.getAllPartitions().forEach(partition -> recorder.positions().put(partition, 0L));
-    JavaConsumer consumer = JavaConsumer.createUnassigned(context, TAIL_READER, false, Map.of());
-    consumer.assignPositions(recorder.positions());
+    var consumer = new RecordingConsumer(context, JAVA, TAIL_READER, false, Map.of());
+    consumer.assignPartitions(context.getAllPartitions(), 0);
     context.addSubscription(TAIL_READER, context.getAllPartitions());
-    readers.startLoop(TAIL_READER, () -> recorder.recordPoll(consumer), consumer::close);
+    readers.startLoop(TAIL_READER, consumer::pollRecords, consumer::close);
     for (boolean committedOnly : List.of(false, true)) {
       String name = committedOnly ? "committed-replayer" : "replayer";
       readers.startActor(
@@ -198,16 +185,11 @@ public final class Workload {
 
   private void startWriters(int recordsPerSecond) throws InterruptedException {
     int tenthRate = recordsPerSecond / 10;
-    startWriter("java", new JavaProducer(context.createConfig("java", Map.of())), 4 * tenthRate);
+    startWriter(context.createProducer(JAVA, "java", Map.of()), 4 * tenthRate);
+    startWriter(context.createProducer(librdkafka, "librdkafka", Map.of()), 4 * tenthRate);
     startWriter(
-        "librdkafka",
-        new LibrdkafkaProducer(context, "librdkafka", librdkafka, Map.of()),
-        4 * tenthRate);
-    startWriter(
-        "java-no-retries",
-        new JavaProducer(
-            context.createConfig(
-                "java-no-retries", Map.of("retries", 0, "enable.idempotence", false))),
+        context.createProducer(
+            JAVA, "java-no-retries", Map.of("retries", 0, "enable.idempotence", false)),
         tenthRate);
     Random random = createRandom();
     // New producer ids exercise the rules for a producer's first batches.
@@ -216,18 +198,12 @@ public final class Workload {
         0,
         () -> {
           String name = "short-lived-" + context.allocateValueId();
-          var client =
-              new JavaProducer(
-                  context.createConfig(
-                      name,
-                      Map.of(
-                          "linger.ms",
-                          0,
-                          "compression.type",
-                          COMPRESSION_TYPES.get(random.nextInt(COMPRESSION_TYPES.size())))));
+          String compressionType = COMPRESSION_TYPES.get(random.nextInt(COMPRESSION_TYPES.size()));
+          var producer =
+              context.createProducer(
+                  JAVA, name, Map.of("linger.ms", 0, "compression.type", compressionType));
           try (var writer =
-              new RecordWriter(
-                  context, name, client, context.getPlainPartitions(), 2 * tenthRate, random)) {
+              new RecordWriter(producer, context.getPlainPartitions(), 2 * tenthRate, random)) {
             for (int step = 0; step < SHORT_LIVED_STEP_COUNT; step++) {
               writer.runStep();
             }
@@ -235,8 +211,9 @@ public final class Workload {
         });
     List<TopicPartition> cleanedPartitions = cleanupTopics.getAllPartitions();
     context.expectProgress("keyed", cleanedPartitions);
-    var keyedClient = new JavaProducer(context.createConfig("keyed", Map.of()), RecordFormat.KEYED);
-    startRecordWriter("keyed", keyedClient, cleanedPartitions, 2 * tenthRate);
+    var keyedProducer =
+        context.createProducer(JAVA, "keyed", Map.of()).withFormat(RecordFormat.KEYED);
+    startRecordWriter(keyedProducer, cleanedPartitions, 2 * tenthRate);
   }
 
   /**
@@ -244,58 +221,47 @@ public final class Workload {
    * that got no response. This one is not required to make progress between faults.
    */
   private void startLongTimeoutWriter(int recordsPerSecond) {
-    String name = "java-long-timeout";
-    var client =
-        new JavaProducer(
-            context.createConfig(
-                name,
-                Map.of(
-                    "retries",
-                    0,
-                    "enable.idempotence",
-                    false,
-                    "request.timeout.ms",
-                    LONG_REQUEST_TIMEOUT_MS)));
-    startRecordWriter(name, client, context.getPlainPartitions(), recordsPerSecond / 10);
+    var config =
+        Map.of(
+            "retries",
+            0,
+            "enable.idempotence",
+            false,
+            "request.timeout.ms",
+            LONG_REQUEST_TIMEOUT_MS);
+    startRecordWriter(
+        context.createProducer(JAVA, "java-long-timeout", config),
+        context.getPlainPartitions(),
+        recordsPerSecond / 10);
   }
 
   private void startTransactionWriters() throws InterruptedException {
     List<TopicPartition> partitions = context.getTransactionalPartitions();
-    startJavaTransactions("transactions-0", partitions, RecordFormat.PLAIN);
-    startJavaTransactions("transactions-1", partitions, RecordFormat.PLAIN);
-    startJavaTransactions(
-        "keyed-transactions", cleanupTopics.getCompactedPartitions(), RecordFormat.KEYED);
-    String name = "librdkafka-transactions";
+    startTransactions("transactions-0", partitions, JAVA, RecordFormat.PLAIN);
+    startTransactions("transactions-1", partitions, JAVA, RecordFormat.PLAIN);
     startTransactions(
-        name, partitions, () -> new LibrdkafkaTransactionClient(context, name, librdkafka));
-  }
-
-  private void startJavaTransactions(
-      String name, List<TopicPartition> partitions, RecordFormat format)
-      throws InterruptedException {
-    var group = JavaTransactionClient.createGroupMetadata(context, name);
-    startTransactions(
-        name, partitions, () -> new JavaTransactionClient(context, name, group, format));
+        "keyed-transactions", cleanupTopics.getCompactedPartitions(), JAVA, RecordFormat.KEYED);
+    startTransactions("librdkafka-transactions", partitions, librdkafka, RecordFormat.PLAIN);
   }
 
   private void startTransactions(
-      String name, List<TopicPartition> partitions, Supplier<TransactionClient> clientFactory)
+      String name, List<TopicPartition> partitions, ClientLibrary library, RecordFormat format)
       throws InterruptedException {
     startOffsetFetches(name);
     writers.startActor(
-        name, new TransactionWriter(context, name, partitions, clientFactory, createRandom()));
+        name, new TransactionWriter(context, name, partitions, library, format, createRandom()));
   }
 
-  private void startWriter(String name, ProducerClient client, int recordsPerSecond) {
-    context.expectProgress(name, context.getNonTransactionalPartitions());
-    startRecordWriter(name, client, context.getNonTransactionalPartitions(), recordsPerSecond);
+  private void startWriter(RecordingProducer producer, int recordsPerSecond) {
+    context.expectProgress(producer.name(), context.getNonTransactionalPartitions());
+    startRecordWriter(producer, context.getNonTransactionalPartitions(), recordsPerSecond);
   }
 
   private void startRecordWriter(
-      String name, ProducerClient client, List<TopicPartition> partitions, int recordsPerSecond) {
+      RecordingProducer producer, List<TopicPartition> partitions, int recordsPerSecond) {
     writers.startActor(
-        name + "-writer",
-        new RecordWriter(context, name, client, partitions, recordsPerSecond, createRandom()));
+        producer.name() + "-writer",
+        new RecordWriter(producer, partitions, recordsPerSecond, createRandom()));
   }
 
   private void startDeletions() {
@@ -321,10 +287,12 @@ public final class Workload {
               context.createPartitions("temporary-" + context.allocateValueId(), 2);
           TopicPartition partition = partitions.getFirst();
           if (admin.createTopic(partitions, Map.of())) {
-            try (var client = new JavaProducer(context.createConfig("temporary", Map.of()))) {
-              IntStream.range(0, 200)
-                  .forEach(valueId -> client.sendRecord(partition, valueId, (_, _, _) -> {}));
+            ProducerClient client =
+                context.getClients().createProducer(JAVA, "temporary", Map.of());
+            for (int valueId = 0; valueId < 200; valueId++) {
+              client.sendRecord(RecordFormat.PLAIN.createRecord(partition, valueId), (_, _) -> {});
             }
+            client.close(Duration.ofMinutes(1));
             Thread.sleep(3000);
           }
           admin.deleteTopics(List.of(partition.topic()));

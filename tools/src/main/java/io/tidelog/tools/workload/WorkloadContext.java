@@ -6,8 +6,7 @@ import io.tidelog.tools.checker.Event.Outcome;
 import io.tidelog.tools.checker.Event.Poll;
 import io.tidelog.tools.checker.Event.Send;
 import io.tidelog.tools.checker.Event.Subscription;
-import java.time.Duration;
-import java.util.HashMap;
+import io.tidelog.tools.client.ClientLibrary;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -21,13 +20,6 @@ import org.apache.kafka.common.TopicPartition;
 
 /** What the clients of one run share: its topics, its history and their progress. Thread-safe. */
 final class WorkloadContext {
-  /** Short, so that clients resend while the original request may still take effect. */
-  static final int REQUEST_TIMEOUT_MS = 2000;
-
-  static final int SESSION_TIMEOUT_MS = 6000;
-  static final int TRANSACTION_CALL_TIMEOUT_MS = 15_000;
-  static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-
   /** A predicate that may block. */
   interface Condition {
     boolean test() throws InterruptedException;
@@ -35,7 +27,7 @@ final class WorkloadContext {
 
   private record Reader(String name, TopicPartition partition) {}
 
-  private final String bootstrap;
+  private final ClientFactory clients;
   private final ClientHistory history;
   private final String namePrefix = "check-" + UUID.randomUUID().toString().substring(0, 8) + "-";
   private final List<TopicPartition> plainPartitions = createPartitions("plain", 8);
@@ -45,8 +37,8 @@ final class WorkloadContext {
   private final Map<String, Long> progressByActivity = new ConcurrentHashMap<>();
   private final Map<Reader, Long> highestOffsets = new ConcurrentHashMap<>();
 
-  WorkloadContext(String bootstrap, ClientHistory history) {
-    this.bootstrap = bootstrap;
+  WorkloadContext(ClientFactory clients, ClientHistory history) {
+    this.clients = clients;
     this.history = history;
   }
 
@@ -88,37 +80,17 @@ final class WorkloadContext {
     return Stream.concat(getRetainedPartitions().stream(), trimmedPartitions.stream()).toList();
   }
 
-  /** Returns the properties that every client has, followed by {@code overrides}. */
-  Map<String, Object> createConfig(String clientId, Map<String, ?> overrides) {
-    var config =
-        new HashMap<String, Object>(
-            Map.of(
-                "bootstrap.servers",
-                bootstrap,
-                "client.id",
-                clientId,
-                "request.timeout.ms",
-                REQUEST_TIMEOUT_MS,
-                "socket.connection.setup.timeout.ms",
-                REQUEST_TIMEOUT_MS));
-    config.putAll(overrides);
-    return config;
+  ClientFactory getClients() {
+    return clients;
   }
 
-  /** As {@link #createConfig}, with librdkafka's timeouts. */
-  Map<String, Object> createLibrdkafkaConfig(String clientId, Map<String, ?> overrides) {
-    var config =
-        createConfig(
-            clientId,
-            Map.of(
-                "socket.timeout.ms",
-                REQUEST_TIMEOUT_MS,
-                "reconnect.backoff.max.ms",
-                1000,
-                "log_level",
-                2));
-    config.putAll(overrides);
-    return config;
+  RecordingProducer createProducer(ClientLibrary library, String name, Map<String, ?> overrides) {
+    return new RecordingProducer(
+        this,
+        name,
+        clients.createProducer(library, name, overrides),
+        !overrides.containsKey("enable.idempotence"),
+        RecordFormat.PLAIN);
   }
 
   /** Returns a new id. Ids increase, so they also serve as the clock of progress. */
@@ -175,7 +147,8 @@ final class WorkloadContext {
       long startNs,
       Outcome outcome) {
     long endNs = getTimeNs();
-    boolean resent = TimeUnit.NANOSECONDS.toMillis(endNs - startNs) >= REQUEST_TIMEOUT_MS;
+    boolean resent =
+        TimeUnit.NANOSECONDS.toMillis(endNs - startNs) >= ClientFactory.REQUEST_TIMEOUT_MS;
     offsets.forEach(
         (partition, offset) ->
             history.addEvent(

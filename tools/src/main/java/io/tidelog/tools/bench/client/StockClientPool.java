@@ -4,11 +4,14 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.tools.bench.measure.GroupLedger;
 import io.tidelog.tools.bench.traffic.ArrivalSchedule;
 import io.tidelog.tools.client.ClusterClient;
+import io.tidelog.tools.client.Deadline;
+import io.tidelog.tools.client.ProducerClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.kafka.common.KafkaException;
 
 /** A client library's producers and consumers, each with an application thread. */
@@ -17,9 +20,12 @@ public final class StockClientPool implements ClientPool {
   private final Assignment assignment;
   private final StockClientFactory factory;
   private final boolean manualAssignment;
-  private final List<StockProducer> producers = new ArrayList<>();
+  private final List<ProducerClient> producers = new ArrayList<>();
   private final List<StockConsumer> consumers = new ArrayList<>();
-  private final List<Thread> producerThreads = new ArrayList<>();
+  private final List<Future<?>> sendTasks = new ArrayList<>();
+  private final ExecutorService producerThreads =
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofPlatform().daemon().name("bench-producer-", 0).factory());
   private final ExecutorService consumerThreads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().daemon().name("bench-consumer-", 0).factory());
@@ -40,20 +46,15 @@ public final class StockClientPool implements ClientPool {
     try {
       assignment.groups().forEach(this::startGroup);
       for (int index = 0; index < assignment.workload().producerCount(); index++) {
-        producers.add(factory.createProducer(assignment));
+        producers.add(factory.createProducer(assignment.workload()));
       }
-      try (ExecutorService loaders = Executors.newVirtualThreadPerTaskExecutor()) {
-        cluster
-            .startStep("Loading metadata")
-            .retryCall(
-                () ->
-                    CompletableFuture.allOf(
-                        producers.stream()
-                            .map(
-                                producer ->
-                                    CompletableFuture.runAsync(producer::loadMetadata, loaders))
-                            .toArray(CompletableFuture[]::new)));
-      }
+      List<String> topics = assignment.workload().layout().getTopicNames();
+      Deadline deadline = cluster.startStep("Loading metadata");
+      producers.parallelStream()
+          .forEach(
+              producer ->
+                  deadline.retryCall(
+                      () -> producerThreads.submit(() -> producer.loadMetadata(topics))));
     } catch (KafkaException e) {
       throw new OperationException(
           "Starting the clients failed: " + e + (e.getCause() == null ? "" : ": " + e.getCause()),
@@ -77,7 +78,8 @@ public final class StockClientPool implements ClientPool {
     for (int number = 0;
         number < Math.min(assignment.consumersPerGroup(), group.getConsumedIndexes().size());
         number++) {
-      var consumer = factory.createConsumer(assignment, group);
+      var consumer =
+          new StockConsumer(factory.createConsumer(group.getGroupId()), assignment, group);
       if (manualAssignment) {
         consumer.assignPartitions(assignment.getConsumerIndexes(group, number));
       } else {
@@ -90,27 +92,27 @@ public final class StockClientPool implements ClientPool {
 
   @Override
   public void startLoad(long startTimeNs, long durationNs) {
-    for (StockProducer producer : producers) {
+    for (ProducerClient producer : producers) {
       var schedule =
           new ArrivalSchedule(
               assignment.workload(), 1.0 / producers.size(), startTimeNs, durationNs);
-      producerThreads.add(
-          Thread.ofPlatform()
-              .daemon()
-              .name("bench-producer-" + producerThreads.size())
-              .start(() -> producer.sendRecords(schedule)));
+      sendTasks.add(
+          producerThreads.submit(
+              () -> new StockProducer(producer, assignment).sendRecords(schedule)));
     }
   }
 
   @Override
   public boolean isLoadFinished() {
-    return producerThreads.stream().noneMatch(Thread::isAlive);
+    return sendTasks.stream().allMatch(Future::isDone);
   }
 
   @Override
   public void close() {
     consumers.forEach(StockConsumer::requestStop);
-    producers.forEach(StockProducer::close);
+    producerThreads.shutdownNow();
+    producerThreads.close();
+    producers.forEach(producer -> producer.close(Duration.ZERO));
     consumerThreads.close();
   }
 }

@@ -1,109 +1,137 @@
 package io.tidelog.tools.bench.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.client.ConsumerClient;
 import io.tidelog.tools.client.Deadline;
 import io.tidelog.tools.client.TopicLayout;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client library's consumer, with the loop that polls it and keeps at most one commit in flight.
- * Once started, it is confined to the thread that calls {@link #run}, which closes it at the end.
+ * Polls a client library's consumer, and keeps at most one commit in flight. Once started, it is
+ * confined to the thread that calls {@link #run}, which closes the consumer at the end.
  */
-abstract class StockConsumer implements Runnable {
-  static final int POLL_TIMEOUT_MS = 50;
+final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
   private static final long RETRY_BACKOFF_MS = 100;
   private static final long THROTTLE_INTERVAL_NS = 1_000_000;
 
-  final TopicLayout layout;
-  final GroupLedger ledger;
+  private final ConsumerClient client;
   private final ClientPool.Assignment assignment;
-  private volatile int assignedCount = -1;
+  private final TopicLayout layout;
+  private final GroupLedger ledger;
+  private volatile @Nullable Set<TopicPartition> assignedPartitions;
   private volatile boolean stopped;
   private boolean commitInFlight;
   private long commitDueNs = System.nanoTime();
   private OptionalLong firstCommitAttemptNs = OptionalLong.empty();
 
-  StockConsumer(ClientPool.Assignment assignment, GroupLedger ledger) {
+  StockConsumer(ConsumerClient client, ClientPool.Assignment assignment, GroupLedger ledger) {
+    this.client = client;
     this.assignment = assignment;
     this.ledger = ledger;
     layout = assignment.workload().layout();
   }
 
-  /** {@code offsetReset} must disable resets, which would hide a lost commit or a truncated log. */
-  static Map<String, Object> createGroupConfig(GroupLedger ledger, String offsetReset) {
-    return Map.of(
-        "group.id",
-        ledger.getGroupId(),
-        "enable.auto.commit",
-        false,
-        "auto.offset.reset",
-        offsetReset);
+  void joinGroup() {
+    client.subscribeToTopics(layout.getTopicNames(), this);
   }
 
-  abstract void joinGroup();
-
-  abstract void assignPartitions(List<Integer> partitionIndexes);
-
-  abstract void pollRecords();
-
-  /** Commits the positions asynchronously. The result must reach {@link #finishCommit}. */
-  abstract void startCommit(long nowNs);
+  void assignPartitions(List<Integer> partitionIndexes) {
+    onAssignment(partitionIndexes.stream().map(layout::getPartition).collect(Collectors.toSet()));
+    client.assignPositions(getPositions());
+  }
 
   /** Returns -1 until the consumer has joined its group. May be called from any thread. */
-  final int getAssignedCount() {
-    return assignedCount;
-  }
-
-  final void setAssignedCount(int count) {
-    assignedCount = count;
+  int getAssignedCount() {
+    Set<TopicPartition> partitions = assignedPartitions;
+    return partitions == null ? -1 : partitions.size();
   }
 
   /** May be called from any thread. */
-  final void requestStop() {
+  void requestStop() {
     stopped = true;
   }
 
-  final boolean isStopped() {
-    return stopped;
-  }
-
-  final void pollUntilStopped() {
-    while (!stopped) {
-      if (assignment.mayConsume().getAsBoolean()) {
-        pollRecords();
-      } else {
-        Deadline.sleepUntil(System.nanoTime() + THROTTLE_INTERVAL_NS);
+  @Override
+  public void run() {
+    try (client) {
+      while (!stopped) {
+        if (assignment.mayConsume().getAsBoolean()) {
+          pollRecords();
+        } else {
+          Deadline.sleepUntil(System.nanoTime() + THROTTLE_INTERVAL_NS);
+        }
+        startCommitIfDue(System.nanoTime());
       }
-      long nowNs = System.nanoTime();
-      if (!commitInFlight && nowNs - commitDueNs >= 0 && assignedCount > 0) {
-        firstCommitAttemptNs = OptionalLong.of(firstCommitAttemptNs.orElse(nowNs));
-        commitInFlight = true;
-        startCommit(nowNs);
-      }
+    } catch (RuntimeException e) {
+      ledger.recordError(e);
     }
   }
 
-  /**
-   * Schedules the next commit, counting from {@code baseTimeNs}.
-   *
-   * @param offsets null if the commit failed
-   */
-  final void finishCommit(
-      @Nullable Map<TopicPartition, OffsetAndMetadata> offsets, long baseTimeNs) {
-    commitInFlight = false;
-    commitDueNs =
-        baseTimeNs
-            + TimeUnit.MILLISECONDS.toNanos(
-                offsets == null ? RETRY_BACKOFF_MS : assignment.commitIntervalMs());
-    if (offsets != null && firstCommitAttemptNs.isPresent()) {
-      ledger.recordCommit(offsets, firstCommitAttemptNs.getAsLong());
-      firstCommitAttemptNs = OptionalLong.empty();
+  /** If this commit fails, the next owner of the partitions receives some records again. */
+  @Override
+  public void onRevocation() {
+    if (!stopped) {
+      var _ = client.commitOffsets(getPositions());
     }
+  }
+
+  @Override
+  public void onAssignment(Set<TopicPartition> partitions) {
+    assignedPartitions = partitions;
+  }
+
+  private void pollRecords() {
+    var recordsByPartition = client.pollRecords(POLL_TIMEOUT);
+    long nowNs = System.nanoTime();
+    recordsByPartition.forEach(
+        (partition, records) -> {
+          int partitionIndex = layout.getIndex(partition);
+          for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
+            ledger.recordDelivery(
+                partitionIndex, record.offset(), record.key(), record.value(), nowNs);
+          }
+        });
+  }
+
+  private void startCommitIfDue(long nowNs) {
+    if (commitInFlight || nowNs - commitDueNs < 0 || getAssignedCount() <= 0) {
+      return;
+    }
+    long firstAttemptNs = firstCommitAttemptNs.orElse(nowNs);
+    commitInFlight = true;
+    client.startCommit(
+        getPositions(),
+        offsets -> {
+          commitInFlight = false;
+          if (offsets.isEmpty()) {
+            firstCommitAttemptNs = OptionalLong.of(firstAttemptNs);
+            commitDueNs = nowNs + TimeUnit.MILLISECONDS.toNanos(RETRY_BACKOFF_MS);
+          } else {
+            ledger.recordCommit(offsets, firstAttemptNs);
+            firstCommitAttemptNs = OptionalLong.empty();
+            commitDueNs = nowNs + TimeUnit.MILLISECONDS.toNanos(assignment.commitIntervalMs());
+          }
+        });
+  }
+
+  private Map<TopicPartition, Long> getPositions() {
+    return requireNonNull(assignedPartitions).stream()
+        .collect(
+            Collectors.toMap(
+                partition -> partition,
+                partition -> ledger.getNextOffset(layout.getIndex(partition))));
   }
 }

@@ -1,16 +1,76 @@
 package io.tidelog.tools.bench.client;
 
+import io.tidelog.tools.bench.measure.ProducerLedger;
 import io.tidelog.tools.bench.traffic.ArrivalSchedule;
+import io.tidelog.tools.bench.traffic.RecordGenerator;
+import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.client.ProducerClient;
+import io.tidelog.tools.client.TopicLayout;
+import java.time.Duration;
+import java.util.Arrays;
+import org.apache.kafka.clients.producer.ProducerRecord;
 
-/** A client library's producer, and the loop that feeds it. */
-interface StockProducer extends AutoCloseable {
-  /** Loads the metadata of every topic, for which a send would otherwise wait. */
-  void loadMetadata();
+/** Sends a share of the traffic through a client library's producer. Confined to one thread. */
+final class StockProducer {
+  private static final Duration FLUSH_POLL_TIMEOUT = Duration.ofMillis(50);
 
-  /** Sends on schedule, then waits for the outstanding records. */
-  void sendRecords(ArrivalSchedule schedule);
+  private final ProducerClient client;
+  private final Traffic workload;
+  private final ProducerLedger ledger;
 
-  /** May be called from any thread, and ends {@link #sendRecords}. */
-  @Override
-  void close();
+  StockProducer(ProducerClient client, ClientPool.Assignment assignment) {
+    this.client = client;
+    workload = assignment.workload();
+    ledger = new ProducerLedger(workload.layout(), assignment.metrics());
+  }
+
+  /** Sends on schedule, and then waits for the pending sends. An interrupt ends it. */
+  void sendRecords(ArrivalSchedule schedule) {
+    var generator = new RecordGenerator(workload);
+    Thread thread = Thread.currentThread();
+    long sendNumber = 0;
+    try {
+      while (!thread.isInterrupted() && schedule.hasNext(System.nanoTime())) {
+        long intendedTimeNs = schedule.getIntendedTimeNs();
+        client.pollCallbacks(
+            Math.min(intendedTimeNs - System.nanoTime(), FLUSH_POLL_TIMEOUT.toNanos()));
+        if (System.nanoTime() - intendedTimeNs >= 0) {
+          generator.generateRecord(intendedTimeNs);
+          sendRecord(generator, sendNumber++, intendedTimeNs);
+          schedule.drawNextArrival();
+        }
+      }
+    } catch (RuntimeException e) {
+      ledger.recordFailure(generator.getPartitionIndex(), e);
+    }
+    while (!thread.isInterrupted() && !client.waitForCallbacks(FLUSH_POLL_TIMEOUT)) {}
+  }
+
+  private void sendRecord(RecordGenerator generator, long sendNumber, long intendedTimeNs) {
+    int partitionIndex = generator.getPartitionIndex();
+    int checksum = generator.getChecksum();
+    int sizeBytes = generator.getSizeBytes();
+    TopicLayout.TopicRange topic = workload.layout().getTopic(partitionIndex);
+    byte[] value =
+        sizeBytes == generator.getValue().length
+            ? generator.getValue()
+            : Arrays.copyOf(generator.getValue(), sizeBytes);
+    client.sendRecord(
+        new ProducerRecord<>(
+            topic.name(), partitionIndex - topic.firstIndex(), generator.getKey(), value),
+        (offset, error) -> {
+          if (error == null) {
+            ledger.recordAcknowledgement(
+                partitionIndex,
+                sendNumber,
+                offset,
+                checksum,
+                sizeBytes,
+                intendedTimeNs,
+                System.nanoTime());
+          } else {
+            ledger.recordFailure(partitionIndex, error);
+          }
+        });
+  }
 }

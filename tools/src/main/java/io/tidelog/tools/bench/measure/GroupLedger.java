@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -55,13 +54,10 @@ public final class GroupLedger {
     return nextOffsets.get(partitionIndex);
   }
 
-  /** Returns the next offset of every consumed partition, in the form of a commit. */
-  public Map<TopicPartition, OffsetAndMetadata> getPositions() {
+  /** Returns the next offset of every consumed partition. */
+  public Map<TopicPartition, Long> getPositions() {
     return consumedIndexes.stream()
-        .collect(
-            Collectors.toMap(
-                workload.layout()::getPartition,
-                index -> new OffsetAndMetadata(getNextOffset(index))));
+        .collect(Collectors.toMap(workload.layout()::getPartition, this::getNextOffset));
   }
 
   public long getDeliveredCount() {
@@ -105,10 +101,10 @@ public final class GroupLedger {
   }
 
   /** Records an acknowledged commit, whose first attempt began at {@code startTimeNs}. */
-  public void recordCommit(Map<TopicPartition, OffsetAndMetadata> offsets, long startTimeNs) {
+  public void recordCommit(Map<TopicPartition, Long> offsets, long startTimeNs) {
     offsets.forEach(
         (partition, committed) ->
-            committedOffsets.set(workload.layout().getIndex(partition), committed.offset()));
+            committedOffsets.set(workload.layout().getIndex(partition), committed));
     metrics.commitPauses().recordCompletion(groupIndex, startTimeNs, System.nanoTime());
   }
 
@@ -137,8 +133,8 @@ public final class GroupLedger {
     }
   }
 
-  public void verifyCommit(int partitionIndex, @Nullable OffsetAndMetadata stored) {
-    if ((stored == null ? 0 : stored.offset()) < committedOffsets.get(partitionIndex)) {
+  public void verifyCommit(int partitionIndex, @Nullable Long stored) {
+    if ((stored == null ? 0 : stored) < committedOffsets.get(partitionIndex)) {
       addViolation(
           Kind.LOST_COMMIT,
           partitionIndex,

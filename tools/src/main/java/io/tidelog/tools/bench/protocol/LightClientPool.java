@@ -22,7 +22,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.utils.Utils;
@@ -173,7 +172,7 @@ public final class LightClientPool implements ClientPool {
 
   private void commitPositions(GroupLedger group) {
     long startTimeNs = System.nanoTime();
-    Map<TopicPartition, OffsetAndMetadata> offsets = group.getPositions();
+    Map<TopicPartition, Long> offsets = group.getPositions();
     try {
       cluster.commitOffsets(group.getGroupId(), offsets);
       group.recordCommit(offsets, startTimeNs);

@@ -1,0 +1,203 @@
+package io.tidelog.tools.client;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A librdkafka producer, which runs callbacks on the calling thread. It ignores the timestamp and
+ * the headers of a record.
+ */
+public final class LibrdkafkaProducer implements ProducerClient {
+  private static final int METADATA_TIMEOUT_MS = 60_000;
+  private static final int TRANSACTION_CALL_TIMEOUT_MS = 15_000;
+  private static final long FULL_QUEUE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  // Constants of rdkafka.h, without the prefix RD_KAFKA_.
+  private static final int EVENT_DR = 0x1;
+  private static final int MSG_F_COPY = 0x2;
+  private static final int PURGE_F_QUEUE = 0x1;
+  private static final int ERR_QUEUE_FULL = -184;
+
+  private final Librdkafka library;
+  private final MemorySegment client;
+  private final MemorySegment queue;
+  private final Map<String, MemorySegment> topicsByName = new HashMap<>();
+  private final Map<Long, SendCallback> callbacksBySendNumber = new HashMap<>();
+  private long lastSendNumber;
+
+  LibrdkafkaProducer(Librdkafka library, Map<String, Object> config) {
+    this.library = library;
+    client = library.createClient(false, EVENT_DR, config);
+    queue = library.callPointer("queue_get_main", client);
+  }
+
+  /** Fails the sends that are not in flight. */
+  public void purgeQueue() {
+    library.callChecked("purge", client, PURGE_F_QUEUE);
+  }
+
+  /** Returns the name of the error that has ended this producer, such as {@code _FENCED}. */
+  public Optional<String> findFatalError() {
+    int errorCode = library.callInt("fatal_error", client, MemorySegment.NULL, 0L);
+    return errorCode == 0
+        ? Optional.empty()
+        : Optional.of(library.callString("err2name", errorCode));
+  }
+
+  @Override
+  public void loadMetadata(List<String> topics) {
+    topics.forEach(this::openTopic);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment result = arena.allocate(ADDRESS);
+      library.callChecked(
+          "metadata", client, /* all_topics */ 0, MemorySegment.NULL, result, METADATA_TIMEOUT_MS);
+      library.callVoid("metadata_destroy", result.get(ADDRESS, 0));
+    }
+  }
+
+  @Override
+  public void sendRecord(ProducerRecord<byte[], byte[]> record, SendCallback callback) {
+    long sendNumber = ++lastSendNumber;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment key = copyBytes(arena, record.key());
+      MemorySegment value = copyBytes(arena, record.value());
+      while (library.callInt(
+              "produce",
+              openTopic(record.topic()),
+              record.partition(),
+              MSG_F_COPY,
+              value,
+              value.byteSize(),
+              key,
+              key.byteSize(),
+              MemorySegment.ofAddress(sendNumber))
+          != 0) {
+        int errorCode = library.callInt("last_error");
+        if (errorCode != ERR_QUEUE_FULL || Thread.currentThread().isInterrupted()) {
+          callback.onCompletion(
+              -1, new RecordNotSentException(library.callString("err2str", errorCode)));
+          return;
+        }
+        pollCallbacks(FULL_QUEUE_TIMEOUT_NS);
+      }
+      callbacksBySendNumber.put(sendNumber, callback);
+    }
+  }
+
+  @Override
+  public void pollCallbacks(long timeoutNs) {
+    int timeoutMs = Math.clamp(Math.ceilDiv(timeoutNs, 1_000_000), 0, Integer.MAX_VALUE);
+    while (library.pollEvent(queue, timeoutMs, this::handleEvent)) {
+      timeoutMs = 0;
+    }
+  }
+
+  @Override
+  public long getPendingCount() {
+    return callbacksBySendNumber.size();
+  }
+
+  @Override
+  public void initTransactions() {
+    throwIfError(library.callPointer("init_transactions", client, TRANSACTION_CALL_TIMEOUT_MS));
+  }
+
+  @Override
+  public void beginTransaction() {
+    throwIfError(library.callPointer("begin_transaction", client));
+  }
+
+  @Override
+  public void sendOffset(String groupId, TopicPartition partition, long offset) {
+    MemorySegment metadata = library.callPointer("consumer_group_metadata_new", groupId);
+    try (var offsets = library.createPartitionList(Map.of(partition, offset))) {
+      throwIfError(
+          library.callPointer(
+              "send_offsets_to_transaction",
+              client,
+              offsets.pointer(),
+              metadata,
+              TRANSACTION_CALL_TIMEOUT_MS));
+    } finally {
+      library.callVoid("consumer_group_metadata_destroy", metadata);
+    }
+  }
+
+  @Override
+  public void commitTransaction() {
+    endTransaction("commit_transaction");
+  }
+
+  @Override
+  public void abortTransaction() {
+    endTransaction("abort_transaction");
+  }
+
+  @Override
+  public void close(Duration timeout) {
+    waitForCallbacks(timeout);
+    var error = new TimeoutException("The producer closed before it received a response");
+    callbacksBySendNumber.values().forEach(callback -> callback.onCompletion(-1, error));
+    topicsByName.values().forEach(topic -> library.callVoid("topic_destroy", topic));
+    library.destroyClient(client, queue);
+  }
+
+  @CanIgnoreReturnValue
+  private MemorySegment openTopic(String name) {
+    return topicsByName.computeIfAbsent(
+        name, _ -> library.callPointer("topic_new", client, name, MemorySegment.NULL));
+  }
+
+  private static MemorySegment copyBytes(Arena arena, byte @Nullable [] bytes) {
+    return bytes == null ? MemorySegment.NULL : arena.allocateFrom(JAVA_BYTE, bytes);
+  }
+
+  /** Error events are ignored: a fatal error also fails the pending and all later sends. */
+  private void handleEvent(int type, MemorySegment event) {
+    if (type != EVENT_DR) {
+      return;
+    }
+    for (Librdkafka.Message message : library.readMessages(event)) {
+      SendCallback callback = requireNonNull(callbacksBySendNumber.remove(message.getOpaque()));
+      if (message.getErrorCode() == 0) {
+        callback.onCompletion(message.getOffset(), null);
+      } else {
+        callback.onCompletion(
+            -1, new KafkaException(library.callString("err2str", message.getErrorCode())));
+      }
+    }
+  }
+
+  /** Both functions wait for the delivery reports, which only this thread can take. */
+  private void endTransaction(String function) {
+    if (!waitForCallbacks(Duration.ofMillis(TRANSACTION_CALL_TIMEOUT_MS))) {
+      throw new TimeoutException("Records are unacknowledged before " + function);
+    }
+    throwIfError(library.callPointer(function, client, TRANSACTION_CALL_TIMEOUT_MS));
+  }
+
+  private void throwIfError(MemorySegment error) {
+    if (error.address() != 0) {
+      String message = library.callString("error_string", error);
+      boolean retriable = library.callInt("error_is_retriable", error) != 0;
+      library.callVoid("error_destroy", error);
+      throw retriable ? new TimeoutException(message) : new KafkaException(message);
+    }
+  }
+}
