@@ -2,8 +2,8 @@
    fencing, recovery and the deletion of volumes. Each frame holds one record.
 
    The controller's decisions are facts that never change, and a broker acts on each after any
-   delay. A killed or paused broker is one that takes no more steps. A write is checked against the
-   reservation when the volume admits it and lands at any later time, even after a fence.
+   delay. A killed or paused broker is one that takes no more steps. A write that was submitted before
+   a fence lands at any later time. fence.pml covers a writer that keeps writing after the fence.
 
    Each WITHOUT_* macro removes one guard. */
 
@@ -130,9 +130,9 @@ end:
        records[record_count].offset = W.end_offset;
        records[record_count].position = W.next_position;
        record_count++; W.end_offset++; W.next_position++ }
-  :: d_step { /* Confirm a durable frame with a write that was submitted after it, and acknowledge. */
+  :: d_step { /* Confirm a durable frame with a later read that finds no fence, and acknowledge. */
        !W.stopped && W.confirmed_position < W.next_position && FOR_ALL_RECORDS(HAS_NEXT_LANDED)
-#ifndef WITHOUT_CONFIRMING_WRITE
+#ifndef WITHOUT_FENCE_READ
          && !W.fenced
 #endif
        ->
@@ -163,7 +163,7 @@ end:
          && FOR_ALL_RECORDS(IS_NOT_NEEDED)
 #endif
        -> W.trim_position++ }
-  :: d_step { /* Report the end offset to a client, after a write has succeeded. */
+  :: d_step { /* Report the end offset to a client, after a fence read. */
 #if defined(WITHOUT_READ_CHECK)
        IS_SERVING
 #elif defined(WITHOUT_FREEZE_ON_READS)
@@ -225,10 +225,6 @@ end:
          && IS_NOT_A_TAIL(MAX_ATTEMPTS)
 #endif
        -> W.phase = REMOVED }
-#ifdef WITHOUT_DETACH_ORDER
-  /* The recoverer's host is detached before the writer's, and its reservation goes with it. */
-  :: d_step { W.phase == REMOVED -> W.fenced = 0 }
-#endif
   od
 }
 
