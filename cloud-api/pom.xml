@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.tidelog</groupId>
       <artifactId>tidelog-common</artifactId>
       <version>${project.version}</version>

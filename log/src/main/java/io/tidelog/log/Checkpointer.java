@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the state ring sufficient for recovery: a descriptor for every batch, and a snapshot of
- * every tail in rotation. Once a rotation is durable, everything before it is free.
+ * every tail in rotation. Once a rotation is confirmed, everything before it is free.
  */
 final class Checkpointer {
   private static final int MAX_DESCRIPTOR_RECORD_BYTES = 128 << 10;
@@ -38,7 +38,7 @@ final class Checkpointer {
 
   private long segmentNumber;
   private long queuedDescriptorBytes;
-  private long durableScanPosition;
+  private long confirmedScanPosition;
   private boolean rotating;
   private boolean movingStart;
   private long rotationStartPosition;
@@ -56,7 +56,7 @@ final class Checkpointer {
     this.context = context;
     this.tails = tails;
     this.committer = committer;
-    this.writer = new StateWriter(volume, committer::getDurablePosition);
+    this.writer = new StateWriter(volume, committer::getConfirmedPosition);
     this.onSpaceFreed = onSpaceFreed;
     this.ringSizeBytes = volume.getLayout().stateRing().getSizeBytes();
   }
@@ -83,7 +83,7 @@ final class Checkpointer {
   }
 
   /** Stores tails received in a handoff. Returns false, and stores nothing, if they do not fit. */
-  boolean storeSnapshots(List<StateRecord.TailSnapshot> snapshots, Runnable onDurable) {
+  boolean storeSnapshots(List<StateRecord.TailSnapshot> snapshots, Runnable onConfirmed) {
     long sizeBytes = snapshots.stream().mapToLong(snapshot -> snapshot.state().length).sum();
     if (tails.sumOverTails(WalTail::getSnapshotSizeBytes) + sizeBytes > ringSizeBytes / 3
         || writer.getUsedBytes() + writer.getQueuedBytes() + sizeBytes > ringSizeBytes * 5 / 8
@@ -97,13 +97,13 @@ final class Checkpointer {
           StateRecord.CODEC.encodeValue(snapshots.get(index)),
           committer.getAllocatedPosition(),
           null,
-          index == snapshots.size() - 1 ? onDurable : () -> {});
+          index == snapshots.size() - 1 ? onConfirmed : () -> {});
     }
     writer.submitFrames();
     return true;
   }
 
-  void onDurablePositionAdvanced() {
+  void onDataConfirmed() {
     writer.submitFrames();
   }
 
@@ -124,8 +124,8 @@ final class Checkpointer {
   }
 
   /** Returns the data position from which recovery would scan. */
-  long getDurableScanPosition() {
-    return durableScanPosition;
+  long getConfirmedScanPosition() {
+    return confirmedScanPosition;
   }
 
   /** Starts a rotation once it halves what recovery would replay, relative to the state's size. */
@@ -170,7 +170,7 @@ final class Checkpointer {
       }
     }
     if (records.isEmpty()) {
-      // This frame states that the snapshots were durable, so damage to one is not taken for the
+      // This frame states that the snapshots were confirmed, so damage to one is not taken for the
       // end.
       queueDescriptors(null, this::moveStart);
       return;
@@ -198,7 +198,7 @@ final class Checkpointer {
     onSpaceFreed.run();
   }
 
-  private void queueDescriptors(@Nullable LongConsumer onStartPosition, Runnable onDurable) {
+  private void queueDescriptors(@Nullable LongConsumer onStartPosition, Runnable onConfirmed) {
     long scanPosition = committer.getFramePosition();
     byte[] record =
         StateRecord.CODEC.encodeValue(
@@ -212,8 +212,8 @@ final class Checkpointer {
         onStartPosition,
         () -> {
           queuedDescriptorBytes -= record.length;
-          durableScanPosition = scanPosition;
-          onDurable.run();
+          confirmedScanPosition = scanPosition;
+          onConfirmed.run();
           onSpaceFreed.run();
         });
     writer.submitFrames();

@@ -158,19 +158,15 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     }
     listener.onConfirmed(committer.getConfirmedTicket(), advancedPartitions);
     advancedPartitions.clear();
+    checkpointer.onDataConfirmed();
     releaseCapacity();
-  }
-
-  @Override
-  public void onDurablePositionAdvanced() {
-    checkpointer.onDurablePositionAdvanced();
   }
 
   private void releaseCapacity() {
     committer.trimSegments(
         Math.min(
             firstNeededSegmentNumber,
-            ring.getSegmentNumber(checkpointer.getDurableScanPosition())));
+            ring.getSegmentNumber(checkpointer.getConfirmedScanPosition())));
     if (appendRefused
         && !checkpointer.isBacklogged()
         && committer.canOpenSegment(segmentNumber + 1)) {

@@ -5,14 +5,15 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.ReopeningVolume;
-import io.tidelog.wal.VolumeFencer;
+import io.tidelog.wal.WalLayout;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens and reserves the volume of a WAL, with retries, and owns its handle. Guarded by the log's
- * lock.
+ * Opens and reserves the volume of a WAL, with retries, and owns its handle. For a recoverer it
+ * then writes the fence block, even if an earlier recoverer has. Guarded by the log's lock.
  */
 final class WalOpener {
   /** Receives the outcome, unless the opener has been closed. */
@@ -106,8 +107,14 @@ final class WalOpener {
 
   private void reserveVolume(BlockVolume volume) {
     context.scheduler.onCompletion(
-        VolumeFencer.reserveVolume(
-            volume, context.dependencies.volumeHost().getHostId(), wal.holderEpoch()),
+        volume
+            .reserveVolume(wal.holderEpoch())
+            .thenCompose(
+                outcome ->
+                    outcome == BlockVolume.ReservationOutcome.RESERVED
+                            && wal.phase() == Wal.Phase.REVOKED
+                        ? WalLayout.of(wal).fence().writeFence(volume).thenApply(_ -> outcome)
+                        : CompletableFuture.completedFuture(outcome)),
         outcome -> {
           if (closed) {
             return;

@@ -52,7 +52,7 @@ final class WalRecovery {
 
   /**
    * Recovers up to the WAL's committed end, or up to the first hole if it has none. A WAL that is
-   * still written, which only an inspection reads, ends at the last position known to be durable.
+   * still written, which only an inspection reads, ends at the last position known to be confirmed.
    */
   static CompletableFuture<Result> recoverWal(
       BlockVolume volume, Wal wal, Executor worker, ClusterView view) {
@@ -70,15 +70,15 @@ final class WalRecovery {
                     .thenCompose(
                         _ ->
                             wal.isWritable()
-                                ? recovery.replayDurableBatches(volume)
+                                ? recovery.replayConfirmedBatches(volume)
                                 : recovery.replayBatches(markers, wal.endPosition())));
   }
 
-  private CompletableFuture<Result> replayDurableBatches(BlockVolume volume) {
+  private CompletableFuture<Result> replayConfirmedBatches(BlockVolume volume) {
     return WalMarkers.readMarkers(volume, layout)
         .thenCompose(
             markers ->
-                replayBatches(markers, Math.max(markers.durablePosition(), getScanPosition())));
+                replayBatches(markers, Math.max(markers.confirmedPosition(), getScanPosition())));
   }
 
   private long getScanPosition() {
@@ -120,10 +120,10 @@ final class WalRecovery {
                 .thenApply(_ -> committedEndPosition);
     return end.thenApply(
         endPosition -> {
-          if (endPosition < Math.max(scanPosition, markers.durablePosition())) {
+          if (endPosition < Math.max(scanPosition, markers.confirmedPosition())) {
             throw new CorruptWalException(
-                "endPosition=%d is below scanPosition=%d or durablePosition=%d",
-                endPosition, scanPosition, markers.durablePosition());
+                "endPosition=%d is below scanPosition=%d or confirmedPosition=%d",
+                endPosition, scanPosition, markers.confirmedPosition());
           }
           tails.values().forEach(tail -> tail.state.confirmOffsets(tail.state.getEndOffset()));
           return new Result(

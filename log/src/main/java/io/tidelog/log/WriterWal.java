@@ -154,7 +154,7 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
               "The partition state exceeds the state ring of capacityBytes="
                   + wal.capacityBytes()));
     } else if (newSecond) {
-      // The write lets an idle broker notice that it has been fenced.
+      // The fence read lets an idle broker notice that it has been fenced.
       getAppender().getCommitter().requestTicket();
       checkpointer.startRotationIfDue();
       List<WalTail> allTails = tails.getAllTails();
@@ -248,11 +248,14 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
     return requireNonNull(tailManager);
   }
 
-  /** The controller may be unreachable, and it does not retire the last WAL for being slow. */
+  /**
+   * The controller decides whether a new volume would help, but it does not retire the only OPEN
+   * WAL for being slow.
+   */
   private void detectStall() {
     long writeAgeTickCount = getAppender().getVolume().advanceTick();
     long stalledTickCount = writeAgeTickCount - stallTickCount;
-    if (stalledTickCount >= MAX_STALLED_TICK_COUNT) {
+    if (stalledTickCount >= MAX_STALLED_TICK_COUNT && !hasOtherOpenWal()) {
       failWrites(
           new TimeoutException("A write is pending after ageMs=" + writeAgeTickCount * TICK_MS));
     } else if (stalledTickCount >= 0 && stalledTickCount % TICKS_PER_SECOND == 0) {
@@ -264,6 +267,11 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
       context.countEvent(LogEvent.WAL_STALLED);
       context.submitCommand(new BrokerCommand.RetireSlowWal(wal.walEpoch()), _ -> {});
     }
+  }
+
+  private boolean hasOtherOpenWal() {
+    return context.getView().wals().values().stream()
+        .anyMatch(other -> other.phase() == Wal.Phase.OPEN && other.walEpoch() != wal.walEpoch());
   }
 
   private void failWrites(Throwable error) {

@@ -26,6 +26,7 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
     drawSetting(random, settings, "volume.preempt.drains.writes", false, false, true);
     drawSetting(random, settings, "volume.preempt.unknown.key.conflicts", false, true);
     drawSetting(random, settings, "volume.detach.unregisters", false, true);
+    drawSetting(random, settings, "volume.reservations.enforced", false, true);
     drawSetting(random, settings, "controller.backup.interval.ms", 3_000, 60_000);
     drawSetting(random, settings, "cache.cold.bytes", 1024 * KIB);
     drawSetting(random, settings, "history.object.bytes", 16 * KIB, 256 * KIB);

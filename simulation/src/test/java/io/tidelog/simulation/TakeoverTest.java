@@ -80,28 +80,29 @@ class TakeoverTest {
 
   /** The only attached host is the recoverer, so the controller cannot replace it. */
   @Test
-  void reopensAVolumeWhoseHandleADelayedOpenInvalidated() {
+  void reopensAVolumeWhoseHandleANewAttachmentInvalidated() {
     var scenario = new Scenario(1, 1);
     SimulatedCluster cluster = scenario.cluster;
     scenario.produceBytes(scenario.createProducer(100), 10_000, 1_000);
     Wal wal = scenario.getOwningWal();
     cluster.getBroker(0).killProcess(false);
-    var deadProcess = cluster.getVolumes().createHost(SimulatedBroker.getNodeName(0));
-    deadProcess.setPartitioned(true);
-    var _ = deadProcess.openVolume(wal.volumeId());
-    deadProcess.killProcess();
+    String hostId = SimulatedBroker.getNodeName(0);
+    FaultInjector faults = cluster.getVolumes().getFaults();
+    faults.setProbability(VolumeFault.READ_ERROR, wal.volumeId(), 1);
 
     cluster.restartBroker(0);
-    scenario.runUntil(() -> cluster.getVolumes().getStorage().getReadCount() > 0);
-    deadProcess.setPartitioned(false);
+    scenario.runUntil(() -> faults.getInjectionCount(VolumeFault.READ_ERROR) > 2);
+    cluster.getScheduler().awaitResult(cluster.getVolumes().detachVolume(wal.volumeId(), hostId));
+    cluster.getScheduler().awaitResult(cluster.getVolumes().attachVolume(wal.volumeId(), hostId));
+    faults.clearFaults();
     scenario.runUntil(scenario::isEveryPartitionServed);
     assertNotEquals(wal.walEpoch(), scenario.getPartition().walEpoch());
     FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
   }
 
-  /** Detaching the recoverer first left the volume without a reservation. */
+  /** Detaching the recoverer leaves the volume without a reservation. */
   @Test
-  void keepsAPausedWriterFencedUntilItsHostIsDetached() {
+  void keepsAPausedWriterFencedAfterTheReservationIsLost() {
     for (int delayMs = 0; delayMs < 3_000; delayMs += 50) {
       var scenario =
           new Scenario(

@@ -12,18 +12,18 @@ import java.util.zip.CRC32C;
 ///          6     2  flags             bit 0: the next frame starts the next segment
 ///          8     8  checksumSeed      derived from the volume id, the walEpoch and the ring
 ///         16     8  position          never wraps
-///         24     8  durablePosition   the ring's durable prefix when the frame was submitted
+///         24     8  confirmedPosition the ring's confirmed prefix when the frame was submitted
 ///         32     4  payloadSizeBytes
 ///         36     4  reserved
 public final class Frames {
   public static final int HEADER_SIZE_BYTES = 40;
 
-  private static final short FORMAT_VERSION = 1;
+  private static final short FORMAT_VERSION = 2;
   private static final int VERSION_OFFSET = 4;
   private static final int FLAGS_OFFSET = 6;
   private static final int SEED_OFFSET = 8;
   private static final int POSITION_OFFSET = 16;
-  private static final int DURABLE_POSITION_OFFSET = 24;
+  private static final int CONFIRMED_POSITION_OFFSET = 24;
   private static final int PAYLOAD_SIZE_OFFSET = 32;
   private static final int ENDS_SEGMENT_FLAG = 1;
 
@@ -40,7 +40,7 @@ public final class Frames {
       ByteBuf frame,
       Ring ring,
       long position,
-      long durablePosition,
+      long confirmedPosition,
       int payloadSizeBytes,
       boolean endsSegment) {
     int endIndex = HEADER_SIZE_BYTES + payloadSizeBytes;
@@ -49,7 +49,7 @@ public final class Frames {
         .setShort(FLAGS_OFFSET, endsSegment ? ENDS_SEGMENT_FLAG : 0)
         .setLong(SEED_OFFSET, ring.checksumSeed())
         .setLong(POSITION_OFFSET, position)
-        .setLong(DURABLE_POSITION_OFFSET, durablePosition)
+        .setLong(CONFIRMED_POSITION_OFFSET, confirmedPosition)
         .setLong(PAYLOAD_SIZE_OFFSET, (long) payloadSizeBytes << Integer.SIZE)
         .setZero(endIndex, getFrameSizeBytes(payloadSizeBytes) - endIndex)
         .setInt(0, computeChecksum(frame, 0, payloadSizeBytes));
@@ -66,9 +66,9 @@ public final class Frames {
       return false;
     }
     short version = buffer.getShort(index + VERSION_OFFSET);
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new CorruptWalException(
-          "Frame at position=%d has formatVersion=%d, expected %d",
+          "Frame at position=%d has formatVersion=%d, expected 1 to %d",
           position, version, FORMAT_VERSION);
     }
     return true;
@@ -78,8 +78,8 @@ public final class Frames {
     return buffer.getInt(index + PAYLOAD_SIZE_OFFSET);
   }
 
-  static long getDurablePosition(ByteBuf buffer, int index) {
-    return buffer.getLong(index + DURABLE_POSITION_OFFSET);
+  static long getConfirmedPosition(ByteBuf buffer, int index) {
+    return buffer.getLong(index + CONFIRMED_POSITION_OFFSET);
   }
 
   /** Returns the position of the frame that follows the sealed frame at {@code index}. */

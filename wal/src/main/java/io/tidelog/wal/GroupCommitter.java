@@ -11,10 +11,8 @@ import java.util.List;
 /**
  * Writes the data ring as group commits, several in flight, and decides when each is confirmed.
  *
- * <p>A commit is confirmed once it and all before it are durable and a write submitted after that
- * has succeeded. A preempt does not stop an admitted write, so only the second write proves that
- * the first completed before any fence. Under load the next frame is that write; otherwise the
- * probe block is. A commit without data is a probe, and its own success confirms it.
+ * <p>A commit is confirmed once it and all before it are durable and a read submitted after that
+ * has found no fence. A commit without data is only that read.
  *
  * <p>Commits are paced by a token bucket, so a light load waits for no timer and a heavy load costs
  * one write per interval. Confined to the scheduler.
@@ -32,29 +30,26 @@ public final class GroupCommitter<T> {
 
     /** The commits with these attachments are confirmed, in this order. */
     void onCommitsConfirmed(List<T> attachments);
-
-    void onDurablePositionAdvanced();
   }
 
   private static final class Commit<T> {
     final long ticket;
-    final long durableTicketAtSubmit;
-    final boolean hasData;
     final T attachment;
     long endPosition;
     boolean written;
 
-    Commit(long ticket, long durableTicketAtSubmit, boolean hasData, T attachment) {
+    Commit(long ticket, T attachment) {
       this.ticket = ticket;
-      this.durableTicketAtSubmit = durableTicketAtSubmit;
-      this.hasData = hasData;
       this.attachment = attachment;
     }
   }
 
-  private static final int MAX_IN_FLIGHT_COUNT = 8;
+  private static final int MAX_UNCONFIRMED_COMMIT_COUNT = 16;
   private static final int BURST_COMMIT_COUNT = 6;
   private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 3;
+
+  /** How long a confirmed position waits for a frame to record it, before a marker does. */
+  private static final long MARKER_DELAY_MS = 10;
 
   private final WalVolume volume;
   private final Ring ring;
@@ -70,18 +65,18 @@ public final class GroupCommitter<T> {
   private long framePosition;
   private int payloadSizeBytes;
   private long firstRetainedSegmentNumber;
-  private long durablePosition;
   private long confirmedPosition;
+
+  /** The highest confirmedPosition in a submitted frame or marker. */
+  private long recordedPosition;
+
+  private boolean markerScheduled;
 
   private long openTicket;
   private long durableTicket;
-  private long durableDataTicket;
-  private long provenTicket;
   private long confirmedTicket;
-  private long durableTicketAtLastSubmit;
   private boolean ticketRequested;
 
-  private int inFlightCount;
   private boolean submitScheduled;
   private long nextTokenTimeNs;
 
@@ -97,6 +92,7 @@ public final class GroupCommitter<T> {
     this.intervalNs = intervalNs;
     this.listener = listener;
     openTicket = firstTicket;
+    durableTicket = firstTicket - 1;
     confirmedTicket = firstTicket - 1;
     nextTokenTimeNs = scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs;
   }
@@ -153,13 +149,9 @@ public final class GroupCommitter<T> {
     return framePosition;
   }
 
-  /** Returns the durable position at which every entry allocated so far is durable. */
+  /** Returns the confirmed position at which every entry allocated so far is confirmed. */
   public long getAllocatedPosition() {
     return payloadSizeBytes == 0 ? framePosition : framePosition + 1;
-  }
-
-  public long getDurablePosition() {
-    return durablePosition;
   }
 
   public long getConfirmedPosition() {
@@ -176,10 +168,8 @@ public final class GroupCommitter<T> {
   }
 
   private boolean needsCommit() {
-    return (payloadSizeBytes > 0
-            || ticketRequested
-            || durableDataTicket > durableTicketAtLastSubmit)
-        && inFlightCount < MAX_IN_FLIGHT_COUNT
+    return (payloadSizeBytes > 0 || ticketRequested)
+        && unconfirmedCommits.size() < MAX_UNCONFIRMED_COMMIT_COUNT
         && !volume.isStopped();
   }
 
@@ -188,8 +178,7 @@ public final class GroupCommitter<T> {
       return;
     }
     submitScheduled = true;
-    // A timer runs after the tasks that are queued with it. Those may complete writes, which this
-    // commit then confirms.
+    // A timer runs after the tasks that are queued with it, whose entries join this commit.
     scheduler.scheduleNs(Math.max(0, nextTokenTimeNs - scheduler.getTimeNs()), submitTask);
   }
 
@@ -204,62 +193,73 @@ public final class GroupCommitter<T> {
   }
 
   private void submitCommit(boolean endsSegment) {
-    boolean writesFrame = endsSegment || payloadSizeBytes > 0;
-    var commit =
-        new Commit<>(openTicket++, durableTicket, writesFrame, listener.onCommitSubmitted());
+    var commit = new Commit<>(openTicket++, listener.onCommitSubmitted());
     unconfirmedCommits.add(commit);
-    durableTicketAtLastSubmit = durableTicket;
     ticketRequested = false;
-    inFlightCount++;
-    if (writesFrame) {
+    if (endsSegment || payloadSizeBytes > 0) {
       ByteBuf frame =
           segment.retainedSlice(getFrameIndex(), Frames.getFrameSizeBytes(payloadSizeBytes));
+      recordedPosition = confirmedPosition;
       framePosition =
           volume.writeFrame(
               ring,
               framePosition,
-              durablePosition,
+              recordedPosition,
               frame,
               payloadSizeBytes,
               endsSegment,
               () -> completeWrite(commit));
       payloadSizeBytes = 0;
     } else {
-      volume.writeProbe(durablePosition, () -> completeWrite(commit));
+      completeWrite(commit);
     }
     commit.endPosition = framePosition;
   }
 
   private void completeWrite(Commit<T> completed) {
-    inFlightCount--;
     completed.written = true;
-    provenTicket = Math.max(provenTicket, completed.durableTicketAtSubmit);
-    long previousDurablePosition = durablePosition;
+    long previousDurableTicket = durableTicket;
     for (Commit<T> commit : unconfirmedCommits) {
       if (!commit.written) {
         break;
       }
       durableTicket = commit.ticket;
-      durablePosition = commit.endPosition;
-      durableDataTicket = commit.hasData ? commit.ticket : durableDataTicket;
     }
-    while (!unconfirmedCommits.isEmpty() && isConfirmed(unconfirmedCommits.getFirst())) {
+    long ticket = durableTicket;
+    if (ticket > previousDurableTicket) {
+      volume.confirmWrites(() -> confirmCommits(ticket));
+    }
+  }
+
+  private void confirmCommits(long lastTicket) {
+    while (confirmedTicket < lastTicket) {
       Commit<T> commit = unconfirmedCommits.removeFirst();
       confirmedTicket = commit.ticket;
       confirmedPosition = commit.endPosition;
       confirmedAttachments.add(commit.attachment);
     }
     scheduleCommit();
-    if (durablePosition > previousDurablePosition) {
-      listener.onDurablePositionAdvanced();
-    }
-    if (!confirmedAttachments.isEmpty()) {
-      listener.onCommitsConfirmed(confirmedAttachments);
-      confirmedAttachments.clear();
-    }
+    scheduleMarker();
+    listener.onCommitsConfirmed(confirmedAttachments);
+    confirmedAttachments.clear();
   }
 
-  private boolean isConfirmed(Commit<T> commit) {
-    return commit.written && (!commit.hasData || commit.ticket <= provenTicket);
+  /** Without a recorded position after it, recovery would take a damaged frame for a torn one. */
+  private void scheduleMarker() {
+    long position = confirmedPosition;
+    if (markerScheduled || recordedPosition >= position) {
+      return;
+    }
+    markerScheduled = true;
+    scheduler.scheduleMs(
+        MARKER_DELAY_MS,
+        () -> {
+          markerScheduled = false;
+          if (recordedPosition < position) {
+            recordedPosition = confirmedPosition;
+            volume.recordConfirmedPosition(recordedPosition);
+          }
+          scheduleMarker();
+        });
   }
 }

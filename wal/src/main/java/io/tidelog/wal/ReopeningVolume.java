@@ -2,7 +2,6 @@ package io.tidelog.wal;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.BlockVolume;
-import io.tidelog.cloud.volume.ReservationReport;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.Scheduler;
@@ -10,11 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * A volume that is opened again after an operation finds its handle invalid, as a new attachment or
- * a dead process's delayed open leaves it. The failed operation is not repeated.
- *
- * <p>Writes use only the first handle. The device lock is released in between, so another process
- * of this host may have recovered the WAL, and the reservation does not tell the two apart.
+ * A volume that is opened again after an operation finds its handle invalid, as a new attachment
+ * leaves it. The failed operation is not repeated.
  *
  * <p>Operations may start on any thread. Only the scheduler changes the state.
  */
@@ -22,7 +18,6 @@ public final class ReopeningVolume implements BlockVolume {
   private final VolumeHost host;
   private final String volumeId;
   private final Scheduler scheduler;
-  private final BlockVolume firstHandle;
   private volatile BlockVolume handle;
   private boolean invalid;
   private boolean opening;
@@ -33,13 +28,12 @@ public final class ReopeningVolume implements BlockVolume {
     this.host = host;
     this.volumeId = volumeId;
     this.scheduler = scheduler;
-    this.firstHandle = firstHandle;
     handle = firstHandle;
   }
 
   @Override
   public CompletableFuture<Void> writeBlocks(long position, ByteBuf data) {
-    return firstHandle.writeBlocks(position, data);
+    return callHandle(volume -> volume.writeBlocks(position, data));
   }
 
   @Override
@@ -48,28 +42,8 @@ public final class ReopeningVolume implements BlockVolume {
   }
 
   @Override
-  public CompletableFuture<Void> registerKey(long key) {
-    return callHandle(volume -> volume.registerKey(key));
-  }
-
-  @Override
-  public CompletableFuture<Void> replaceKey(long currentKey, long newKey) {
-    return callHandle(volume -> volume.replaceKey(currentKey, newKey));
-  }
-
-  @Override
-  public CompletableFuture<Void> acquireReservation(long key) {
-    return callHandle(volume -> volume.acquireReservation(key));
-  }
-
-  @Override
-  public CompletableFuture<Void> preemptReservation(long key, long victimKey) {
-    return callHandle(volume -> volume.preemptReservation(key, victimKey));
-  }
-
-  @Override
-  public CompletableFuture<ReservationReport> reportReservation() {
-    return callHandle(BlockVolume::reportReservation);
+  public CompletableFuture<ReservationOutcome> reserveVolume(long epoch) {
+    return callHandle(volume -> volume.reserveVolume(epoch));
   }
 
   /** Call it on the scheduler. */
@@ -92,9 +66,7 @@ public final class ReopeningVolume implements BlockVolume {
     if (failedHandle != handle || opening || closed) {
       return;
     }
-    invalid |=
-        VolumeException.hasKind(error, VolumeException.Kind.LOCKED)
-            || VolumeException.hasKind(error, VolumeException.Kind.NOT_ATTACHED);
+    invalid |= VolumeException.hasKind(error, VolumeException.Kind.NOT_ATTACHED);
     if (invalid) {
       opening = true;
       handle.close();

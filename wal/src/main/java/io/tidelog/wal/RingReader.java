@@ -64,7 +64,7 @@ public final class RingReader {
 
   /**
    * Visits the frames from {@code startPosition} up to the first hole, and returns its position.
-   * Fails if a frame in the same or the next segment states that the hole was durable.
+   * Fails if a frame in the same or the next segment states that the hole was confirmed.
    *
    * @param readAheadCount the segments after the current one that are being read, at least 1
    */
@@ -129,10 +129,10 @@ public final class RingReader {
         index < buffer.writerIndex();
         index += BlockVolume.BLOCK_SIZE_BYTES) {
       if (Frames.isValid(buffer, index, ring, startPosition + index)
-          && Frames.getDurablePosition(buffer, index) > holePosition) {
+          && Frames.getConfirmedPosition(buffer, index) > holePosition) {
         throw new CorruptWalException(
-            "Invalid frame at position=%d, below durablePosition=%d",
-            holePosition, Frames.getDurablePosition(buffer, index));
+            "Invalid frame at position=%d, below confirmedPosition=%d",
+            holePosition, Frames.getConfirmedPosition(buffer, index));
       }
     }
   }

@@ -15,27 +15,27 @@ import org.jspecify.annotations.Nullable;
  * Writes length-prefixed records to the state ring as one byte stream, in small frames that do not
  * delay the data ring's.
  *
- * <p>A record is submitted only after the data that it describes is durable. If it reaches the
- * volume it was admitted before any fence, so every recoverer also finds that data. Confined to the
- * scheduler.
+ * <p>A record is submitted only after the data that it describes is confirmed, so no recoverer
+ * finds state beyond the end that an earlier one committed. Its callback runs once the record
+ * itself is confirmed. Confined to the scheduler.
  */
 public final class StateWriter {
   private static final class QueuedRecord {
     final ByteBuf remainingBytes;
     final long requiredDataPosition;
     final @Nullable LongConsumer onStartPosition;
-    final Runnable onDurable;
+    final Runnable onConfirmed;
     boolean started;
 
     QueuedRecord(
         ByteBuf bytes,
         long requiredDataPosition,
         @Nullable LongConsumer onStartPosition,
-        Runnable onDurable) {
+        Runnable onConfirmed) {
       this.remainingBytes = bytes;
       this.requiredDataPosition = requiredDataPosition;
       this.onStartPosition = onStartPosition;
-      this.onDurable = onDurable;
+      this.onConfirmed = onConfirmed;
     }
   }
 
@@ -50,19 +50,18 @@ public final class StateWriter {
 
   private final WalVolume volume;
   private final Ring ring;
-  private final LongSupplier getDurableDataPosition;
+  private final LongSupplier getConfirmedDataPosition;
   private final ArrayDeque<QueuedRecord> queuedRecords = new ArrayDeque<>();
   private final ArrayDeque<Write> writes = new ArrayDeque<>();
   private long queuedBytes;
   private long position;
-  private long durablePosition;
+  private long confirmedPosition;
   private long startPosition;
-  private long markerCount;
 
-  public StateWriter(WalVolume volume, LongSupplier getDurableDataPosition) {
+  public StateWriter(WalVolume volume, LongSupplier getConfirmedDataPosition) {
     this.volume = volume;
     this.ring = volume.getLayout().stateRing();
-    this.getDurableDataPosition = getDurableDataPosition;
+    this.getConfirmedDataPosition = getConfirmedDataPosition;
   }
 
   /**
@@ -74,24 +73,26 @@ public final class StateWriter {
       byte[] record,
       long requiredDataPosition,
       @Nullable LongConsumer onStartPosition,
-      Runnable onDurable) {
+      Runnable onConfirmed) {
     ByteBuf bytes =
         Unpooled.wrappedBuffer(
             ByteBuffer.allocate(Integer.BYTES).putInt(record.length).array(), record);
     queuedBytes += bytes.readableBytes();
-    queuedRecords.add(new QueuedRecord(bytes, requiredDataPosition, onStartPosition, onDurable));
+    queuedRecords.add(new QueuedRecord(bytes, requiredDataPosition, onStartPosition, onConfirmed));
   }
 
-  /** Makes recovery start at a position from onStartPosition, and then frees the ring below it. */
-  public void moveStart(long newStartPosition, Runnable onDurable) {
-    volume.writeStartMarker(
-        markerCount++,
-        newStartPosition,
+  /**
+   * Makes recovery start at a position from onStartPosition. The ring below it is free once the
+   * marker is confirmed; until then a recoverer may be reading from the previous start.
+   */
+  public void moveStart(long newStartPosition, Runnable onConfirmed) {
+    Runnable freeSpace =
         () -> {
           startPosition = newStartPosition;
-          onDurable.run();
+          onConfirmed.run();
           submitFrames();
-        });
+        };
+    volume.recordStateStart(newStartPosition, () -> volume.confirmWrites(freeSpace));
   }
 
   public long getQueuedBytes() {
@@ -109,7 +110,7 @@ public final class StateWriter {
         >= ring.segmentCount();
   }
 
-  /** Writes the queued records whose data is durable. */
+  /** Writes the queued records whose data is confirmed. */
   public void submitFrames() {
     while (writes.size() < MAX_IN_FLIGHT_COUNT
         && isNextRecordReady()
@@ -121,7 +122,7 @@ public final class StateWriter {
 
   private boolean isNextRecordReady() {
     return !queuedRecords.isEmpty()
-        && queuedRecords.getFirst().requiredDataPosition <= getDurableDataPosition.getAsLong();
+        && queuedRecords.getFirst().requiredDataPosition <= getConfirmedDataPosition.getAsLong();
   }
 
   private void submitFrame() {
@@ -149,7 +150,7 @@ public final class StateWriter {
           Math.min(frame.writableBytes(), record.remainingBytes.readableBytes()));
       if (!record.remainingBytes.isReadable()) {
         queuedRecords.removeFirst().remainingBytes.release();
-        write.callbacks.add(record.onDurable);
+        write.callbacks.add(record.onConfirmed);
       }
     }
     int payloadSizeBytes = frame.writerIndex() - Frames.HEADER_SIZE_BYTES;
@@ -160,7 +161,7 @@ public final class StateWriter {
         volume.writeFrame(
             ring,
             position,
-            durablePosition,
+            confirmedPosition,
             frame,
             payloadSizeBytes,
             false,
@@ -170,11 +171,18 @@ public final class StateWriter {
 
   private void completeWrite(Write completed) {
     completed.written = true;
+    List<Write> durableWrites = new ArrayList<>();
     while (!writes.isEmpty() && writes.getFirst().written) {
-      Write write = writes.removeFirst();
-      durablePosition = write.endPosition;
-      write.callbacks.forEach(Runnable::run);
+      durableWrites.add(writes.removeFirst());
+    }
+    if (!durableWrites.isEmpty()) {
+      volume.confirmWrites(() -> durableWrites.forEach(this::confirmWrite));
     }
     submitFrames();
+  }
+
+  private void confirmWrite(Write write) {
+    confirmedPosition = write.endPosition;
+    write.callbacks.forEach(Runnable::run);
   }
 }

@@ -3,19 +3,17 @@ package io.tidelog.wal;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.FenceBlock;
 import io.tidelog.metadata.model.Wal;
 
 /// The regions of a WAL's volume.
 ///
-///     blocks 0 and 1  start markers, written alternately: where recovery starts in the state ring
-///     block 2         probe: the target of a confirming write when there is no frame to write
+///     blocks 0 and 1  markers, written alternately: see WalMarkers
+///     block 2         the fence block, which only a recoverer writes
 ///     one quarter     state ring: partition snapshots and batch descriptors
 ///     the rest        data ring: batches
-public record WalLayout(Ring markers, Ring stateRing, Ring dataRing) {
-  static final int START_MARKER_COUNT = 2;
-  static final int PROBE_BLOCK = 2;
-
-  private static final int MARKER_BLOCK_COUNT = 3;
+public record WalLayout(Ring markers, FenceBlock fence, Ring stateRing, Ring dataRing) {
+  private static final int MARKER_BLOCK_COUNT = 2;
   private static final long MIN_CAPACITY_BYTES = 512 << 10;
 
   /** Derives the layout from the WAL's capacity: segments are 1/512 of it, from 2 to 64 MiB. */
@@ -32,15 +30,17 @@ public record WalLayout(Ring markers, Ring stateRing, Ring dataRing) {
     int stateSegmentSizeBytes = Math.min(segmentSizeBytes, 4 << 20);
     long seed = wal.walEpoch() << Integer.SIZE ^ Integer.toUnsignedLong(wal.volumeId().hashCode());
     var markers = new Ring(0, BlockVolume.BLOCK_SIZE_BYTES, MARKER_BLOCK_COUNT, seed);
+    var fence = new FenceBlock(wal.volumeId(), markers.getSizeBytes(), wal.walEpoch());
     var stateRing =
         new Ring(
-            markers.getSizeBytes(),
+            fence.position() + BlockVolume.BLOCK_SIZE_BYTES,
             stateSegmentSizeBytes,
             (int) (capacityBytes / 4 / stateSegmentSizeBytes),
             seed + 1);
     long dataOffset = stateRing.volumeOffset() + stateRing.getSizeBytes();
     return new WalLayout(
         markers,
+        fence,
         stateRing,
         new Ring(
             dataOffset,

@@ -6,13 +6,16 @@ import io.tidelog.cloud.volume.BlockVolume;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The blocks before the rings. Each is an empty frame whose durablePosition field is its value.
+ * The contents of a marker block: a frame whose confirmedPosition field is stateStartPosition, and
+ * whose optional 8-byte payload is confirmedPosition. Both values only increase.
  *
  * @param stateStartPosition where the last complete set of snapshots starts in the state ring
- * @param durablePosition a lower bound of the data ring's end
+ * @param confirmedPosition a lower bound of the data ring's end
  */
-public record WalMarkers(long stateStartPosition, long durablePosition) {
-  /** Reads the markers. One that is torn or was never written counts as 0. */
+public record WalMarkers(long stateStartPosition, long confirmedPosition) {
+  /**
+   * Returns the highest values of both blocks. One that is torn or was never written is ignored.
+   */
   public static CompletableFuture<WalMarkers> readMarkers(BlockVolume volume, WalLayout layout) {
     Ring ring = layout.markers();
     return volume
@@ -20,45 +23,38 @@ public record WalMarkers(long stateStartPosition, long durablePosition) {
         .thenApply(
             blocks -> {
               try {
-                return new WalMarkers(
-                    Math.max(getValue(blocks, ring, 0), getValue(blocks, ring, 1)),
-                    getValue(blocks, ring, WalLayout.PROBE_BLOCK));
+                return parseMarkers(blocks, ring);
               } finally {
                 blocks.release();
               }
             });
   }
 
-  static CompletableFuture<Void> writeStartMarker(
-      BlockVolume volume, WalLayout layout, long markerCount, long stateStartPosition) {
-    return writeValue(
-        volume,
-        layout.markers(),
-        (int) (markerCount % WalLayout.START_MARKER_COUNT),
-        stateStartPosition);
-  }
-
-  /** Writes the probe block, which holds nothing that recovery depends on. */
-  static CompletableFuture<Void> writeProbe(
-      BlockVolume volume, WalLayout layout, long durablePosition) {
-    return writeValue(volume, layout.markers(), WalLayout.PROBE_BLOCK, durablePosition);
-  }
-
-  private static CompletableFuture<Void> writeValue(
-      BlockVolume volume, Ring ring, int blockIndex, long value) {
-    long position = ring.getSegmentPosition(blockIndex);
+  /** Consecutive values of {@code writeNumber} select alternate blocks. */
+  CompletableFuture<Void> writeMarker(BlockVolume volume, Ring ring, long writeNumber) {
+    long position = ring.getSegmentPosition(writeNumber % ring.segmentCount());
     ByteBuf block =
         ByteBufAllocator.DEFAULT
             .directBuffer(BlockVolume.BLOCK_SIZE_BYTES)
-            .writerIndex(BlockVolume.BLOCK_SIZE_BYTES);
-    Frames.sealFrame(block, ring, position, value, 0, false);
+            .writerIndex(BlockVolume.BLOCK_SIZE_BYTES)
+            .setLong(Frames.HEADER_SIZE_BYTES, confirmedPosition);
+    Frames.sealFrame(block, ring, position, stateStartPosition, Long.BYTES, false);
     return volume.writeBlocks(position, block);
   }
 
-  private static long getValue(ByteBuf blocks, Ring ring, int blockIndex) {
-    int index = (int) ring.getSegmentPosition(blockIndex);
-    return Frames.isValid(blocks, index, ring, index)
-        ? Frames.getDurablePosition(blocks, index)
-        : 0;
+  private static WalMarkers parseMarkers(ByteBuf blocks, Ring ring) {
+    long stateStartPosition = 0;
+    long confirmedPosition = 0;
+    for (int index = 0; index < ring.getSizeBytes(); index += ring.segmentSizeBytes()) {
+      if (Frames.isValid(blocks, index, ring, index)) {
+        stateStartPosition =
+            Math.max(stateStartPosition, Frames.getConfirmedPosition(blocks, index));
+        if (Frames.getPayloadSizeBytes(blocks, index) >= Long.BYTES) {
+          confirmedPosition =
+              Math.max(confirmedPosition, blocks.getLong(index + Frames.HEADER_SIZE_BYTES));
+        }
+      }
+    }
+    return new WalMarkers(stateStartPosition, confirmedPosition);
   }
 }

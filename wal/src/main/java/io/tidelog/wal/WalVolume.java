@@ -2,7 +2,10 @@ package io.tidelog.wal;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.common.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -10,20 +13,36 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * The volume of one WAL, as its holder uses it. Once stopped it reports no further write, so that
- * nothing is confirmed after a failure. Confined to the scheduler.
+ * The volume of one WAL, as its writer uses it. A write is <em>durable</em> once it has completed,
+ * and <em>confirmed</em> once a read submitted after that has found no fence. Every recoverer finds
+ * a confirmed write. Once stopped, the volume runs no further callback. Confined to the scheduler.
  */
 public final class WalVolume {
+  private record Confirmation(long operationNumber, Runnable onConfirmed) {}
+
+  private static final long READ_RETRY_DELAY_MS = 20;
+
   private final BlockVolume volume;
   private final WalLayout layout;
   private final Scheduler scheduler;
   private final Consumer<Throwable> onFailure;
-  private final TreeMap<Long, Long> submitTickByWriteNumber = new TreeMap<>();
-  private long writeCount;
+  private final TreeMap<Long, Long> submitTickByOperationNumber = new TreeMap<>();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+
+  /** The callbacks that wait for the next marker write. */
+  private final List<Runnable> markerCallbacks = new ArrayList<>();
+
+  private WalMarkers markers = new WalMarkers(0, 0);
+  private long markerCount;
+  private boolean writingMarker;
+  private long operationCount;
   private long tickCount;
   private boolean stopped;
 
-  /** {@code onFailure} receives the first failed write, after which the volume is stopped. */
+  /**
+   * {@code onFailure} receives the first failure, after which the volume is stopped. A fence is a
+   * RESERVATION_CONFLICT.
+   */
   public WalVolume(
       BlockVolume volume, WalLayout layout, Scheduler scheduler, Consumer<Throwable> onFailure) {
     this.volume = volume;
@@ -45,26 +64,26 @@ public final class WalVolume {
   }
 
   /**
-   * Counts one tick and returns the age, in ticks, of the oldest write in flight. Ticks rather than
-   * time measure a stall, so that a pause of this process does not look like one.
+   * Counts one tick and returns the age, in ticks, of the oldest operation in flight. Ticks rather
+   * than time measure a stall, so that a pause of this process does not look like one.
    */
   public long advanceTick() {
     tickCount++;
-    return submitTickByWriteNumber.isEmpty()
+    return submitTickByOperationNumber.isEmpty()
         ? 0
-        : tickCount - submitTickByWriteNumber.firstEntry().getValue();
+        : tickCount - submitTickByOperationNumber.firstEntry().getValue();
   }
 
   /** Seals and writes a frame, releases it, and returns the position of the next frame. */
   long writeFrame(
       Ring ring,
       long position,
-      long durablePosition,
+      long confirmedPosition,
       ByteBuf frame,
       int payloadSizeBytes,
       boolean endsSegment,
-      Runnable onSuccess) {
-    Frames.sealFrame(frame, ring, position, durablePosition, payloadSizeBytes, endsSegment);
+      Runnable onDurable) {
+    Frames.sealFrame(frame, ring, position, confirmedPosition, payloadSizeBytes, endsSegment);
     long nextPosition = Frames.getNextPosition(frame, 0, ring);
     List<CompletableFuture<Void>> parts = new ArrayList<>(1);
     for (int index = 0; index < frame.writerIndex(); index += BlockVolume.MAX_IO_SIZE_BYTES) {
@@ -78,36 +97,108 @@ public final class WalVolume {
         parts.size() == 1
             ? parts.getFirst()
             : CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)),
-        onSuccess);
+        onDurable);
     return nextPosition;
   }
 
-  void writeProbe(long durablePosition, Runnable onSuccess) {
-    trackWrite(WalMarkers.writeProbe(volume, layout, durablePosition), onSuccess);
+  /**
+   * Runs {@code onConfirmed} once the writes that are durable now are confirmed. Callbacks run in
+   * the order of these calls.
+   */
+  void confirmWrites(Runnable onConfirmed) {
+    long operationNumber = beginOperation();
+    confirmations.add(new Confirmation(operationNumber, onConfirmed));
+    readFence(operationNumber);
   }
 
-  void writeStartMarker(long markerCount, long stateStartPosition, Runnable onSuccess) {
+  /** Records {@code confirmedPosition}, so that recovery reports damage to a frame below it. */
+  void recordConfirmedPosition(long confirmedPosition) {
+    updateMarkers(new WalMarkers(markers.stateStartPosition(), confirmedPosition), () -> {});
+  }
+
+  void recordStateStart(long stateStartPosition, Runnable onDurable) {
+    updateMarkers(new WalMarkers(stateStartPosition, markers.confirmedPosition()), onDurable);
+  }
+
+  private void updateMarkers(WalMarkers newMarkers, Runnable onDurable) {
+    markers = newMarkers;
+    markerCallbacks.add(onDurable);
+    submitMarker();
+  }
+
+  // With one write in flight, at most one of the two blocks is torn.
+  private void submitMarker() {
+    if (writingMarker || markerCallbacks.isEmpty() || stopped) {
+      return;
+    }
+    writingMarker = true;
+    List<Runnable> callbacks = List.copyOf(markerCallbacks);
+    markerCallbacks.clear();
     trackWrite(
-        WalMarkers.writeStartMarker(volume, layout, markerCount, stateStartPosition), onSuccess);
+        markers.writeMarker(volume, layout.markers(), markerCount++),
+        () -> {
+          writingMarker = false;
+          callbacks.forEach(Runnable::run);
+          submitMarker();
+        });
   }
 
-  // A failed write is never repeated: it may still complete, after the ring has wrapped.
-  private void trackWrite(CompletableFuture<Void> write, Runnable onSuccess) {
-    long writeNumber = writeCount++;
-    submitTickByWriteNumber.put(writeNumber, tickCount);
+  private void readFence(long operationNumber) {
+    if (!awaitsConfirmation(operationNumber)) {
+      return;
+    }
     scheduler.onCompletion(
-        write,
-        _ -> {
-          submitTickByWriteNumber.remove(writeNumber);
-          if (!stopped) {
-            onSuccess.run();
+        layout.fence().readFence(volume),
+        fenced -> {
+          if (fenced) {
+            reportFailure(
+                new VolumeException(
+                    Kind.RESERVATION_CONFLICT, "A recoverer has written " + layout.fence()));
+          }
+          while (awaitsConfirmation(operationNumber)) {
+            Confirmation confirmation = confirmations.removeFirst();
+            submitTickByOperationNumber.remove(confirmation.operationNumber());
+            confirmation.onConfirmed().run();
           }
         },
         error -> {
-          if (!stopped) {
-            stopped = true;
-            onFailure.accept(error);
+          if (VolumeException.hasKind(error, Kind.UNAVAILABLE)) {
+            scheduler.scheduleMs(READ_RETRY_DELAY_MS, () -> readFence(operationNumber));
+          } else {
+            reportFailure(error);
           }
         });
+  }
+
+  private boolean awaitsConfirmation(long operationNumber) {
+    return !stopped
+        && !confirmations.isEmpty()
+        && confirmations.getFirst().operationNumber() <= operationNumber;
+  }
+
+  // A failed write is never repeated: it may still complete, after the ring has wrapped.
+  private void trackWrite(CompletableFuture<Void> write, Runnable onDurable) {
+    long operationNumber = beginOperation();
+    scheduler.onCompletion(
+        write,
+        _ -> {
+          submitTickByOperationNumber.remove(operationNumber);
+          if (!stopped) {
+            onDurable.run();
+          }
+        },
+        this::reportFailure);
+  }
+
+  private long beginOperation() {
+    submitTickByOperationNumber.put(operationCount, tickCount);
+    return operationCount++;
+  }
+
+  private void reportFailure(Throwable error) {
+    if (!stopped) {
+      stopped = true;
+      onFailure.accept(error);
+    }
   }
 }

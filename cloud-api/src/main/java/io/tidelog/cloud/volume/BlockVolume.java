@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A multi-attach block device with NVMe reservations of type Write Exclusive, as one host sees it.
- * Thread-safe. Futures complete on any thread, in any order, or never if the device stalls; they
+ * A block device that several hosts share, as one host sees it. A read returns every write that
+ * completed, on any host, before the read was submitted.
+ *
+ * <p>Thread-safe. Futures complete on any thread, in any order, or never if the device stalls; they
  * fail with {@link VolumeException}. No operation is retried.
  */
 public interface BlockVolume extends AutoCloseable {
@@ -15,27 +17,32 @@ public interface BlockVolume extends AutoCloseable {
   /** The largest read or write. */
   int MAX_IO_SIZE_BYTES = 16 << 20;
 
+  /** The result of {@link #reserveVolume}. */
+  enum ReservationOutcome {
+    RESERVED,
+    /** A higher epoch has reserved the volume. */
+    SUPERSEDED
+  }
+
   /** Durably writes the readable bytes of {@code data}, and releases it once it is unused. */
   CompletableFuture<Void> writeBlocks(long position, ByteBuf data);
 
-  /** Reads {@code sizeBytes}. The caller releases the result. */
+  /**
+   * Reads {@code sizeBytes}. The caller releases the result. A read of one block, such as a {@link
+   * FenceBlock}, is not queued behind larger reads.
+   */
   CompletableFuture<ByteBuf> readBlocks(long position, int sizeBytes);
 
-  /** Registers this host with {@code key}. Conflicts if it is registered with another key. */
-  CompletableFuture<Void> registerKey(long key);
+  /**
+   * Makes the storage reject the writes of the previous holder. {@code epoch} is positive and
+   * belongs to one process. After a failure, the call may be repeated.
+   *
+   * <p>This is only the first defense: an admitted write may still complete, and a reservation may
+   * be lost. A volume that was never reserved accepts the writes of all attached hosts.
+   */
+  CompletableFuture<ReservationOutcome> reserveVolume(long epoch);
 
-  /** Replaces this host's key. The reservation is unchanged. */
-  CompletableFuture<Void> replaceKey(long currentKey, long newKey);
-
-  /** Takes the reservation if there is none, or if this host holds it. */
-  CompletableFuture<Void> acquireReservation(long key);
-
-  /** Unregisters {@code victimKey} and takes its reservation, with abort where supported. */
-  CompletableFuture<Void> preemptReservation(long key, long victimKey);
-
-  CompletableFuture<ReservationReport> reportReservation();
-
-  /** Stops submitting I/O and releases the device lock. */
+  /** Stops submitting I/O, without waiting for the operations in flight. */
   @Override
   void close();
 }

@@ -2,8 +2,11 @@ package io.tidelog.cloud.volume;
 
 import java.util.List;
 
-/** The registrants of a volume. At most one is the holder of the reservation. */
-public record ReservationReport(List<Registrant> registrants) {
-  /** A host and the key that it registered. */
-  public record Registrant(String hostId, long key, boolean holder) {}
+/**
+ * The registered keys of a volume. SCSI does not report their hosts.
+ *
+ * @param holderKey the key of the reservation's holder, or {@link #NO_HOLDER}
+ */
+public record ReservationReport(List<Long> keys, long holderKey) {
+  public static final long NO_HOLDER = 0;
 }

@@ -3,9 +3,12 @@ package io.tidelog.cloud.volume;
 import java.util.concurrent.CompletableFuture;
 
 /** The volumes that are attached to one host. Thread-safe. */
-public interface VolumeHost {
+public interface VolumeHost extends AutoCloseable {
   String getHostId();
 
-  /** Opens an attached volume under a host-local exclusive lock, held until close or exit. */
+  /** Opens an attached volume, which the caller closes. */
   CompletableFuture<BlockVolume> openVolume(String volumeId);
+
+  @Override
+  default void close() {}
 }

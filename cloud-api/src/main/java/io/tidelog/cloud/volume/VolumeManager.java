@@ -4,22 +4,55 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The cloud's volume management API. Thread-safe. Calls are idempotent, rate-limited, take seconds,
- * and fail with {@link VolumeException}.
+ * The storage's management API. Thread-safe. Calls are idempotent and rate-limited, may take
+ * minutes or hang, and fail with {@link VolumeException}.
+ *
+ * <p>The API is eventually consistent: a listing may be out of date, and attaching a new volume may
+ * fail with NOT_FOUND.
  */
-public interface VolumeManager {
-  /** A volume and the hosts whose attachment has completed. */
-  record VolumeDescription(String volumeId, long capacityBytes, List<String> attachedHostIds) {}
+public interface VolumeManager extends AutoCloseable {
+  /** A volume, the hosts whose attachment has completed, and the token that created it. */
+  record VolumeDescription(
+      String volumeId, long capacityBytes, List<String> attachedHostIds, String clientToken) {}
 
-  /** Creates a volume and returns its id. The same {@code clientToken} yields the same volume. */
+  /**
+   * Creates a volume with arbitrary contents and returns its id. While it exists, the same {@code
+   * clientToken} yields the same volume.
+   */
   CompletableFuture<String> createVolume(String clientToken, long capacityBytes);
+
+  /** Creates a volume that {@code hostId} can attach, which matters if volumes are zonal. */
+  default CompletableFuture<String> createVolume(
+      String clientToken, long capacityBytes, String hostId) {
+    return createVolume(clientToken, capacityBytes);
+  }
 
   CompletableFuture<Void> attachVolume(String volumeId, String hostId);
 
   CompletableFuture<Void> detachVolume(String volumeId, String hostId);
 
+  /** Detaches without the cooperation of the host, after {@link #detachVolume} has hung. */
+  default CompletableFuture<Void> forceDetachVolume(String volumeId, String hostId) {
+    return detachVolume(volumeId, hostId);
+  }
+
   /** Deletes a volume that has no attachment. */
   CompletableFuture<Void> deleteVolume(String volumeId);
 
   CompletableFuture<List<VolumeDescription>> listVolumes();
+
+  /**
+   * Returns, without I/O, the storage node or pool whose slowness the volume shares with others.
+   */
+  default String getServiceId(String volumeId) {
+    return "";
+  }
+
+  /** Returns whether a volume attaches only to the hosts of one zone. */
+  default boolean isZonal() {
+    return false;
+  }
+
+  @Override
+  default void close() {}
 }

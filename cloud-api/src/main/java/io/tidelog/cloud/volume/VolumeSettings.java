@@ -5,9 +5,17 @@ import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 
-/** The settings of the volume service's clients. */
+/** The settings with which a node reaches the volumes. */
 public final class VolumeSettings {
+  public static final Setting<String> BACKEND =
+      Setting.of(
+          "volume.backend",
+          "service",
+          "Where the volumes are: service (the stand-in volume service), rbd (Ceph), device (a fixed pool of shared Linux block devices) or ec2 (EBS Multi-Attach).",
+          VolumeSettings::parseBackendName);
   public static final Setting<List<Address>> SERVICE_ADDRESSES =
       Setting.ofList(
           "volume.service.addresses",
@@ -26,6 +34,14 @@ public final class VolumeSettings {
           "The directory of the empty file whose locks keep two processes of one host from opening the same volume.");
 
   private VolumeSettings() {}
+
+  private static String parseBackendName(String text) {
+    String name = text.toLowerCase(Locale.ROOT);
+    if (!Set.of("service", "rbd", "device", "ec2").contains(name)) {
+      throw new IllegalArgumentException("expected service, rbd, device or ec2");
+    }
+    return name;
+  }
 
   /** Returns host.id, or its default. */
   public static String getHostId(Settings settings) {

@@ -3,7 +3,7 @@ package io.tidelog.cloud.service;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.codec.Tag;
 
-/** The operations of {@link io.tidelog.cloud.volume.BlockVolume}. */
+/** The operations of {@link io.tidelog.cloud.volume.ReservableVolume}. */
 public sealed interface DeviceCommand {
   @Tag(1)
   record Write(long position, ByteBuf data) implements DeviceCommand {}
@@ -13,9 +13,6 @@ public sealed interface DeviceCommand {
 
   @Tag(3)
   record Register(long key) implements DeviceCommand {}
-
-  @Tag(4)
-  record ReplaceKey(long currentKey, long newKey) implements DeviceCommand {}
 
   @Tag(5)
   record Acquire(long key) implements DeviceCommand {}

@@ -25,10 +25,11 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One host's access to the volume service. Writes and reservation commands use the caller's event
- * loop. Reads have their own connections and thread, so that they never delay a write.
+ * One host's access to the volume service. Writes, fence reads and reservation commands use the
+ * caller's event loop. Larger reads have their own connections and thread, so that they never delay
+ * a commit.
  */
-public final class RemoteVolumeHost implements VolumeHost, AutoCloseable {
+public final class RemoteVolumeHost implements VolumeHost {
   private final String hostId;
 
   /** Stays open, since closing any descriptor of a file drops all of a process's POSIX locks. */
@@ -107,7 +108,8 @@ public final class RemoteVolumeHost implements VolumeHost, AutoCloseable {
   }
 
   private RpcClient selectClient(VolumeRequest request) {
-    return request instanceof VolumeRequest.SubmitCommand(_, _, _, DeviceCommand.Read _)
+    return request instanceof VolumeRequest.SubmitCommand(_, _, _, DeviceCommand.Read read)
+            && read.sizeBytes() > BlockVolume.BLOCK_SIZE_BYTES
         ? readClient
         : writeClient;
   }

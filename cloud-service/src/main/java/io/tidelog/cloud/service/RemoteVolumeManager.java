@@ -9,8 +9,10 @@ import java.util.stream.Stream;
 
 /** The management API of the volume service. The client token selects a new volume's node. */
 public class RemoteVolumeManager implements VolumeManager {
-  /** Well above an attachment's usual 1 to 4 s, since a call may hang. */
-  static final long CALL_TIMEOUT_MS = 8000;
+  private static final long SHORT_CALL_TIMEOUT_MS = 8_000;
+
+  /** Exceeds the largest values of volume.create.ms and volume.attach.max.ms. */
+  private static final long LONG_CALL_TIMEOUT_MS = 660_000;
 
   private final VolumeRouter router;
 
@@ -20,11 +22,19 @@ public class RemoteVolumeManager implements VolumeManager {
             settings,
             address ->
                 request ->
-                    client.callMethod(address, VolumeRequest.METHOD, request, CALL_TIMEOUT_MS)));
+                    client.callMethod(
+                        address, VolumeRequest.METHOD, request, getTimeoutMs(request))));
   }
 
   RemoteVolumeManager(VolumeRouter router) {
     this.router = router;
+  }
+
+  static long getTimeoutMs(VolumeRequest request) {
+    return request instanceof VolumeRequest.ListVolumes
+            || request instanceof VolumeRequest.DeleteVolume
+        ? SHORT_CALL_TIMEOUT_MS
+        : LONG_CALL_TIMEOUT_MS;
   }
 
   @Override
@@ -60,7 +70,19 @@ public class RemoteVolumeManager implements VolumeManager {
   public CompletableFuture<Void> detachVolume(String volumeId, String hostId) {
     return router
         .getChannel(volumeId)
-        .callService(new VolumeRequest.DetachVolume(volumeId, hostId));
+        .callService(new VolumeRequest.DetachVolume(volumeId, hostId, false));
+  }
+
+  @Override
+  public CompletableFuture<Void> forceDetachVolume(String volumeId, String hostId) {
+    return router
+        .getChannel(volumeId)
+        .callService(new VolumeRequest.DetachVolume(volumeId, hostId, true));
+  }
+
+  @Override
+  public String getServiceId(String volumeId) {
+    return String.valueOf(router.getNodeIndex(volumeId));
   }
 
   @Override

@@ -2,13 +2,14 @@ package io.tidelog.cloud.service;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.ReservableVolume;
 import io.tidelog.cloud.volume.ReservationReport;
 import io.tidelog.cloud.volume.VolumeException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** An open volume. Turns each operation into one request. */
-final class VolumeHandle implements BlockVolume {
+final class VolumeHandle implements ReservableVolume {
   private final VolumeChannel channel;
   private final VolumeRequest.OpenVolume target;
   private final long handleId;
@@ -65,11 +66,6 @@ final class VolumeHandle implements BlockVolume {
   @Override
   public CompletableFuture<Void> registerKey(long key) {
     return channel.callService(createRequest(new DeviceCommand.Register(key)));
-  }
-
-  @Override
-  public CompletableFuture<Void> replaceKey(long currentKey, long newKey) {
-    return channel.callService(createRequest(new DeviceCommand.ReplaceKey(currentKey, newKey)));
   }
 
   @Override

@@ -20,7 +20,7 @@ public sealed interface VolumeRequest {
   record AttachVolume(String volumeId, String hostId) implements ManagementCall {}
 
   @Tag(3)
-  record DetachVolume(String volumeId, String hostId) implements ManagementCall {}
+  record DetachVolume(String volumeId, String hostId, boolean forced) implements ManagementCall {}
 
   @Tag(4)
   record DeleteVolume(String volumeId) implements ManagementCall {}
@@ -28,10 +28,7 @@ public sealed interface VolumeRequest {
   @Tag(5)
   record ListVolumes() implements ManagementCall {}
 
-  /**
-   * Follows the device lock. A kernel completes a process's I/O before it releases that lock; the
-   * service does the same by draining the host's writes and invalidating its earlier handle.
-   */
+  /** Returns the handle of the host's attachment, which all processes of the host share. */
   @Tag(6)
   record OpenVolume(String volumeId, String hostId) implements VolumeRequest {}
 

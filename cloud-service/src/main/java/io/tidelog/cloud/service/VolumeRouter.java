@@ -39,10 +39,15 @@ final class VolumeRouter {
     return channels;
   }
 
+  /** Returns the index in {@code volumeId}, or the node count if the id is malformed. */
+  int getNodeIndex(String volumeId) {
+    Matcher matcher = VOLUME_ID.matcher(volumeId);
+    return matcher.matches() ? Integer.parseInt(matcher.group(1)) : channels.size();
+  }
+
   /** Returns the channel of the volume's node; without such a node, every request fails. */
   VolumeChannel getChannel(String volumeId) {
-    Matcher matcher = VOLUME_ID.matcher(volumeId);
-    int nodeIndex = matcher.matches() ? Integer.parseInt(matcher.group(1)) : channels.size();
+    int nodeIndex = getNodeIndex(volumeId);
     if (nodeIndex < channels.size()) {
       return channels.get(nodeIndex);
     }

@@ -38,9 +38,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each volume as a state file and a sparse data file. Data moves with O_DIRECT and O_DSYNC,
- * so a write is one system call and nothing enters the page cache. A small write blocks its
- * connection's loop while the disk is fast. Other writes, and reads, have separate thread pools. A
- * volume exists exactly while its state file does. Thread-safe.
+ * so a write is one system call and nothing enters the page cache. A small write or a fence read
+ * blocks its connection's loop while the disk is fast. Larger reads have a thread pool of their
+ * own. A volume exists exactly while its state file does. Thread-safe.
  */
 final class FileVolumeStorage implements VolumeStorage, Closeable {
   private interface Transfer<T extends @Nullable Object> {
@@ -109,6 +109,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   private void createVolume(VolumeState state) throws IOException {
     try {
       try (var dataFile = new RandomAccessFile(getDataFile(state.volumeId()).toFile(), "rw")) {
+        dataFile.write(new byte[PREALLOCATED_BYTES]);
         dataFile.setLength(state.capacityBytes());
         dataFile.getFD().sync();
       }
@@ -174,7 +175,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   @Override
   public CompletableFuture<ByteBuf> readBlocks(String volumeId, long position, int sizeBytes) {
     return submitTransfer(
-        readThreads,
+        sizeBytes == BlockVolume.BLOCK_SIZE_BYTES ? selectWriteExecutor(sizeBytes) : readThreads,
         volumeId,
         (channel, buffer) -> {
           ByteBuf data = ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);

@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 /**
  * The real {@link VolumeService} and the real clients, over memory and a simulated network that
  * reorders requests. Deterministic for a given scheduler and random generator. The defaults are
- * those of {@link VolumeModelSettings}, except that a preempt drains no writes.
+ * those of {@link VolumeModelSettings}.
  */
 public final class FakeVolumeService extends RemoteVolumeManager {
   private static final long MAX_NETWORK_DELAY_NS = 100_000;
@@ -45,7 +45,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
                 request -> {
                   var result = node.service.handleRequest(request);
                   scheduler.scheduleMs(
-                      CALL_TIMEOUT_MS,
+                      getTimeoutMs(request),
                       () ->
                           result.completeExceptionally(
                               new TimeoutException("No response to " + request)));
@@ -98,9 +98,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
     Node(Scheduler scheduler, RandomGenerator random, Map<String, String> modelSettings) {
       this.scheduler = scheduler;
       this.random = random;
-      var textByKey = new HashMap<>(modelSettings);
-      textByKey.putIfAbsent(VolumeModelSettings.PREEMPT_DRAINS_WRITES.key(), "false");
-      settings = new Settings(textByKey);
+      settings = new Settings(modelSettings);
       storage = new MemoryVolumeStorage(scheduler, random);
       service = createService(List.of());
     }

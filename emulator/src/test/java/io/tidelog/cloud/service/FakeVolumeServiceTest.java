@@ -60,7 +60,7 @@ class FakeVolumeServiceTest extends VolumeContractTest {
   }
 
   @Test
-  void rejectsWriteOfKilledProcessAfterItsSuccessorOpenedTheVolume() {
+  void appliesWriteOfKilledProcessAfterItsSuccessorOpenedTheVolume() {
     setUpVolume();
     owner.close();
     var process = service.createHost("owner");
@@ -72,6 +72,6 @@ class FakeVolumeServiceTest extends VolumeContractTest {
     process.setPartitioned(false);
     scheduler.runFor(10);
     assertFalse(write.isDone());
-    assertEquals(Map.of(), service.getStorage().getBlocks(volumeId));
+    assertContent(createBlocks(1, 1), standby, 0);
   }
 }

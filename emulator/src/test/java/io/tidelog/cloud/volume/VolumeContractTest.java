@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tidelog.cloud.volume.ReservationReport.Registrant;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import java.util.HashMap;
@@ -29,8 +28,8 @@ public abstract class VolumeContractTest {
 
   protected VolumeManager manager;
   protected String volumeId;
-  protected BlockVolume owner;
-  protected BlockVolume standby;
+  protected ReservableVolume owner;
+  protected ReservableVolume standby;
 
   /** Starts a service with the given model settings. Called once per test. */
   protected abstract VolumeManager startService(Map<String, String> modelSettings);
@@ -68,9 +67,9 @@ public abstract class VolumeContractTest {
     awaitResult(standby.registerKey(2));
   }
 
-  private BlockVolume attachAndOpen(String hostId) {
+  private ReservableVolume attachAndOpen(String hostId) {
     awaitResult(manager.attachVolume(volumeId, hostId));
-    return awaitResult(createHost(hostId).openVolume(volumeId));
+    return (ReservableVolume) awaitResult(createHost(hostId).openVolume(volumeId));
   }
 
   protected static ByteBuf createBlocks(int blockCount, int seed) {
@@ -136,9 +135,7 @@ public abstract class VolumeContractTest {
     assertFails(Kind.RESERVATION_CONFLICT, standby.writeBlocks(0, createBlocks(1, 1)));
     assertFails(Kind.RESERVATION_CONFLICT, standby.acquireReservation(2));
     awaitResult(standby.preemptReservation(2, 1));
-    assertEquals(
-        List.of(new Registrant("standby", 2, true)),
-        awaitResult(owner.reportReservation()).registrants());
+    assertEquals(new ReservationReport(List.of(2L), 2), awaitResult(owner.reportReservation()));
     assertFails(Kind.RESERVATION_CONFLICT, owner.writeBlocks(0, createBlocks(1, 1)));
     assertFails(Kind.RESERVATION_CONFLICT, owner.preemptReservation(1, 2));
     awaitResult(owner.registerKey(1));
@@ -150,25 +147,20 @@ public abstract class VolumeContractTest {
   void requiresTheCurrentKey() {
     setUpVolume();
     awaitResult(owner.registerKey(1));
-    assertFails(Kind.RESERVATION_CONFLICT, owner.registerKey(5));
-    assertFails(Kind.RESERVATION_CONFLICT, owner.replaceKey(4, 5));
+    assertFails(Kind.RESERVATION_CONFLICT, owner.acquireReservation(4));
     assertFails(Kind.RESERVATION_CONFLICT, standby.preemptReservation(2, 9));
-    awaitResult(owner.replaceKey(1, 5));
-    assertEquals(
-        new Registrant("owner", 5, true),
-        awaitResult(owner.reportReservation()).registrants().getFirst());
+    awaitResult(owner.registerKey(5));
+    assertEquals(new ReservationReport(List.of(5L, 2L), 5), awaitResult(owner.reportReservation()));
   }
 
   @Test
   void keepsTheHolderWhenAnotherKeyIsPreempted() {
     setUpVolume("volume.preempt.unknown.key.conflicts", "false");
-    BlockVolume third = attachAndOpen("third");
+    ReservableVolume third = attachAndOpen("third");
     awaitResult(third.registerKey(3));
     awaitResult(third.preemptReservation(3, 9));
     awaitResult(third.preemptReservation(3, 2));
-    assertEquals(
-        List.of(new Registrant("owner", 1, true), new Registrant("third", 3, false)),
-        awaitResult(third.reportReservation()).registrants());
+    assertEquals(new ReservationReport(List.of(1L, 3L), 1), awaitResult(third.reportReservation()));
   }
 
   @Test
@@ -188,7 +180,7 @@ public abstract class VolumeContractTest {
     var write = startLateWrite();
     var firstPreempt = standby.preemptReservation(2, 1);
     awaitRoundTrips();
-    BlockVolume third = attachAndOpen("third");
+    ReservableVolume third = attachAndOpen("third");
     awaitResult(third.registerKey(3));
     awaitResult(third.preemptReservation(3, 2));
     assertFalse(firstPreempt.isDone() || write.isDone());
@@ -198,24 +190,23 @@ public abstract class VolumeContractTest {
   }
 
   @Test
-  void opensVolumeOncePerHostAndAfterEarlierWritesHaveEnded() {
+  void opensVolumeOncePerHostWithoutFencingTheEarlierProcess() {
     setUpVolume();
     VolumeHost secondProcess = createHost("owner");
     assertFails(Kind.LOCKED, secondProcess.openVolume(volumeId));
     var write = startLateWrite();
     owner.close();
     assertFails(Kind.REJECTED, owner.writeBlocks(0, createBlocks(1, 1)));
-    var reopening = secondProcess.openVolume(volumeId);
-    awaitResult(standby.readBlocks(0, BLOCK_SIZE_BYTES)).release();
-    assertFalse(reopening.isDone());
+    BlockVolume reopened = awaitResult(secondProcess.openVolume(volumeId));
+    assertContent(Unpooled.wrappedBuffer(new byte[BLOCK_SIZE_BYTES]), reopened, 0);
     setFault(VolumeFault.LATE_WRITE, "owner", 0);
-    assertContent(createBlocks(1, 7), awaitResult(reopening), 0);
     awaitResult(write);
+    assertContent(createBlocks(1, 7), reopened, 0);
   }
 
   @Test
   void managesVolumesIdempotently() {
-    setUpVolume("volume.max.hosts", "2");
+    setUpVolume("volume.max.hosts", "2", "volume.detach.unregisters", "false");
     assertEquals(volumeId, awaitResult(manager.createVolume("token", CAPACITY_BYTES)));
     awaitResult(manager.attachVolume(volumeId, "owner"));
     assertFails(Kind.REJECTED, manager.attachVolume(volumeId, "third"));
@@ -223,7 +214,7 @@ public abstract class VolumeContractTest {
     assertEquals(
         List.of(
             new VolumeManager.VolumeDescription(
-                volumeId, CAPACITY_BYTES, List.of("owner", "standby"))),
+                volumeId, CAPACITY_BYTES, List.of("owner", "standby"), "token")),
         awaitResult(manager.listVolumes()));
     assertFails(Kind.REJECTED, manager.deleteVolume(volumeId));
     awaitResult(manager.detachVolume(volumeId, "owner"));
@@ -236,12 +227,12 @@ public abstract class VolumeContractTest {
   }
 
   @Test
-  void dropsReservationOnDetachIfConfigured() {
-    setUpVolume("volume.detach.unregisters", "true");
+  void dropsReservationOnDetach() {
+    setUpVolume();
     awaitResult(manager.detachVolume(volumeId, "owner"));
     assertEquals(
-        List.of(new Registrant("standby", 2, false)),
-        awaitResult(standby.reportReservation()).registrants());
+        new ReservationReport(List.of(2L), ReservationReport.NO_HOLDER),
+        awaitResult(standby.reportReservation()));
   }
 
   @Test

@@ -81,7 +81,8 @@ final class IoExecutor {
   }
 
   private CompletableFuture<VolumeResponse> storeData(Target target, DeviceCommand.Write write) {
-    if (faults.drawFault(VolumeFault.DISK_FULL, target)) {
+    if (write.position() + write.data().readableBytes() > VolumeStorage.PREALLOCATED_BYTES
+        && faults.drawFault(VolumeFault.DISK_FULL, target)) {
       return CompletableFuture.completedFuture(
           VolumeService.createFaultResponse(VolumeFault.DISK_FULL));
     }

@@ -86,7 +86,7 @@ final class ManagementApi {
               catalog.attachVolume(volumeId, hostId);
               complete.run();
             }
-            case DetachVolume(String volumeId, String hostId) -> {
+            case DetachVolume(String volumeId, String hostId, _) -> {
               catalog.detachVolume(volumeId, hostId);
               catalog.getDevice(volumeId).drainWrites(hostId::equals, complete);
             }

@@ -1,8 +1,10 @@
 package io.tidelog.emulator.volume.model;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.cloud.volume.ReservationReport;
-import io.tidelog.cloud.volume.ReservationReport.Registrant;
 import io.tidelog.cloud.volume.VolumeException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,15 +26,9 @@ public record Reservation(Map<String, Long> keysByHostId, @Nullable String holde
   }
 
   Reservation registerKey(String hostId, long key) {
-    if (keysByHostId.containsKey(hostId)) {
-      verifyKey(hostId, key);
-    }
-    return putKey(hostId, key);
-  }
-
-  Reservation replaceKey(String hostId, long currentKey, long newKey) {
-    verifyKey(hostId, currentKey);
-    return putKey(hostId, newKey);
+    var keys = new TreeMap<>(keysByHostId);
+    keys.put(hostId, key);
+    return new Reservation(keys, holderHostId);
   }
 
   Reservation acquireReservation(String hostId, long key) {
@@ -62,18 +58,10 @@ public record Reservation(Map<String, Long> keysByHostId, @Nullable String holde
 
   ReservationReport createReport() {
     return new ReservationReport(
-        keysByHostId.entrySet().stream()
-            .map(
-                entry ->
-                    new Registrant(
-                        entry.getKey(), entry.getValue(), entry.getKey().equals(holderHostId)))
-            .toList());
-  }
-
-  private Reservation putKey(String hostId, long key) {
-    var keys = new TreeMap<>(keysByHostId);
-    keys.put(hostId, key);
-    return new Reservation(keys, holderHostId);
+        List.copyOf(keysByHostId.values()),
+        holderHostId == null
+            ? ReservationReport.NO_HOLDER
+            : requireNonNull(keysByHostId.get(holderHostId)));
   }
 
   private boolean hasKey(String hostId, long key) {

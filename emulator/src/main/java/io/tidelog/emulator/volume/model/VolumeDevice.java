@@ -1,7 +1,5 @@
 package io.tidelog.emulator.volume.model;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
@@ -34,20 +32,21 @@ final class VolumeDevice {
     state = newState;
   }
 
-  void verifyAttachment(String hostId) {
-    if (!state.isAttached(hostId)) {
+  long getHandleId(String hostId) {
+    Long handleId = state.handleIdsByHostId().get(hostId);
+    if (handleId == null) {
       throw new VolumeException(
           Kind.NOT_ATTACHED,
           "volumeId=%s is not attached to hostId=%s".formatted(state.volumeId(), hostId));
     }
+    return handleId;
   }
 
   void verifyHandle(String hostId, long handleId) {
-    verifyAttachment(hostId);
-    if (requireNonNull(state.handleIdsByHostId().get(hostId)) != handleId) {
+    if (getHandleId(hostId) != handleId) {
       throw new VolumeException(
-          Kind.LOCKED,
-          "volumeId=%s has been opened or attached again on hostId=%s"
+          Kind.NOT_ATTACHED,
+          "volumeId=%s was opened before its current attachment to hostId=%s"
               .formatted(state.volumeId(), hostId));
     }
   }
@@ -66,9 +65,9 @@ final class VolumeDevice {
     }
   }
 
-  /** The only access check of a write. The caller runs the result once the write has ended. */
+  /** The caller runs the result once the write has ended. */
   Runnable admitWrite(String hostId) {
-    state.reservation().verifyWriteAccess(hostId);
+
     var write = new AdmittedWrite(hostId, new CompletableFuture<>());
     admittedWrites.add(write);
     return () -> {

@@ -6,7 +6,7 @@ public enum VolumeFault {
   STALL,
   /** Requests fail without effect. */
   UNAVAILABLE,
-  /** Writes fail without effect, while reads work. */
+  /** Writes beyond the preallocated blocks fail without effect. */
   DISK_FULL,
   /** Reads fail. */
   READ_ERROR,

@@ -75,7 +75,7 @@ public final class VolumeModelSettings {
   public static final Setting<Integer> VOLUME_IOPS =
       Setting.ofInt(
           "volume.iops",
-          16_000,
+          3_000,
           100,
           10_000_000,
           "The I/O rate limit of one volume. An I/O counts once per 256 KiB.");
@@ -86,10 +86,15 @@ public final class VolumeModelSettings {
           100,
           10_000_000,
           "The I/O rate limit of one host on one service node.");
+  public static final Setting<Boolean> RESERVATIONS_ENFORCED =
+      Setting.ofBoolean(
+          "volume.reservations.enforced",
+          true,
+          "Whether a reservation rejects the writes of other hosts. With false, the service accepts reservation commands but rejects no write.");
   public static final Setting<Boolean> PREEMPT_DRAINS_WRITES =
       Setting.ofBoolean(
           "volume.preempt.drains.writes",
-          true,
+          false,
           "Whether a preempt waits for its victims' admitted writes, as NVMe's preempt-and-abort does.");
   public static final Setting<Boolean> UNKNOWN_VICTIM_CONFLICTS =
       Setting.ofBoolean(
@@ -99,7 +104,7 @@ public final class VolumeModelSettings {
   public static final Setting<Boolean> DETACH_UNREGISTERS =
       Setting.ofBoolean(
           "volume.detach.unregisters",
-          false,
+          true,
           "Whether detaching a host drops its registration and its reservation.");
 
   private VolumeModelSettings() {}

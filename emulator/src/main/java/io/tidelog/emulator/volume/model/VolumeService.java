@@ -30,11 +30,11 @@ public final class VolumeService {
     void run() throws IOException;
   }
 
-  private final RandomGenerator random;
   private final FaultInjector faults;
   private final VolumeCatalog catalog;
   private final ManagementApi managementApi;
   private final IoExecutor ioExecutor;
+  private final boolean reservationsEnforced;
   private final boolean preemptDrainsWrites;
   private final boolean unknownVictimConflicts;
 
@@ -44,12 +44,12 @@ public final class VolumeService {
       RandomGenerator random,
       VolumeStorage storage,
       List<VolumeState> existingVolumes) {
-    this.random = random;
     var latencyModel = new LatencyModel(settings, random);
     faults = new FaultInjector(random);
     catalog = new VolumeCatalog(settings, random, storage, latencyModel, existingVolumes);
     managementApi = new ManagementApi(settings, scheduler, random, catalog);
     ioExecutor = new IoExecutor(scheduler, random, storage, faults, latencyModel);
+    reservationsEnforced = settings.getValue(VolumeModelSettings.RESERVATIONS_ENFORCED);
     preemptDrainsWrites = settings.getValue(VolumeModelSettings.PREEMPT_DRAINS_WRITES);
     unknownVictimConflicts = settings.getValue(VolumeModelSettings.UNKNOWN_VICTIM_CONFLICTS);
   }
@@ -129,19 +129,13 @@ public final class VolumeService {
         () -> {
           switch (request) {
             case ManagementCall call -> managementApi.handleCall(call, reply);
-            case OpenVolume _ -> openVolume(target, reply);
+            case OpenVolume _ ->
+                reply.accept(
+                    new VolumeResponse.Opened(
+                        catalog.getDevice(target.volumeId()).getHandleId(target.hostId())));
             case SubmitCommand submission -> executeCommand(submission, target, reply);
           }
         });
-  }
-
-  private void openVolume(Target target, Consumer<VolumeResponse> reply) throws IOException {
-    VolumeDevice device = catalog.getDevice(target.volumeId());
-    device.verifyAttachment(target.hostId());
-    long handleId = random.nextLong();
-    device.saveState(device.getState().withAttachment(target.hostId(), handleId));
-    device.drainWrites(
-        target.hostId()::equals, () -> reply.accept(new VolumeResponse.Opened(handleId)));
   }
 
   private void executeCommand(
@@ -153,6 +147,9 @@ public final class VolumeService {
     switch (submission.command()) {
       case DeviceCommand.Write write -> {
         device.verifyRange(write.position(), write.data().readableBytes());
+        if (reservationsEnforced) {
+          reservation.verifyWriteAccess(hostId);
+        }
         Runnable endWrite = device.admitWrite(hostId);
         ioExecutor.executeWrite(
             target,
@@ -170,8 +167,6 @@ public final class VolumeService {
           reply.accept(new VolumeResponse.Reported(reservation.createReport()));
       case DeviceCommand.Register(long key) ->
           changeReservation(device, reservation.registerKey(hostId, key), reply);
-      case DeviceCommand.ReplaceKey(long currentKey, long newKey) ->
-          changeReservation(device, reservation.replaceKey(hostId, currentKey, newKey), reply);
       case DeviceCommand.Acquire(long key) ->
           changeReservation(device, reservation.acquireReservation(hostId, key), reply);
       case DeviceCommand.Preempt(long key, long victimKey) ->

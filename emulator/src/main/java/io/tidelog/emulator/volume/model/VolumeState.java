@@ -9,7 +9,7 @@ import java.util.TreeMap;
 /**
  * Everything about a volume, except its data, that survives a power loss.
  *
- * @param handleIdsByHostId the attached hosts, each with the only handle that it may use
+ * @param handleIdsByHostId the attached hosts, each with the handle of its attachment
  */
 @Stored("volume-state")
 public record VolumeState(
@@ -40,6 +40,6 @@ public record VolumeState(
 
   VolumeManager.VolumeDescription createDescription() {
     return new VolumeManager.VolumeDescription(
-        volumeId, capacityBytes, List.copyOf(handleIdsByHostId.keySet()));
+        volumeId, capacityBytes, List.copyOf(handleIdsByHostId.keySet()), clientToken);
   }
 }

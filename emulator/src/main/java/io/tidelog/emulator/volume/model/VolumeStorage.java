@@ -1,11 +1,15 @@
 package io.tidelog.emulator.volume.model;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.cloud.volume.BlockVolume;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** Where a {@link VolumeService} keeps its volumes. Futures complete on any thread. */
 public interface VolumeStorage {
+  /** The prefix that is allocated at creation, so that a full disk accepts a fence block. */
+  int PREALLOCATED_BYTES = 3 * BlockVolume.BLOCK_SIZE_BYTES;
+
   /** Durably creates a volume that reads as zeros, or replaces the state of an existing one. */
   void saveState(VolumeState state) throws IOException;
 

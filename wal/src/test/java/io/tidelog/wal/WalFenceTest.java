@@ -1,0 +1,193 @@
+package io.tidelog.wal;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.FenceBlock;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeException.Kind;
+import io.tidelog.common.ManualScheduler;
+import io.tidelog.metadata.model.Wal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The writer's rules of confirmation, on a volume that rejects no write. */
+class WalFenceTest {
+  private static final int BLOCK_SIZE_BYTES = BlockVolume.BLOCK_SIZE_BYTES;
+  private static final long WAL_EPOCH = 7;
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final byte[] content = new byte[1 << 20];
+  private final SteppedVolume writerHost = new SteppedVolume(content);
+  private final SteppedVolume recovererHost = new SteppedVolume(content);
+  private final WalLayout layout =
+      WalLayout.of(
+          new Wal(
+              WAL_EPOCH, "volume", content.length, Wal.Phase.OPEN, 0, WAL_EPOCH, Wal.UNKNOWN_END));
+  private final List<Throwable> failures = new ArrayList<>();
+  private final List<String> confirmedEvents = new ArrayList<>();
+  private final WalVolume volume = new WalVolume(writerHost, layout, scheduler, failures::add);
+  private final GroupCommitter<String> committer =
+      new GroupCommitter<>(volume, scheduler, 1_000, 1, new CommitListener());
+  private final StateWriter stateWriter = new StateWriter(volume, committer::getConfirmedPosition);
+
+  @Test
+  void confirmsACommitWithAReadThatFollowsAllEarlierWrites() {
+    new Random(1).nextBytes(content);
+    submitEntry();
+    submitEntry();
+
+    runSteps(writerHost::completeLastWrite, writerHost::completeReads, writerHost::completeWrites);
+    assertEquals(0, committer.getConfirmedTicket());
+
+    runSteps(writerHost::completeReads);
+    assertEquals(2, committer.getConfirmedTicket());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsNothingAfterTheFence(boolean hasData) {
+    runSteps(hasData ? this::submitEntry : committer::requestTicket, writerHost::completeWrites);
+    writeFence(layout.fence());
+    runSteps(writerHost::completeReads);
+
+    assertEquals(0, committer.getConfirmedTicket());
+    assertTrue(VolumeException.hasKind(failures.getFirst(), Kind.RESERVATION_CONFLICT));
+  }
+
+  @Test
+  void repeatsAFailedReadWithoutConfirming() {
+    runSteps(this::submitEntry, writerHost::completeWrites, writerHost::failReads);
+    scheduler.runFor(100);
+    assertEquals(0, committer.getConfirmedTicket());
+    assertEquals(1, volume.advanceTick());
+
+    runSteps(writerHost::completeReads);
+    assertEquals(1, committer.getConfirmedTicket());
+    assertEquals(0, volume.advanceTick());
+  }
+
+  @Test
+  void recognizesOnlyFencesOfItsVolumeAtOrAboveItsEpoch() {
+    long position = layout.fence().position();
+    writeFence(new FenceBlock("volume", position, WAL_EPOCH - 1));
+    assertFalse(readFence());
+    writeFence(new FenceBlock("other-volume", position, WAL_EPOCH));
+    assertFalse(readFence());
+    writeFence(new FenceBlock("volume", position, WAL_EPOCH + 1));
+    assertTrue(readFence());
+
+    content[(int) position] ^= 1;
+    assertTrue(readFence());
+  }
+
+  @Test
+  void writesAStateRecordAfterItsDataIsConfirmedAndReportsItOnceConfirmed() {
+    submitEntry();
+    stateWriter.queueRecord(
+        new byte[10], committer.getAllocatedPosition(), null, () -> confirmedEvents.add("record"));
+
+    runSteps(writerHost::completeWrites, stateWriter::submitFrames);
+    assertEquals(0, writerHost.getPendingWriteCount());
+    runSteps(writerHost::completeReads, writerHost::completeWrites);
+    assertEquals(List.of(), confirmedEvents);
+    runSteps(writerHost::completeReads);
+    assertEquals(List.of("record"), confirmedEvents);
+  }
+
+  @Test
+  void freesTheStateRingAfterTheMarkerIsConfirmed() {
+    stateWriter.queueRecord(new byte[10], 0, null, () -> {});
+    runSteps(stateWriter::submitFrames, writerHost::completeWrites, writerHost::completeReads);
+    stateWriter.moveStart(BLOCK_SIZE_BYTES, () -> {});
+
+    runSteps(writerHost::completeWrites);
+    assertEquals(BLOCK_SIZE_BYTES, stateWriter.getUsedBytes());
+    runSteps(writerHost::completeReads);
+    assertEquals(0, stateWriter.getUsedBytes());
+  }
+
+  @Test
+  void endsAtAHoleThatAFencedWriterFillsDuringTheScan() {
+    writeFence(layout.fence());
+    runSteps(
+        this::submitEntry,
+        writerHost::completeWrites,
+        this::submitEntry,
+        writerHost::completeWrites);
+    // The scan reads the first block before its write, and the second block after its write.
+    int dataOffset = (int) layout.dataRing().volumeOffset();
+    Arrays.fill(content, dataOffset, dataOffset + BLOCK_SIZE_BYTES, (byte) 0);
+
+    var endPosition =
+        new RingReader(recovererHost, layout.dataRing(), Runnable::run, 1)
+            .scanFrames(0, 1, (_, _, _, _) -> {});
+    recovererHost.completeReads();
+
+    assertEquals(0, endPosition.join());
+  }
+
+  @Test
+  void recordsTheConfirmedPositionOfAnIdleWalInAMarker() {
+    runSteps(this::submitEntry, writerHost::completeWrites);
+    scheduler.runFor(100);
+    assertEquals(0, writerHost.getPendingWriteCount());
+    runSteps(writerHost::completeReads);
+    scheduler.runFor(100);
+    runSteps(writerHost::completeWrites);
+
+    var markers = WalMarkers.readMarkers(recovererHost, layout);
+    recovererHost.completeReads();
+    assertEquals(new WalMarkers(0, BLOCK_SIZE_BYTES), markers.join());
+  }
+
+  private void submitEntry() {
+    assertTrue(committer.allocateEntry(100) >= 0);
+    scheduler.runFor(1);
+  }
+
+  private void runSteps(Runnable... steps) {
+    for (Runnable step : steps) {
+      step.run();
+      scheduler.runFor(1);
+    }
+  }
+
+  private void writeFence(FenceBlock fence) {
+    var write = fence.writeFence(recovererHost);
+    recovererHost.completeWrites();
+    write.join();
+  }
+
+  private boolean readFence() {
+    var fenced = layout.fence().readFence(writerHost);
+    writerHost.completeReads();
+    return fenced.join();
+  }
+
+  private final class CommitListener implements GroupCommitter.Listener<String> {
+    @Override
+    public ByteBuf openSegment(long segmentNumber) {
+      return Unpooled.wrappedBuffer(new byte[layout.dataRing().segmentSizeBytes()]);
+    }
+
+    @Override
+    public String onCommitSubmitted() {
+      return "";
+    }
+
+    @Override
+    public void onCommitsConfirmed(List<String> attachments) {
+      stateWriter.submitFrames();
+    }
+  }
+}
