@@ -5,6 +5,9 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.inspection.BrokerInspection;
+import io.tidelog.broker.membership.BrokerIdentities;
+import io.tidelog.broker.membership.BrokerMonitor;
+import io.tidelog.broker.membership.BrokerRetirement;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.NetworkLoops;
 import io.tidelog.broker.network.Pacer;
@@ -12,7 +15,6 @@ import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.cloud.service.RemoteVolumeHost;
-import io.tidelog.common.Address;
 import io.tidelog.common.Node;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
@@ -29,8 +31,6 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.protocol.CommandResult;
-import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
@@ -40,8 +40,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Assembles a broker. The network loops share the log's lock, and the first one also runs the log's
@@ -49,14 +47,14 @@ import org.slf4j.LoggerFactory;
  * message delays no client.
  */
 public final class BrokerNode implements Node {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BrokerNode.class);
+
   private static final int WORKER_COUNT = 2;
   private static final int UPLOAD_CONNECTION_COUNT = 16;
   private static final int READ_CONNECTION_COUNT = 96;
   private static final int MAINTENANCE_CONNECTION_COUNT = 16;
 
   private final Object lock = new Object();
-  private final CompletableFuture<Void> retirement = new CompletableFuture<>();
+
   private final EventLoopGroup rpcLoop = Transport.createGroup("rpc", 1);
   private final EventLoopGroup historyLoop = Transport.createGroup("history", 1);
   private final ExecutorService logWorker = createWorkers("log-worker");
@@ -74,6 +72,8 @@ public final class BrokerNode implements Node {
   private final ControlPlane controlPlane;
   private final KafkaListener listener;
   private final ControllerSession session;
+  private final BrokerMonitor monitor;
+  private final BrokerRetirement retirement;
   private volatile long brokerEpoch = ControllerSession.NO_EPOCH;
   private volatile boolean listening;
 
@@ -134,14 +134,19 @@ public final class BrokerNode implements Node {
             security,
             metrics,
             history::recordProduceLatency);
-    String host = settings.getValue(NodeSettings.ADVERTISED_HOST);
+    monitor =
+        new BrokerMonitor(
+            settings,
+            rpcLoop.next(),
+            rpcServer,
+            this::getView,
+            listener.getServer().getClientChannels(),
+            metrics);
+    retirement =
+        new BrokerRetirement(settings, controller, listener.getServer()::disconnectClients);
     session =
         new ControllerSession(
-            new ControllerSession.Identity(
-                brokerId,
-                volumeHost.getHostId(),
-                new Address(host, listener.getPort()),
-                new Address(host, settings.getValue(NodeSettings.RPC_PORT))),
+            BrokerIdentities.createIdentity(settings, volumeHost.getHostId(), listener.getPort()),
             scheduler,
             new SecureRandom(),
             controller,
@@ -157,6 +162,7 @@ public final class BrokerNode implements Node {
     var node = new BrokerNode(settings, metrics);
     node.rpcServer.startListening();
     node.scheduler.execute(node.log::startTicks);
+    node.monitor.startMonitoring();
     node.session.startSession();
     return node;
   }
@@ -174,26 +180,18 @@ public final class BrokerNode implements Node {
     if (brokerEpoch == ControllerSession.NO_EPOCH) {
       return CompletableFuture.completedFuture(null);
     }
-    return controller
-        .submitCommand(new OperatorCommand.DrainBrokers(List.of(brokerId)))
-        .thenCompose(
-            result -> {
-              if (result.status() == CommandResult.Status.OK) {
-                return retirement;
-              }
-              LOGGER.info("Stopping without a drain: {}", result.message());
-              return CompletableFuture.completedFuture(null);
-            });
+    return retirement.drainBeforeShutdown();
   }
 
   @Override
   public CompletableFuture<Void> getRetirement() {
-    return retirement;
+    return retirement.getCompletion();
   }
 
   @Override
   public void close() {
     session.close();
+    monitor.close();
     listener.close();
     controlPlane.close();
     security.close();
@@ -214,7 +212,10 @@ public final class BrokerNode implements Node {
   private BrokerLoad measureLoad() {
     LogStatistics statistics = log.getStatistics();
     return new BrokerLoad(
-        listener.getPartitionLoads(), statistics.unuploadedBytes(), statistics.walUsedBytes());
+        listener.getPartitionLoads(),
+        statistics.unuploadedBytes(),
+        statistics.walUsedBytes(),
+        monitor.getHealth());
   }
 
   private void applyUpdate(long epoch, ClusterUpdate update) {
@@ -225,12 +226,13 @@ public final class BrokerNode implements Node {
       return;
     }
     brokerEpoch = epoch;
-    if (broker.phase() == Broker.Phase.DRAINED) {
-      retirement.complete(null);
-    } else if (!listenerStarted) {
+    retirement.onPhase(broker.phase());
+    if (!listenerStarted && broker.isRunning()) {
       listenerStarted = true;
       scheduler.onCompletion(
-          listener.startAccepting(), _ -> listening = true, retirement::completeExceptionally);
+          listener.startAccepting(),
+          _ -> listening = true,
+          retirement.getCompletion()::completeExceptionally);
     }
   }
 

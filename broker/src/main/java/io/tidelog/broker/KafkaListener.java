@@ -124,6 +124,10 @@ public final class KafkaListener implements AutoCloseable {
     return CompletableFuture.runAsync(server::startAccepting, handlerThread);
   }
 
+  public SocketServer getServer() {
+    return server;
+  }
+
   public int getPort() {
     return server.getPort();
   }

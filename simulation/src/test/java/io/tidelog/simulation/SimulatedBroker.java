@@ -18,6 +18,7 @@ import io.tidelog.log.PeerRequest;
 import io.tidelog.log.PeerResponse;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
@@ -51,7 +52,7 @@ final class SimulatedBroker {
     var address = new Address(hostId, 1);
     session =
         new ControllerSession(
-            new ControllerSession.Identity(brokerId, hostId, address, address),
+            new ControllerSession.Identity(brokerId, hostId, address, address, "", 10_000),
             process,
             cluster.getRandom(),
             controller,
@@ -173,7 +174,11 @@ final class SimulatedBroker {
 
   private BrokerLoad measureLoad() {
     LogStatistics statistics = log.getStatistics();
-    return new BrokerLoad(List.of(), statistics.unuploadedBytes(), statistics.walUsedBytes());
+    return new BrokerLoad(
+        List.of(),
+        statistics.unuploadedBytes(),
+        statistics.walUsedBytes(),
+        BrokerHealth.UNMEASURED);
   }
 
   /** Shows the log WALs below the minimum of wal.capacity.bytes, so that short runs wrap them. */

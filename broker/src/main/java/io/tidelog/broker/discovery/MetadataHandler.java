@@ -56,6 +56,7 @@ public final class MetadataHandler implements EncodingHandler {
   private final Executor handlerThread;
   private final Map<TopicMetadataCache.Format, TopicMetadataCache> cachesByFormat = new HashMap<>();
   private final TakeoverWindow takeoverWindow = new TakeoverWindow();
+  private final TakeoverDelay takeoverDelay;
 
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
@@ -66,6 +67,7 @@ public final class MetadataHandler implements EncodingHandler {
     this.access = access;
     this.topicCreator = topicCreator;
     this.handlerThread = handlerThread;
+    takeoverDelay = new TakeoverDelay(viewSupplier, takeoverWindow, handlerThread);
   }
 
   @Override
@@ -79,11 +81,19 @@ public final class MetadataHandler implements EncodingHandler {
           "Metadata version " + body.version() + " needs topic names, and no topic ids");
     }
     Map<String, CompletableFuture<Errors>> creations = startCreations(request.context(), body);
-    Supplier<ByteBuf> encoder = () -> encodeResponse(request.context(), body, creations, client);
+    // Java and librdkafka retry a partition without a leader, and need the response at once to
+    // leave a frozen broker.
+    Supplier<CompletableFuture<ByteBuf>> encoder =
+        () ->
+            (client.isJavaClient() || client.isLibrdkafkaClient()
+                    ? CompletableFuture.completedFuture(viewSupplier.get())
+                    : takeoverDelay.awaitLeaders())
+                .thenApply(
+                    view -> encodeResponse(request.context(), body, creations, client, view));
     return creations.isEmpty()
-        ? CompletableFuture.completedFuture(encoder.get())
+        ? encoder.get()
         : CompletableFuture.allOf(creations.values().toArray(CompletableFuture[]::new))
-            .thenApplyAsync(_ -> encoder.get(), handlerThread);
+            .thenComposeAsync(_ -> encoder.get(), handlerThread);
   }
 
   /** Releases the cached buffers. */
@@ -126,8 +136,8 @@ public final class MetadataHandler implements EncodingHandler {
       RequestContext context,
       MetadataRequest body,
       Map<String, CompletableFuture<Errors>> creations,
-      ClientState client) {
-    ClusterView view = viewSupplier.get();
+      ClientState client,
+      ClusterView view) {
     short version = body.version();
     var format =
         new TopicMetadataCache.Format(

@@ -9,10 +9,13 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.UnixChannelOption;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -20,10 +23,13 @@ import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.Transport;
 import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,6 +78,8 @@ public final class SocketServer implements AutoCloseable {
 
   private final Map<EventLoop, LoopState> loopStates = new ConcurrentHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final ChannelGroup clientChannels =
+      new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final Map<ApiKeys, ApiEndpoint> endpoints;
   private final @Nullable ConnectionGate gate;
   private final ListenerResources resources;
@@ -165,6 +173,23 @@ public final class SocketServer implements AutoCloseable {
     return ((InetSocketAddress) serverChannel.localAddress()).getPort();
   }
 
+  /** Returns a live view of the accepted connections. */
+  public Collection<Channel> getClientChannels() {
+    return Collections.unmodifiableCollection(clientChannels);
+  }
+
+  /**
+   * Closes the bootstrap port and all connections asynchronously. The advertised port stays open.
+   */
+  public void disconnectClients() {
+    Optional.ofNullable(bootstrapChannel)
+        .ifPresent(
+            channel -> {
+              var _ = channel.close();
+            });
+    var _ = clientChannels.close();
+  }
+
   /** Applies {@code action} to each connection, later and on its event loop. */
   public void forEachConnection(Consumer<Connection> action) {
     loopStates.forEach(
@@ -195,6 +220,7 @@ public final class SocketServer implements AutoCloseable {
   }
 
   private void acceptChannel(Channel channel) {
+    clientChannels.add(channel);
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
     var client = new ClientState((InetSocketAddress) channel.remoteAddress());
     if (((InetSocketAddress) channel.localAddress()).getPort() == bootstrapPort) {

@@ -21,13 +21,16 @@ import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.rpc.Transport;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -93,8 +96,8 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   /**
-   * Drains the brokers, and returns once each has drained or failed. The partitions of a failed
-   * broker are taken over, so it needs no drain.
+   * Drains the brokers, and returns once their partitions have other owners and their WALs are
+   * uploaded. For a failed broker, that is the end of its takeover.
    *
    * @param checkCancellation runs between polls, and throws to stop waiting
    */
@@ -104,26 +107,38 @@ public final class ClusterAdmin implements AutoCloseable {
       Consumer<String> progress,
       Runnable checkCancellation) {
     var reporter = new ProgressReporter(progress);
-    Polling.waitUntil(
-        "brokers " + brokerIds + " have drained, which needs the object store",
-        timeout,
+    Set<Long> drainingEpochs = new HashSet<>();
+    BooleanSupplier advanceDrain =
         () -> {
           checkCancellation.run();
-          List<BrokerStatus> brokers =
-              describeCluster().brokers().stream()
-                  .filter(status -> brokerIds.contains(status.broker().brokerId()))
-                  .toList();
-          // A broker that registers again is ACTIVE again.
-          List<Integer> activeIds = listIds(brokers, Broker.Phase.ACTIVE);
-          if (!activeIds.isEmpty()) {
-            requestDrain(activeIds);
+          var drain = new DrainProgress(describeCluster(), brokerIds);
+          drain
+              .listBrokers(Broker.Phase.DRAINING)
+              .forEach(broker -> drainingEpochs.add(broker.brokerEpoch()));
+          // A broker that registers again is ACTIVE again, with a new brokerEpoch.
+          List<Broker> activeBrokers = drain.listBrokers(Broker.Phase.ACTIVE);
+          for (Broker broker : activeBrokers) {
+            if (!drainingEpochs.add(broker.brokerEpoch())) {
+              throw new OperationException(
+                  "The drain of broker " + broker.brokerId() + " was cancelled.");
+            }
           }
-          int remainingCount = activeIds.size() + listIds(brokers, Broker.Phase.DRAINING).size();
-          reporter.reportLine(
-              "Draining %d of %d brokers: %s"
-                  .formatted(remainingCount, brokerIds.size(), describeRemainingWork(brokers)));
-          return remainingCount == 0;
-        });
+          if (!activeBrokers.isEmpty()) {
+            requestDrain(activeBrokers.stream().map(Broker::brokerId).toList());
+          }
+          if (!drain.isComplete()) {
+            reporter.reportLine("Draining: " + drain.describeRemainingWork());
+          }
+          return drain.isComplete();
+        };
+    if (!Polling.pollUntil(timeout, advanceDrain)) {
+      throw new OperationException(
+          "Timed out after %d s waiting until brokers %s have drained: %s."
+              .formatted(
+                  timeout.toSeconds(),
+                  brokerIds,
+                  new DrainProgress(describeCluster(), brokerIds).describeRemainingWork()));
+    }
   }
 
   /** Returns the ids of the ACTIVE brokers, in ascending order. */
@@ -149,7 +164,11 @@ public final class ClusterAdmin implements AutoCloseable {
           reporter.reportLine(
               status
                   .filter(current -> current.broker().phase() == Broker.Phase.DRAINING)
-                  .map(current -> "Draining: " + describeRemainingWork(List.of(current)))
+                  .map(
+                      _ ->
+                          "Draining: "
+                              + new DrainProgress(describeCluster(), List.of(brokerId))
+                                  .describeRemainingWork())
                   .orElse("Waiting for the new process"));
           return status
               .filter(
@@ -201,14 +220,6 @@ public final class ClusterAdmin implements AutoCloseable {
     return describeCluster().brokers().stream()
         .filter(status -> status.broker().brokerId() == brokerId)
         .findFirst();
-  }
-
-  private static String describeRemainingWork(List<BrokerStatus> brokers) {
-    return "%d partitions to move, %s to upload"
-        .formatted(
-            brokers.stream().mapToInt(BrokerStatus::partitionCount).sum(),
-            TextFormats.formatBytes(
-                brokers.stream().mapToLong(BrokerStatus::unuploadedBytes).sum()));
   }
 
   private static List<Integer> listIds(List<BrokerStatus> brokers, Broker.Phase phase) {

@@ -1,6 +1,7 @@
 package io.tidelog.cli.config;
 
 import io.tidelog.broker.control.ControlSettings;
+import io.tidelog.broker.membership.MembershipSettings;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.cli.http.HttpSettings;
@@ -59,7 +60,7 @@ public final class SettingsCatalog {
               "Access to the controllers and the cloud",
               List.of(
                   ControllerClientSettings.class, VolumeSettings.class, ObjectStoreSettings.class)),
-          new Section("Broker: clients", List.of(ListenerSettings.class)),
+          new Section("Broker: clients", List.of(ListenerSettings.class, MembershipSettings.class)),
           new Section("Broker: WAL and hot cache", List.of(LogSettings.class)),
           new Section("Broker: topics, groups and transactions", List.of(ControlSettings.class)),
           new Section("Broker: TLS, SASL and ACLs", List.of(SecuritySettings.class)),

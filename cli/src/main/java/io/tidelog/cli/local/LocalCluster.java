@@ -2,6 +2,7 @@ package io.tidelog.cli.local;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.membership.MembershipSettings;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
@@ -251,6 +252,14 @@ public final class LocalCluster {
       admin.drainBrokers(brokerIds, timeout, progress, directory::requireStarted);
     }
     // A drained broker holds nothing and exits by itself, unless it is paused or cut off.
+    int graceMs =
+        nodes.stream()
+            .filter(LocalNode::isRunning)
+            .mapToInt(node -> node.getSettings().getValue(MembershipSettings.DRAINED_GRACE_MS))
+            .max()
+            .orElse(0);
+    Polling.pollUntil(
+        Duration.ofMillis(graceMs), () -> nodes.stream().noneMatch(LocalNode::isRunning));
     killAfterTimeout(nodes);
     directory.updateDefinition(definition -> definition.withoutBrokers(brokerIds));
   }

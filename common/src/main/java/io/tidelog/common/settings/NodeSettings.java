@@ -9,6 +9,12 @@ public final class NodeSettings {
           0,
           Integer.MAX_VALUE,
           "The id of this node, unique within its role. A broker's id is its Kafka node id.");
+  public static final Setting<String> ZONE =
+      Setting.of(
+          "node.zone",
+          "",
+          "The availability zone of this node. A broker reports it as its Kafka rack, and standbys are chosen by it. Empty: unknown.",
+          NodeSettings::parseZone);
   public static final Setting<String> BIND_HOST =
       Setting.ofString(
           "bind.host", "127.0.0.1", "The address on which every listener of this node binds.");
@@ -27,4 +33,12 @@ public final class NodeSettings {
           "The directory in which a controller, volume service or object service keeps its files.");
 
   private NodeSettings() {}
+
+  private static String parseZone(String text) {
+    if (!text.matches("[\\w./-]{0,255}")) {
+      throw new IllegalArgumentException(
+          "expected at most 255 letters, digits, '.', '_', '/' or '-'");
+    }
+    return text;
+  }
 }

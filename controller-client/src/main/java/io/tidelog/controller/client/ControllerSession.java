@@ -14,6 +14,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -29,7 +30,13 @@ public final class ControllerSession implements AutoCloseable {
   public static final long NO_EPOCH = -1;
 
   /** What a broker registers. */
-  public record Identity(int brokerId, String hostId, Address kafkaAddress, Address rpcAddress) {}
+  public record Identity(
+      int brokerId,
+      String hostId,
+      Address kafkaAddress,
+      Address rpcAddress,
+      String zone,
+      int partitionCapacity) {}
 
   /** Receives the controller's state on the broker's scheduler. */
   public interface Listener {
@@ -42,7 +49,7 @@ public final class ControllerSession implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(ControllerSession.class);
   private static final long HEARTBEAT_INTERVAL_MS = 200;
-  private static final int HEARTBEATS_PER_LOAD_REPORT = 5;
+  private static final long LOAD_REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** Limits the damage when two processes have the same id and replace each other. */
   private static final long REGISTRATION_RETRY_DELAY_MS = 3000;
@@ -54,7 +61,7 @@ public final class ControllerSession implements AutoCloseable {
   private final Supplier<BrokerLoad> measureLoad;
   private final Listener listener;
   private long brokerEpoch = NO_EPOCH;
-  private long heartbeatCount;
+  private long nextLoadReportTimeNs;
   private boolean closed;
 
   /** {@code random} must differ between processes, since it yields the registration ids. */
@@ -117,6 +124,7 @@ public final class ControllerSession implements AutoCloseable {
     }
     brokerEpoch = result.value();
     LOG.info("Registered brokerId={} with brokerEpoch={}", identity.brokerId(), brokerEpoch);
+    nextLoadReportTimeNs = scheduler.getTimeNs();
     sendHeartbeat(brokerEpoch);
     pollUpdate(0, result.version());
   }
@@ -125,7 +133,11 @@ public final class ControllerSession implements AutoCloseable {
     if (epoch != brokerEpoch) {
       return;
     }
-    BrokerLoad load = heartbeatCount++ % HEARTBEATS_PER_LOAD_REPORT == 0 ? measureLoad.get() : null;
+    BrokerLoad load = null;
+    if (scheduler.getTimeNs() - nextLoadReportTimeNs >= 0) {
+      nextLoadReportTimeNs = scheduler.getTimeNs() + LOAD_REPORT_INTERVAL_NS;
+      load = measureLoad.get();
+    }
     awaitResponse(
         client.sendHeartbeat(new Heartbeat(identity.brokerId(), epoch, load)),
         _ -> scheduler.scheduleMs(HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(epoch)));

@@ -8,6 +8,7 @@ import io.tidelog.common.ManualScheduler;
 import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
 import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -62,11 +63,11 @@ class ControllerSessionTest {
       };
   private final ControllerSession session =
       new ControllerSession(
-          new ControllerSession.Identity(7, "host", ADDRESS, ADDRESS),
+          new ControllerSession.Identity(7, "host", ADDRESS, ADDRESS, "", 1000),
           scheduler,
           new Random(1),
           client,
-          () -> new BrokerLoad(List.of(), 1, 2),
+          () -> new BrokerLoad(List.of(), 1, 2, BrokerHealth.UNMEASURED),
           (epoch, update) -> deliveries.add(new Delivery(epoch, update)));
 
   @BeforeEach

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -42,7 +43,7 @@ class LoadTrackerTest {
     for (int index = 0; index < reportCount; index++) {
       loads.recordReport(
           fleet.state.getFleet().findBroker(fleet.getOwnerId(partitionId)),
-          new BrokerLoad(List.of(load), 0, 0));
+          new BrokerLoad(List.of(load), 0, 0, BrokerHealth.UNMEASURED));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tidelog.controller.supervisor;
 
 import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionLoad;
@@ -113,7 +114,7 @@ final class SimulatedBroker {
         loads.add(fleet.loadSampler.apply(partitionId));
       }
     }
-    return new BrokerLoad(loads, 0, 0);
+    return new BrokerLoad(loads, 0, 0, BrokerHealth.UNMEASURED);
   }
 
   private void advanceWal(Wal wal, boolean newSecond) {

@@ -3,4 +3,5 @@ package io.tidelog.metadata.model;
 import java.util.List;
 
 /** What a broker reports in a heartbeat. A partition without traffic may be omitted. */
-public record BrokerLoad(List<PartitionLoad> partitions, long unuploadedBytes, long walUsedBytes) {}
+public record BrokerLoad(
+    List<PartitionLoad> partitions, long unuploadedBytes, long walUsedBytes, BrokerHealth health) {}

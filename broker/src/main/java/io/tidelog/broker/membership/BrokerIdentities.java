@@ -1,0 +1,39 @@
+package io.tidelog.broker.membership;
+
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerSession;
+
+/** Computes what a broker registers with the controllers. */
+public final class BrokerIdentities {
+  /** The heap for connections, coordinators and the view of the other brokers' partitions. */
+  private static final long RESERVED_HEAP_BYTES = 192L << 20;
+
+  /** One owned partition and one in recovery, with the collector's headroom. */
+  private static final long HEAP_BYTES_PER_PARTITION = 4 << 10;
+
+  private static final int MIN_PARTITION_CAPACITY = 1_000;
+
+  private BrokerIdentities() {}
+
+  public static ControllerSession.Identity createIdentity(
+      Settings settings, String hostId, int kafkaPort) {
+    String host = settings.getValue(NodeSettings.ADVERTISED_HOST);
+    return new ControllerSession.Identity(
+        settings.getValue(NodeSettings.NODE_ID),
+        hostId,
+        new Address(host, kafkaPort),
+        new Address(host, settings.getValue(NodeSettings.RPC_PORT)),
+        settings.getValue(NodeSettings.ZONE),
+        computePartitionCapacity(Runtime.getRuntime().maxMemory()));
+  }
+
+  /** Returns how many partitions a broker with {@code maxHeapBytes} may own. */
+  static int computePartitionCapacity(long maxHeapBytes) {
+    return Math.clamp(
+        (maxHeapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_PARTITION,
+        MIN_PARTITION_CAPACITY,
+        Integer.MAX_VALUE);
+  }
+}

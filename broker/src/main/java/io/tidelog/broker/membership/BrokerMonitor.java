@@ -1,0 +1,70 @@
+package io.tidelog.broker.membership;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.BrokerHealth;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.rpc.EventLoopScheduler;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.rpc.Transport;
+import java.util.Collection;
+import java.util.function.Supplier;
+
+/** Measures the {@link BrokerHealth} that heartbeats report, on its own thread. Thread-safe. */
+public final class BrokerMonitor implements AutoCloseable {
+  private static final long INTERVAL_MS = 500;
+
+  private final EventLoopGroup monitorLoop = Transport.createGroup("monitor", 1);
+  private final Scheduler scheduler = new EventLoopScheduler(monitorLoop.next(), new Object());
+  private final PeerPathProber peers;
+  private final Collection<Channel> clientChannels;
+  private final PrometheusRegistry metrics;
+  private volatile BrokerHealth health = BrokerHealth.UNMEASURED;
+
+  /** {@code clientChannels} is a live, thread-safe view of the Kafka connections. */
+  public BrokerMonitor(
+      Settings settings,
+      EventLoop rpcLoop,
+      RpcServer rpcServer,
+      Supplier<ClusterView> viewSupplier,
+      Collection<Channel> clientChannels,
+      PrometheusRegistry metrics) {
+    this.clientChannels = clientChannels;
+    this.metrics = metrics;
+    peers = new PeerPathProber(settings, rpcLoop, rpcServer, viewSupplier);
+  }
+
+  /** Requires that the metrics of the log and of the listener are registered. */
+  public void startMonitoring() {
+    peers.startProbes();
+    scheduler.execute(() -> scheduleSample(CounterSample.takeSample(metrics)));
+  }
+
+  /** Returns the latest measurement without blocking. */
+  public BrokerHealth getHealth() {
+    return health;
+  }
+
+  @Override
+  public void close() {
+    Transport.closeGroup(monitorLoop);
+  }
+
+  private void scheduleSample(CounterSample previous) {
+    scheduler.scheduleMs(
+        INTERVAL_MS,
+        () -> {
+          CounterSample sample = CounterSample.takeSample(metrics);
+          health =
+              sample.computeHealth(
+                  previous,
+                  peers.getRoundTripMsByPeerId(),
+                  ClientPathSampler.measureRoundTrips(clientChannels));
+          scheduleSample(sample);
+        });
+  }
+}

@@ -1,0 +1,76 @@
+package io.tidelog.broker.membership;
+
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.ControllerClient;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The broker's side of a drain, from its request to the end of the grace period. Thread-safe. */
+public final class BrokerRetirement {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerRetirement.class);
+
+  private final int brokerId;
+  private final int graceMs;
+  private final ControllerClient controller;
+  private final Runnable disconnectClients;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private final CompletableFuture<Void> refusal = new CompletableFuture<>();
+  private final AtomicReference<Broker.Phase> phase = new AtomicReference<>(Broker.Phase.ACTIVE);
+  private volatile boolean stopping;
+
+  /** {@code disconnectClients} must not block. */
+  public BrokerRetirement(
+      Settings settings, ControllerClient controller, Runnable disconnectClients) {
+    this.controller = controller;
+    this.disconnectClients = disconnectClients;
+    brokerId = settings.getValue(NodeSettings.NODE_ID);
+    graceMs = settings.getValue(MembershipSettings.DRAINED_GRACE_MS);
+  }
+
+  /** Completes once the process may exit. */
+  public CompletableFuture<Void> getCompletion() {
+    return completion;
+  }
+
+  /** Drains this broker because its process must stop. Completes early if the drain is refused. */
+  public CompletableFuture<Void> drainBeforeShutdown() {
+    stopping = true;
+    requestDrain();
+    return completion.runAfterEither(refusal, () -> {});
+  }
+
+  /** Must be called with the phase of this broker's registration after each update. */
+  public void onPhase(Broker.Phase newPhase) {
+    if (phase.getAndSet(newPhase) == newPhase) {
+      return;
+    }
+    if (newPhase == Broker.Phase.DRAINED) {
+      // A closed connection makes an idle client refresh its metadata, which this broker answers.
+      disconnectClients.run();
+      var _ = completion.completeOnTimeout(null, graceMs, TimeUnit.MILLISECONDS);
+    } else if (newPhase == Broker.Phase.ACTIVE && stopping) {
+      requestDrain(); // The drain was cancelled, but the process still stops.
+    }
+  }
+
+  private void requestDrain() {
+    var _ =
+        controller
+            .submitCommand(new OperatorCommand.DrainBrokers(List.of(brokerId)))
+            .thenAccept(
+                result -> {
+                  if (result.status() != CommandResult.Status.OK) {
+                    LOG.info("Stopping without a drain: {}", result.message());
+                    refusal.complete(null);
+                  }
+                });
+  }
+}

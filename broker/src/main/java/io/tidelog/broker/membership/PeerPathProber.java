@@ -1,0 +1,116 @@
+package io.tidelog.broker.membership;
+
+import io.netty.channel.EventLoop;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.rpc.EventLoopScheduler;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcMethod;
+import io.tidelog.rpc.RpcServer;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Measures the round-trip time to the running brokers that follow this one in id order. Probes are
+ * answered on the RPC thread and have their own connections, so client load does not delay them.
+ * Confined to the RPC thread, except for {@link #getRoundTripMsByPeerId}.
+ */
+final class PeerPathProber {
+  private static final RpcMethod<Integer, Integer> ECHO =
+      new RpcMethod<>("broker.echo.v1", Integer.class, Integer.class);
+  private static final int PEER_COUNT = 3;
+  private static final long INTERVAL_MS = 200;
+
+  /** The reported time is the median of this many probes, which excludes a single pause. */
+  private static final int WINDOW_PROBE_COUNT = 5;
+
+  private record Probe(long startTimeNs, CompletableFuture<Long> roundTripMs) {}
+
+  private final int brokerId;
+  private final Scheduler scheduler;
+  private final RpcClient client;
+  private final Supplier<ClusterView> viewSupplier;
+  private final Map<Integer, Deque<Probe>> probesByPeerId = new HashMap<>();
+  private volatile Map<Integer, Integer> roundTripMsByPeerId = Map.of();
+
+  PeerPathProber(
+      Settings settings, EventLoop rpcLoop, RpcServer server, Supplier<ClusterView> viewSupplier) {
+    this.viewSupplier = viewSupplier;
+    brokerId = settings.getValue(NodeSettings.NODE_ID);
+    scheduler = new EventLoopScheduler(rpcLoop, new Object());
+    client = new RpcClient(rpcLoop, settings);
+    server.addHandler(ECHO, (Integer senderId) -> CompletableFuture.completedFuture(senderId));
+  }
+
+  /** Probes until the RPC thread stops. Thread-safe. */
+  void startProbes() {
+    scheduler.execute(this::probePeers);
+  }
+
+  Map<Integer, Integer> getRoundTripMsByPeerId() {
+    return roundTripMsByPeerId;
+  }
+
+  private void probePeers() {
+    scheduler.scheduleMs(INTERVAL_MS, this::probePeers);
+    List<Broker> peers = choosePeers();
+    probesByPeerId.keySet().retainAll(peers.stream().map(Broker::brokerId).toList());
+    Map<Integer, Integer> medians = new HashMap<>();
+    for (Broker peer : peers) {
+      Deque<Probe> probes =
+          probesByPeerId.computeIfAbsent(peer.brokerId(), _ -> new ArrayDeque<>());
+      if (probes.size() == WINDOW_PROBE_COUNT) {
+        medians.put(peer.brokerId(), computeMedianMs(probes));
+        probes.removeFirst();
+      }
+      probes.add(sendProbe(peer));
+    }
+    roundTripMsByPeerId = medians;
+  }
+
+  private List<Broker> choosePeers() {
+    return viewSupplier.get().brokers().values().stream()
+        .filter(broker -> broker.isRunning() && broker.brokerId() != brokerId)
+        .sorted(
+            Comparator.comparingLong(
+                broker -> Integer.toUnsignedLong(broker.brokerId() - brokerId)))
+        .limit(PEER_COUNT)
+        .toList();
+  }
+
+  private Probe sendProbe(Broker peer) {
+    long startTimeNs = scheduler.getTimeNs();
+    return new Probe(
+        startTimeNs,
+        client
+            .callMethod(peer.rpcAddress(), ECHO, brokerId, BrokerHealth.MAX_ROUND_TRIP_MS)
+            .handle(
+                (_, error) ->
+                    error == null ? getElapsedMs(startTimeNs) : BrokerHealth.MAX_ROUND_TRIP_MS));
+  }
+
+  /** An unanswered probe counts with its age. */
+  private int computeMedianMs(Deque<Probe> probes) {
+    long[] timesMs =
+        probes.stream()
+            .mapToLong(probe -> probe.roundTripMs().getNow(getElapsedMs(probe.startTimeNs())))
+            .sorted()
+            .toArray();
+    return Math.clamp(timesMs[timesMs.length / 2], 0, BrokerHealth.MAX_ROUND_TRIP_MS);
+  }
+
+  private long getElapsedMs(long startTimeNs) {
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs() - startTimeNs);
+  }
+}

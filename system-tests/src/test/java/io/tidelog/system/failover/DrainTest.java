@@ -1,0 +1,94 @@
+package io.tidelog.system.failover;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.system.CommandRun;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.VerifiedTopic;
+import io.tidelog.system.compatibility.WireClient;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.junit.jupiter.api.Test;
+
+/** The {@code drain} command, and the Metadata of brokers during drains and takeovers. */
+class DrainTest {
+  @Test
+  void failsWithTheReasonUntilTheWalOfADeadBrokerIsRecoveredAndUploaded() {
+    try (var fixture = new FailoverFixture(3, Map.of())) {
+      fixture.restoreBrokers();
+      VerifiedTopic topic = fixture.createTopic("telemetry", 4, 2);
+      fixture.setObjectStoreAvailable(false);
+      topic.produceRecords(100);
+      Wal wal = fixture.getWal(2).wal();
+      fixture.setVolumeStalled(wal, true);
+      fixture.getBroker(2).killProcess();
+      var _ = fixture.waitForRecoverer(wal, 2);
+      CommandRun run = startDrain(fixture, "--timeout=2").assertExitCode(1);
+      run.assertErrorContains("4 partitions of WAL " + wal.walEpoch() + " are offline");
+      assertEquals("", run.getOutput());
+
+      fixture.setVolumeStalled(wal, false);
+      fixture.waitUntilEvacuated(wal);
+      startDrain(fixture, "--timeout=2")
+          .assertExitCode(1)
+          .assertErrorContains("needs the object store");
+
+      fixture.setObjectStoreAvailable(true);
+      assertEquals(
+          "Drained brokers [2].\n",
+          startDrain(fixture, "--timeout=90").assertExitCode(0).getOutput());
+      topic.verifyRecords();
+    }
+  }
+
+  @Test
+  void closesIdleConnectionsAndAnswersMetadataDuringTheGracePeriod() {
+    try (var fixture = new FailoverFixture(3, Map.of("broker.drained.grace.ms", "600000"));
+        var idleClient = new WireClient(fixture.cluster.getKafkaAddress(2))) {
+      assertEquals(3, fetchMetadata(idleClient).brokers().size());
+      fixture.admin.requestDrain(List.of(2));
+      assertTrue(idleClient.isClosedByServer());
+      try (var client = new WireClient(fixture.cluster.getKafkaAddress(2))) {
+        assertEquals(
+            List.of(0, 1),
+            fetchMetadata(client).brokers().stream().map(broker -> broker.nodeId()).toList());
+      }
+    }
+  }
+
+  @Test
+  void delaysMetadataOfAnUnknownClientUntilATakeoverEnds() {
+    try (var fixture = new FailoverFixture(3, Map.of());
+        var client = new WireClient(fixture.cluster.getKafkaAddress(0))) {
+      fixture.restoreBrokers();
+      var _ = fixture.createTopic("telemetry", 1, 2);
+      TestCluster.waitUntil("broker 0 reports the move", () -> fetchLeaderId(client) == 2);
+      CompletableFuture<Void> kill = CompletableFuture.runAsync(fixture.getBroker(2)::killProcess);
+      int leaderId = 2;
+      while (leaderId == 2) {
+        leaderId = fetchLeaderId(client);
+      }
+      kill.join();
+      assertNotEquals(-1, leaderId);
+    }
+  }
+
+  private static int fetchLeaderId(WireClient client) {
+    return fetchMetadata(client).topics().find("telemetry").partitions().getFirst().leaderId();
+  }
+
+  private static MetadataResponseData fetchMetadata(WireClient client) {
+    return client.callBroker(new MetadataRequestData().setTopics(null), 8);
+  }
+
+  private static CommandRun startDrain(FailoverFixture fixture, String option) {
+    return CommandRun.startCommand(
+        Map.of(), "drain", 2, "--dir", fixture.cluster.getDirectory(), option);
+  }
+}
