@@ -194,7 +194,9 @@ final class SimulatedBroker {
             update.topics(),
             update.deletedTopicNumbers(),
             update.partitions(),
-            update.entries()));
+            update.entries(),
+            update.removedBrokerIds(),
+            update.removedWalEpochs()));
     getView().wals().values().stream()
         .findAny()
         .ifPresent(wal -> dataRingOffset = WalLayout.of(wal).dataRing().volumeOffset());

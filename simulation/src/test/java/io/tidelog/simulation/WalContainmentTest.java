@@ -71,7 +71,9 @@ class WalContainmentTest {
             List.of(),
             List.of(),
             List.of(inconsistent),
-            null));
+            null,
+            List.of(),
+            List.of()));
 
     assertEquals(1, recoverer.getLog().getEventCount(LogEvent.WAL_CORRUPT));
     var read = new PeerRequest.ReadTail(walEpoch, new TailKey(partition.partitionId(), 0), 0, 1, 1);

@@ -97,6 +97,8 @@ class TakeoverMetadataTest {
             List.of(new Topic(TOPIC_NUMBER, new UUID(1, 2), "telemetry", 1, Map.of())),
             List.of(),
             List.of(new Partition(PartitionIds.of(TOPIC_NUMBER, 0), 3, 7, null, 0, List.of())),
-            Map.of()));
+            Map.of(),
+            List.of(),
+            List.of()));
   }
 }

@@ -153,19 +153,25 @@ public final class ControllerSession implements AutoCloseable {
               update.version(),
               minVersion);
           listener.onUpdate(brokerEpoch, update);
-          if (update.brokers() == null || verifyRegistration(update.brokers())) {
+          if (verifyRegistration(update)) {
             pollUpdate(update.version(), update.version());
           }
         });
   }
 
   /** Returns whether the registration is current, and otherwise starts a new one. */
-  private boolean verifyRegistration(List<Broker> brokers) {
+  private boolean verifyRegistration(ClusterUpdate update) {
+    List<Broker> brokers = update.brokers() == null ? List.of() : update.brokers();
     Broker current =
         brokers.stream()
             .filter(broker -> broker.brokerId() == identity.brokerId())
             .findAny()
             .orElse(null);
+    if (current == null
+        && !update.full()
+        && !update.removedBrokerIds().contains(identity.brokerId())) {
+      return true;
+    }
     if (current != null && current.brokerEpoch() != brokerEpoch) {
       LOG.error(
           "Another process registered brokerId={} from hostId={}; node.id must be unique",

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
  * The controller's state at {@code version}, as a difference from the broker's previous update.
  * Intermediate states may be skipped; versions only increase.
  *
- * @param full whether topics, partitions and entries replace all earlier ones
- * @param brokers every broker, or null if none changed
- * @param wals every WAL, or null if none changed
+ * @param full whether brokers, WALs, topics, partitions and entries replace all earlier ones
+ * @param brokers the changed brokers, or null if none changed or was removed
+ * @param wals the changed WALs, or null if none changed or was removed
  * @param topics the changed topics; each new partition is also in {@code partitions}
  * @param entries every key-value entry (ACLs, credentials, quotas, dynamic configs), or null if
  *     none changed
@@ -24,4 +24,6 @@ public record ClusterUpdate(
     List<Topic> topics,
     List<Integer> deletedTopicNumbers,
     List<Partition> partitions,
-    @Nullable Map<String, byte[]> entries) {}
+    @Nullable Map<String, byte[]> entries,
+    List<Integer> removedBrokerIds,
+    List<Long> removedWalEpochs) {}

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -38,8 +39,20 @@ public record ClusterView(
     return new ClusterView(
         update.version(),
         update.clusterId(),
-        update.brokers() == null ? brokers : indexBy(update.brokers(), Broker::brokerId),
-        update.wals() == null ? wals : indexBy(update.wals(), Wal::walEpoch),
+        update.brokers() == null
+            ? brokers
+            : mergeChanges(
+                update.full() ? Map.of() : brokers,
+                update.brokers(),
+                update.removedBrokerIds(),
+                Broker::brokerId),
+        update.wals() == null
+            ? wals
+            : mergeChanges(
+                update.full() ? Map.of() : wals,
+                update.wals(),
+                update.removedWalEpochs(),
+                Wal::walEpoch),
         newTopics,
         allTopics == null ? topicsByName : indexBy(allTopics, Topic::name),
         allTopics == null ? topicsById : indexBy(allTopics, Topic::topicId),
@@ -92,6 +105,15 @@ public record ClusterView(
           merged.put(topicNumber, new TopicView(previous.topic(), List.of(partitions)));
         });
     return Collections.unmodifiableMap(merged);
+  }
+
+  /** Returns a map in key order. */
+  private static <K extends Comparable<K>, V> Map<K, V> mergeChanges(
+      Map<K, V> previous, List<V> changedValues, List<K> removedKeys, Function<V, K> getKey) {
+    Map<K, V> merged = new TreeMap<>(previous);
+    removedKeys.forEach(merged::remove);
+    changedValues.forEach(value -> merged.put(getKey.apply(value), value));
+    return Collections.unmodifiableMap(new LinkedHashMap<>(merged));
   }
 
   private static <K, V> Map<K, V> indexBy(List<V> values, Function<V, K> getKey) {

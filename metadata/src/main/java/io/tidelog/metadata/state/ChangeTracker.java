@@ -15,13 +15,7 @@ final class ChangeTracker {
   private static final int MAX_TOPIC_CHANGE_COUNT = 20_000;
   private static final int MAX_ROUTE_CHANGE_COUNT = 200_000;
   private static final int MAX_DETAIL_CHANGE_COUNT = 30_000;
-
-  /** The parts of an update that are sent whole. */
-  enum Section {
-    BROKERS,
-    WALS,
-    ENTRIES
-  }
+  private static final int MAX_FLEET_CHANGE_COUNT = 20_000;
 
   private static final class BrokerChanges {
     final ChangeLog<Long> partitionIds = new ChangeLog<>(MAX_DETAIL_CHANGE_COUNT);
@@ -31,7 +25,9 @@ final class ChangeTracker {
   private final ChangeLog<Integer> topicNumbers = new ChangeLog<>(MAX_TOPIC_CHANGE_COUNT);
   private final ChangeLog<Long> routedPartitionIds = new ChangeLog<>(MAX_ROUTE_CHANGE_COUNT);
   private final Map<Integer, BrokerChanges> changesByBrokerId = new HashMap<>();
-  private final long[] sectionVersions = new long[Section.values().length];
+  private final ChangeLog<Integer> brokerIds = new ChangeLog<>(MAX_FLEET_CHANGE_COUNT);
+  private final ChangeLog<Long> walEpochs = new ChangeLog<>(MAX_FLEET_CHANGE_COUNT);
+  private long entriesVersion;
   private long initialVersion;
   private long broadcastVersion;
   private long routeVersion;
@@ -61,10 +57,21 @@ final class ChangeTracker {
 
   void removeBroker(int brokerId) {
     changesByBrokerId.remove(brokerId);
+    recordBrokerChange(brokerId);
   }
 
-  void recordSectionChange(Section section) {
-    sectionVersions[section.ordinal()] = version;
+  void recordBrokerChange(int brokerId) {
+    brokerIds.recordChange(brokerId, version);
+    notifyAllBrokers();
+  }
+
+  void recordWalChange(long walEpoch) {
+    walEpochs.recordChange(walEpoch, version);
+    notifyAllBrokers();
+  }
+
+  void recordEntriesChange() {
+    entriesVersion = version;
     notifyAllBrokers();
   }
 
@@ -103,13 +110,23 @@ final class ChangeTracker {
     BrokerChanges changes = changesByBrokerId.get(brokerId);
     return knownVersion > 0
         && knownVersion >= initialVersion
+        && brokerIds.isCompleteAfter(knownVersion)
+        && walEpochs.isCompleteAfter(knownVersion)
         && topicNumbers.isCompleteAfter(knownVersion)
         && routedPartitionIds.isCompleteAfter(knownVersion)
         && (changes == null || changes.partitionIds.isCompleteAfter(knownVersion));
   }
 
-  boolean hasSectionChangeAfter(Section section, long knownVersion) {
-    return sectionVersions[section.ordinal()] > knownVersion;
+  boolean hasEntriesChangeAfter(long knownVersion) {
+    return entriesVersion > knownVersion;
+  }
+
+  List<Integer> getBrokerIdsAfter(long knownVersion) {
+    return brokerIds.getKeysAfter(knownVersion);
+  }
+
+  List<Long> getWalEpochsAfter(long knownVersion) {
+    return walEpochs.getKeysAfter(knownVersion);
   }
 
   List<Integer> getTopicNumbersAfter(long knownVersion) {

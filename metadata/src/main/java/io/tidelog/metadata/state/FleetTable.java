@@ -7,10 +7,10 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult.Status;
-import io.tidelog.metadata.state.ChangeTracker.Section;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +38,17 @@ public final class FleetTable {
   private final Map<Long, Wal> wals = new TreeMap<>();
   private final Map<Long, Volume> volumes = new TreeMap<>();
   private final Map<String, Volume> volumesById = new HashMap<>();
+  private final Map<String, Wal> walsByVolumeId = new HashMap<>();
+  private final SecondaryIndex<String, Integer, Broker> brokersByHostId =
+      new SecondaryIndex<>(Broker::hostId, Broker::brokerId);
+  private final SecondaryIndex<Integer, Long, Wal> walsByHolderId =
+      new SecondaryIndex<>(Wal::holderBrokerId, Wal::walEpoch);
+  private final SecondaryIndex<String, Long, Volume> volumesByWriterHostId =
+      new SecondaryIndex<>(Volume::writerHostId, Volume::volumeNumber);
+
+  /** Null after a change of a broker, until the next read. */
+  private @Nullable List<Broker> activeBrokers;
+
   private String clusterId = "";
   private long lastEpoch;
   private long nextProducerId;
@@ -56,13 +67,22 @@ public final class FleetTable {
   }
 
   public List<Broker> getActiveBrokers() {
-    return brokers.values().stream()
-        .filter(broker -> broker.phase() == Broker.Phase.ACTIVE)
-        .toList();
+    if (activeBrokers == null) {
+      activeBrokers =
+          brokers.values().stream()
+              .filter(broker -> broker.phase() == Broker.Phase.ACTIVE)
+              .toList();
+    }
+    return activeBrokers;
   }
 
   public @Nullable Broker findBroker(int brokerId) {
     return brokers.get(brokerId);
+  }
+
+  /** Returns the registrations on a host, in any phase. */
+  public Collection<Broker> getHostBrokers(String hostId) {
+    return brokersByHostId.getRows(hostId);
   }
 
   public Collection<Wal> getWals() {
@@ -74,7 +94,7 @@ public final class FleetTable {
   }
 
   public List<Wal> getHeldWals(int brokerId) {
-    return wals.values().stream().filter(wal -> wal.holderBrokerId() == brokerId).toList();
+    return List.copyOf(walsByHolderId.getRows(brokerId));
   }
 
   /** Returns whether the broker has an ASSIGNED or OPEN WAL. */
@@ -98,12 +118,11 @@ public final class FleetTable {
   /** Returns the running brokers, other than the holder, to which the WAL's volume is attached. */
   public List<Broker> getStandbys(Wal wal) {
     Volume volume = getVolume(wal);
-    return brokers.values().stream()
-        .filter(
-            broker ->
-                broker.isRunning()
-                    && broker.brokerId() != wal.holderBrokerId()
-                    && volume.isAttached(broker.hostId()))
+    return volume.attachments().keySet().stream()
+        .filter(volume::isAttached)
+        .flatMap(hostId -> brokersByHostId.getRows(hostId).stream())
+        .filter(broker -> broker.isRunning() && broker.brokerId() != wal.holderBrokerId())
+        .sorted(Comparator.comparingInt(Broker::brokerId))
         .toList();
   }
 
@@ -120,9 +139,8 @@ public final class FleetTable {
   }
 
   public @Nullable Volume findSpareVolume(String hostId) {
-    return volumes.values().stream()
-        .filter(
-            volume -> volume.phase() == Volume.Phase.SPARE && volume.writerHostId().equals(hostId))
+    return volumesByWriterHostId.getRows(hostId).stream()
+        .filter(volume -> volume.phase() == Volume.Phase.SPARE)
         .findFirst()
         .orElse(null);
   }
@@ -133,14 +151,15 @@ public final class FleetTable {
    */
   public boolean mayHaveFencedWriter(Volume volume) {
     Volume.Attachment attachment = volume.attachments().get(volume.writerHostId());
+    Wal wal = findWalOnVolume(volume);
     return attachment != null
         && attachment != Volume.Attachment.ATTACHING
         && (volume.phase() == Volume.Phase.RELEASED
-            || wals.values().stream()
-                .anyMatch(
-                    wal ->
-                        wal.phase() == Wal.Phase.REVOKED
-                            && wal.volumeId().equals(volume.volumeId())));
+            || (wal != null && wal.phase() == Wal.Phase.REVOKED));
+  }
+
+  @Nullable Wal findWalOnVolume(Volume volume) {
+    return walsByVolumeId.get(volume.volumeId());
   }
 
   boolean hasVolumeId(String volumeId) {
@@ -213,36 +232,40 @@ public final class FleetTable {
   }
 
   void putBroker(Broker broker) {
-    brokers.put(broker.brokerId(), broker);
-    changes.recordSectionChange(Section.BROKERS);
+    brokersByHostId.replaceRow(brokers.put(broker.brokerId(), broker), broker);
+    activeBrokers = null;
+    changes.recordBrokerChange(broker.brokerId());
   }
 
   void removeBroker(int brokerId) {
-    brokers.remove(brokerId);
+    brokersByHostId.replaceRow(brokers.remove(brokerId), null);
+    activeBrokers = null;
     registrationIds.remove(brokerId);
     changes.removeBroker(brokerId);
-    changes.recordSectionChange(Section.BROKERS);
   }
 
   void putWal(Wal wal) {
-    wals.put(wal.walEpoch(), wal);
-    changes.recordSectionChange(Section.WALS);
+    walsByHolderId.replaceRow(wals.put(wal.walEpoch(), wal), wal);
+    walsByVolumeId.put(wal.volumeId(), wal);
+    changes.recordWalChange(wal.walEpoch());
   }
 
   void removeWal(long walEpoch) {
-    wals.remove(walEpoch);
-    changes.recordSectionChange(Section.WALS);
+    Wal wal = requireNonNull(wals.remove(walEpoch));
+    walsByHolderId.replaceRow(wal, null);
+    walsByVolumeId.remove(wal.volumeId());
+    changes.recordWalChange(walEpoch);
   }
 
   void putVolume(Volume volume) {
-    volumes.put(volume.volumeNumber(), volume);
+    volumesByWriterHostId.replaceRow(volumes.put(volume.volumeNumber(), volume), volume);
     if (volume.volumeId() != null) {
       volumesById.put(volume.volumeId(), volume);
     }
   }
 
   void removeVolume(Volume volume) {
-    volumes.remove(volume.volumeNumber());
+    volumesByWriterHostId.replaceRow(volumes.remove(volume.volumeNumber()), null);
     volumesById.remove(volume.volumeId());
   }
 

@@ -69,7 +69,7 @@ final class TopicTable {
 
   void replaceEntries(Map<String, byte[]> newEntries) {
     entries = Collections.unmodifiableMap(new TreeMap<>(newEntries));
-    changes.recordSectionChange(ChangeTracker.Section.ENTRIES);
+    changes.recordEntriesChange();
   }
 
   Snapshot createSnapshot() {

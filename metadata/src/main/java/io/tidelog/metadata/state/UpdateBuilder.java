@@ -5,16 +5,26 @@ import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.state.ChangeTracker.Section;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds one update: the changes after a broker's known version that concern it, or all state. */
 final class UpdateBuilder {
+  /** The changed and the removed rows of one table. */
+  private record Difference<K, V>(List<V> changedValues, List<K> removedKeys) {
+    @Nullable List<V> getValuesIfChanged() {
+      return changedValues.isEmpty() && removedKeys.isEmpty() ? null : changedValues;
+    }
+  }
+
   private final Tables tables;
   private final ChangeTracker changes;
   private final int brokerId;
@@ -30,34 +40,45 @@ final class UpdateBuilder {
   }
 
   ClusterUpdate buildUpdate() {
-    List<Topic> topics = new ArrayList<>();
-    List<Integer> deletedTopicNumbers = new ArrayList<>();
-    if (full) {
-      topics.addAll(tables.topics.getTopics());
-    } else {
-      for (int topicNumber : changes.getTopicNumbersAfter(knownVersion)) {
-        Topic topic = tables.findTopic(topicNumber);
-        if (topic == null) {
-          deletedTopicNumbers.add(topicNumber);
-        } else {
-          topics.add(topic);
-        }
-      }
-    }
+    FleetTable fleet = tables.fleet;
+    Difference<Integer, Broker> brokers =
+        computeDifference(fleet.getBrokers(), changes::getBrokerIdsAfter, fleet::findBroker);
+    Difference<Long, Wal> wals =
+        computeDifference(fleet.getWals(), changes::getWalEpochsAfter, fleet::findWal);
+    Difference<Integer, Topic> topics =
+        computeDifference(
+            tables.topics.getTopics(), changes::getTopicNumbersAfter, tables::findTopic);
     return new ClusterUpdate(
         changes.getVersion(),
         full,
-        tables.fleet.getClusterId(),
-        includesSection(Section.BROKERS) ? List.copyOf(tables.fleet.getBrokers()) : null,
-        includesSection(Section.WALS) ? List.copyOf(tables.getWals()) : null,
-        topics,
-        deletedTopicNumbers,
+        fleet.getClusterId(),
+        full ? brokers.changedValues() : brokers.getValuesIfChanged(),
+        full ? wals.changedValues() : wals.getValuesIfChanged(),
+        topics.changedValues(),
+        topics.removedKeys(),
         listPartitions(),
-        includesSection(Section.ENTRIES) ? tables.topics.getEntries() : null);
+        full || changes.hasEntriesChangeAfter(knownVersion) ? tables.topics.getEntries() : null,
+        brokers.removedKeys(),
+        wals.removedKeys());
   }
 
-  private boolean includesSection(Section section) {
-    return full || changes.hasSectionChangeAfter(section, knownVersion);
+  private <K, V> Difference<K, V> computeDifference(
+      Collection<V> allValues,
+      LongFunction<List<K>> getKeysAfter,
+      Function<K, @Nullable V> findValue) {
+    if (full) {
+      return new Difference<>(List.copyOf(allValues), List.of());
+    }
+    var difference = new Difference<K, V>(new ArrayList<>(), new ArrayList<>());
+    for (K key : getKeysAfter.apply(knownVersion)) {
+      V value = findValue.apply(key);
+      if (value == null) {
+        difference.removedKeys().add(key);
+      } else {
+        difference.changedValues().add(value);
+      }
+    }
+    return difference;
   }
 
   private List<Partition> listPartitions() {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,18 @@ class ClusterStateTest {
     assertEquals(
         List.of(false, true),
         Stream.of(state, replica).map(each -> each.getUpdate(0, knownVersion).full()).toList());
+  }
+
+  @Test
+  void sendsOnlyTheBrokerAndTheWalThatAFenceChanges() {
+    List<Long> walEpochs = IntStream.range(0, 1000).mapToObj(fixture::startBroker).toList();
+    fixture.createTopic("telemetry", 4000);
+    long knownVersion = state.getVersion();
+    fixture.fenceBroker(7);
+    ClusterUpdate update = state.getUpdate(0, knownVersion);
+    assertEquals(List.of(state.getFleet().findBroker(7)), update.brokers());
+    assertEquals(List.of(fixture.getWal(walEpochs.get(7))), update.wals());
+    assertTrue(RecordCodec.of(ClusterUpdate.class).encodeValue(update).length < 250);
   }
 
   @Test

@@ -204,6 +204,16 @@ final class FakeFleet implements ConsoleBackend {
     }
     return ClusterView.EMPTY.applyUpdate(
         new ClusterUpdate(
-            1, true, "fleet", brokers, wals, topics, List.of(), partitions, Map.of()));
+            1,
+            true,
+            "fleet",
+            brokers,
+            wals,
+            topics,
+            List.of(),
+            partitions,
+            Map.of(),
+            List.of(),
+            List.of()));
   }
 }
