@@ -126,7 +126,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   }
 
   @Override
-  public ByteBuf openSegment(long number) {
+  public ByteBuf openSegment(long number, int sizeBytes) {
     checkpointer.startSegment(number);
     segmentNumber = number;
     segment = hotCache.openSegment(number, ring.getSegmentNumber(committer.getConfirmedPosition()));

@@ -58,8 +58,7 @@ public final class Frames {
   /** Returns whether the buffer has, at {@code index}, the complete frame of {@code position}. */
   static boolean isValid(ByteBuf buffer, int index, Ring ring, long position) {
     int payloadSizeBytes = getPayloadSizeBytes(buffer, index);
-    if (buffer.getLong(index + SEED_OFFSET) != ring.checksumSeed()
-        || buffer.getLong(index + POSITION_OFFSET) != position
+    if (!hasHeader(buffer, index, ring, position)
         || payloadSizeBytes < 0
         || payloadSizeBytes > buffer.writerIndex() - index - HEADER_SIZE_BYTES
         || buffer.getInt(index) != computeChecksum(buffer, index, payloadSizeBytes)) {
@@ -74,6 +73,12 @@ public final class Frames {
     return true;
   }
 
+  /** Returns whether the frame of {@code position} starts at {@code index}, complete or not. */
+  static boolean hasHeader(ByteBuf buffer, int index, Ring ring, long position) {
+    return buffer.getLong(index + SEED_OFFSET) == ring.checksumSeed()
+        && buffer.getLong(index + POSITION_OFFSET) == position;
+  }
+
   static int getPayloadSizeBytes(ByteBuf buffer, int index) {
     return buffer.getInt(index + PAYLOAD_SIZE_OFFSET);
   }
@@ -86,10 +91,8 @@ public final class Frames {
   static long getNextPosition(ByteBuf buffer, int index, Ring ring) {
     long position = buffer.getLong(index + POSITION_OFFSET);
     boolean endsSegment = (buffer.getShort(index + FLAGS_OFFSET) & ENDS_SEGMENT_FLAG) != 0;
-    return position
-        + (endsSegment
-            ? ring.getRemainingBytes(position)
-            : getFrameSizeBytes(getPayloadSizeBytes(buffer, index)));
+    long endPosition = position + getFrameSizeBytes(getPayloadSizeBytes(buffer, index));
+    return endsSegment ? ring.alignToSegment(endPosition) : endPosition;
   }
 
   private static int computeChecksum(ByteBuf buffer, int index, int payloadSizeBytes) {

@@ -22,8 +22,11 @@ import java.util.List;
 public final class GroupCommitter<T> {
   /** The owner's side of the committer. */
   public interface Listener<T> {
-    /** Returns memory for a segment. The committer does not retain it beyond its writes. */
-    ByteBuf openSegment(long segmentNumber);
+    /**
+     * Returns {@code sizeBytes} of memory: one segment, or one frame that spans the segments from
+     * {@code segmentNumber}. The committer does not retain it beyond its writes.
+     */
+    ByteBuf openSegment(long segmentNumber, int sizeBytes);
 
     /** Returns the attachment for the entries allocated since the previous call. */
     T onCommitSubmitted();
@@ -47,6 +50,7 @@ public final class GroupCommitter<T> {
   private static final int MAX_UNCONFIRMED_COMMIT_COUNT = 16;
   private static final int BURST_COMMIT_COUNT = 6;
   private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 3;
+  private static final int MAX_SPANNING_ENTRY_SIZE_BYTES = (64 << 20) + Long.BYTES;
 
   /** How long a confirmed position waits for a frame to record it, before a marker does. */
   private static final long MARKER_DELAY_MS = 10;
@@ -61,7 +65,7 @@ public final class GroupCommitter<T> {
   private final Runnable submitTask = this::submitScheduledCommit;
 
   private ByteBuf segment = Unpooled.EMPTY_BUFFER;
-  private long segmentNumber = -1;
+  private long segmentEndPosition;
   private long framePosition;
   private int payloadSizeBytes;
   private long firstRetainedSegmentNumber;
@@ -97,28 +101,55 @@ public final class GroupCommitter<T> {
     nextTokenTimeNs = scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs;
   }
 
+  /** Returns the largest entry. One that exceeds a segment is the only entry of its frame. */
+  public static int getMaxEntrySizeBytes(Ring ring) {
+    return (int)
+        Math.max(
+            ring.segmentSizeBytes() - Frames.HEADER_SIZE_BYTES,
+            Math.min(MAX_SPANNING_ENTRY_SIZE_BYTES, ring.getSizeBytes() / 4));
+  }
+
   /**
    * Allocates an entry in the open commit and returns its index in the last opened segment, or -1
    * if the ring is full or too much is unconfirmed. The caller fills it before its task ends.
    */
   public int allocateEntry(int sizeBytes) {
-    int remainingBytes = ring.getRemainingBytes(framePosition);
-    boolean fits = Frames.HEADER_SIZE_BYTES + payloadSizeBytes + sizeBytes <= remainingBytes;
-    long entrySegmentNumber = ring.getSegmentNumber(framePosition) + (fits ? 0 : 1);
-    if (entrySegmentNumber != segmentNumber) {
-      if (!canOpenSegment(entrySegmentNumber)) {
-        return -1;
-      }
-      if (!fits) {
+    if (!canAllocate(sizeBytes, 0)) {
+      return -1;
+    }
+    if (!fitsInOpenSegment(sizeBytes)) {
+      if (hasOpenSegment()) {
         submitCommit(true);
       }
-      segmentNumber = entrySegmentNumber;
-      segment = listener.openSegment(segmentNumber);
+      segment =
+          listener.openSegment(
+              ring.getSegmentNumber(framePosition),
+              Math.max(ring.segmentSizeBytes(), Frames.getFrameSizeBytes(sizeBytes)));
+      segmentEndPosition = framePosition + ring.segmentSizeBytes();
     }
     int index = getFrameIndex() + Frames.HEADER_SIZE_BYTES + payloadSizeBytes;
     payloadSizeBytes += sizeBytes;
     scheduleCommit();
     return index;
+  }
+
+  /**
+   * Returns whether {@link #allocateEntry} would succeed and leave {@code reservedSegmentCount}
+   * segments free. {@code sizeBytes} is at most {@link #getMaxEntrySizeBytes}.
+   */
+  public boolean canAllocate(int sizeBytes, int reservedSegmentCount) {
+    long limitPosition =
+        ring.getSegmentPosition(
+            firstRetainedSegmentNumber + ring.segmentCount() - reservedSegmentCount);
+    if (fitsInOpenSegment(sizeBytes)) {
+      return segmentEndPosition <= limitPosition;
+    }
+    long position =
+        hasOpenSegment()
+            ? ring.alignToSegment(framePosition + Frames.HEADER_SIZE_BYTES + payloadSizeBytes)
+            : framePosition;
+    return position + Frames.HEADER_SIZE_BYTES + sizeBytes <= limitPosition
+        && canOpenSegment(ring.getSegmentNumber(position));
   }
 
   /** Returns whether the ring has room for a segment, and few enough before it are unconfirmed. */
@@ -163,6 +194,15 @@ public final class GroupCommitter<T> {
     firstRetainedSegmentNumber = Math.max(firstRetainedSegmentNumber, number);
   }
 
+  private boolean hasOpenSegment() {
+    return framePosition < segmentEndPosition;
+  }
+
+  private boolean fitsInOpenSegment(int sizeBytes) {
+    return framePosition + Frames.HEADER_SIZE_BYTES + payloadSizeBytes + sizeBytes
+        <= segmentEndPosition;
+  }
+
   private int getFrameIndex() {
     return ring.segmentSizeBytes() - ring.getRemainingBytes(framePosition);
   }
@@ -188,7 +228,8 @@ public final class GroupCommitter<T> {
       nextTokenTimeNs =
           Math.max(nextTokenTimeNs, scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs)
               + intervalNs;
-      submitCommit(false);
+      boolean spansSegments = payloadSizeBytes > 0 && !fitsInOpenSegment(0);
+      submitCommit(spansSegments);
     }
   }
 

@@ -41,7 +41,7 @@ public final class RingReader {
     return readBytes.get();
   }
 
-  /** Visits the frames in [startPosition, endPosition), all of which must be valid. */
+  /** Visits the frames that start in [startPosition, endPosition), all of which must be valid. */
   public CompletableFuture<Void> readFrames(
       long startPosition, long endPosition, FrameVisitor visitor) {
     if (startPosition >= endPosition) {
@@ -50,6 +50,7 @@ public final class RingReader {
     int sizeBytes =
         (int) Math.min(ring.getRemainingBytes(startPosition), endPosition - startPosition);
     return readBytes(startPosition, sizeBytes)
+        .thenCompose(buffer -> readSpanningFrame(buffer, startPosition))
         .thenComposeAsync(
             buffer -> {
               long position = visitFrames(buffer, startPosition, visitor);
@@ -85,11 +86,16 @@ public final class RingReader {
     while (reads.size() <= readAheadCount) {
       reads.add(readSegment(ring.getSegmentPosition(segmentNumber + reads.size())));
     }
-    long nextSegmentPosition = ring.getSegmentPosition(segmentNumber + 1);
     return reads
         .removeFirst()
+        .thenCompose(buffer -> readSpanningFrame(buffer, startPosition))
         .thenComposeAsync(
             buffer -> {
+              long nextSegmentPosition = ring.alignToSegment(startPosition + buffer.writerIndex());
+              if (buffer.writerIndex() > ring.segmentSizeBytes()) {
+                reads.clear();
+                reads.add(readSegment(nextSegmentPosition));
+              }
               long position = visitFrames(buffer, startPosition, visitor);
               if (position == nextSegmentPosition) {
                 return scanSegment(position, reads, readAheadCount, visitor);
@@ -105,6 +111,18 @@ public final class RingReader {
                       executor);
             },
             executor);
+  }
+
+  /**
+   * Returns the whole frame if {@code buffer} starts one that exceeds a segment, or else itself.
+   */
+  private CompletableFuture<ByteBuf> readSpanningFrame(ByteBuf buffer, long position) {
+    int payloadSizeBytes = Frames.getPayloadSizeBytes(buffer, 0);
+    return Frames.hasHeader(buffer, 0, ring, position)
+            && payloadSizeBytes > ring.segmentSizeBytes() - Frames.HEADER_SIZE_BYTES
+            && payloadSizeBytes <= GroupCommitter.getMaxEntrySizeBytes(ring)
+        ? readBytes(position, Frames.getFrameSizeBytes(payloadSizeBytes))
+        : CompletableFuture.completedFuture(buffer);
   }
 
   private long visitFrames(ByteBuf buffer, long startPosition, FrameVisitor visitor) {
@@ -149,24 +167,34 @@ public final class RingReader {
               var readers = new CompletableFuture<?>[parallelism];
               Arrays.setAll(
                   readers,
-                  readerIndex ->
-                      readParts(
-                          ring.toVolumePosition(position), bytes, readerIndex * READ_SIZE_BYTES));
+                  readerIndex -> readParts(position, bytes, readerIndex * READ_SIZE_BYTES));
               return CompletableFuture.allOf(readers).thenApply(_ -> Unpooled.wrappedBuffer(bytes));
             });
   }
 
-  private CompletableFuture<Void> readParts(long volumePosition, byte[] bytes, int index) {
+  private CompletableFuture<Void> readParts(long position, byte[] bytes, int index) {
     if (index >= bytes.length) {
       return CompletableFuture.completedFuture(null);
     }
     int sizeBytes = Math.min(READ_SIZE_BYTES, bytes.length - index);
+    return readPart(position + index, bytes, index, sizeBytes)
+        .thenCompose(_ -> readParts(position, bytes, index + parallelism * READ_SIZE_BYTES));
+  }
+
+  private CompletableFuture<Void> readPart(long position, byte[] bytes, int index, int sizeBytes) {
+    int contiguousBytes = ring.getContiguousBytes(position, sizeBytes);
     return volume
-        .readBlocks(volumePosition + index, sizeBytes)
+        .readBlocks(ring.toVolumePosition(position), contiguousBytes)
         .thenCompose(
             part -> {
-              part.readBytes(bytes, index, sizeBytes).release();
-              return readParts(volumePosition, bytes, index + parallelism * READ_SIZE_BYTES);
+              part.readBytes(bytes, index, contiguousBytes).release();
+              return contiguousBytes == sizeBytes
+                  ? CompletableFuture.completedFuture(null)
+                  : readPart(
+                      position + contiguousBytes,
+                      bytes,
+                      index + contiguousBytes,
+                      sizeBytes - contiguousBytes);
             });
   }
 }

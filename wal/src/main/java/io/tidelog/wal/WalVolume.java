@@ -86,11 +86,16 @@ public final class WalVolume {
     Frames.sealFrame(frame, ring, position, confirmedPosition, payloadSizeBytes, endsSegment);
     long nextPosition = Frames.getNextPosition(frame, 0, ring);
     List<CompletableFuture<Void>> parts = new ArrayList<>(1);
-    for (int index = 0; index < frame.writerIndex(); index += BlockVolume.MAX_IO_SIZE_BYTES) {
-      int sizeBytes = Math.min(BlockVolume.MAX_IO_SIZE_BYTES, frame.writerIndex() - index);
+    int index = 0;
+    while (index < frame.writerIndex()) {
+      int sizeBytes =
+          ring.getContiguousBytes(
+              position + index,
+              Math.min(BlockVolume.MAX_IO_SIZE_BYTES, frame.writerIndex() - index));
       parts.add(
           volume.writeBlocks(
-              ring.toVolumePosition(position) + index, frame.retainedSlice(index, sizeBytes)));
+              ring.toVolumePosition(position + index), frame.retainedSlice(index, sizeBytes)));
+      index += sizeBytes;
     }
     frame.release();
     trackWrite(

@@ -176,8 +176,8 @@ class WalFenceTest {
 
   private final class CommitListener implements GroupCommitter.Listener<String> {
     @Override
-    public ByteBuf openSegment(long segmentNumber) {
-      return Unpooled.wrappedBuffer(new byte[layout.dataRing().segmentSizeBytes()]);
+    public ByteBuf openSegment(long segmentNumber, int sizeBytes) {
+      return Unpooled.wrappedBuffer(new byte[sizeBytes]);
     }
 
     @Override
