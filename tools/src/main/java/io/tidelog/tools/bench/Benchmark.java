@@ -24,6 +24,11 @@ public final class Benchmark {
     void onStep(String description);
 
     void onSample(BenchResult.Sample sample);
+
+    /** Returns whether the load must end before its duration. It is still verified. */
+    default boolean isStopRequested() {
+      return false;
+    }
   }
 
   private Benchmark() {}

@@ -9,6 +9,7 @@ import io.tidelog.tools.bench.measure.RecordDigests;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.measure.Violations;
 import io.tidelog.tools.bench.protocol.LightClientPool;
+import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
 import io.tidelog.tools.client.ClientLibrary;
 import io.tidelog.tools.client.ClusterClient;
@@ -211,10 +212,11 @@ final class LoadRun {
   }
 
   private void sampleLoad(ClientPool clients, Timeline timeline) {
-    long startNs = System.nanoTime();
     int totalSeconds = warmupSeconds + options.durationSeconds;
+    var period = new LoadPeriod(Duration.ofSeconds(totalSeconds));
+    long startNs = period.getStartTimeNs();
     startTimeNs = OptionalLong.of(startNs);
-    clients.startLoad(startNs, totalSeconds * SECOND_NS);
+    clients.startLoad(period);
     boolean isReplayFinished = false;
     for (int second = 1; second <= totalSeconds && !isReplayFinished; second++) {
       long sampleTimeNs = startNs + second * SECOND_NS;
@@ -226,6 +228,10 @@ final class LoadRun {
         Deadline.sleepUntil(sampleTimeNs);
       }
       listener.onSample(timeline.takeSample(second <= warmupSeconds));
+      if (listener.isStopRequested()) {
+        period.endNow();
+        return;
+      }
     }
   }
 

@@ -36,8 +36,10 @@ public enum Anomaly {
   WRONG_END_OFFSET,
   /** Records were deleted without a request or before their retention, or reappeared. */
   WRONG_START_OFFSET,
-  /** Key compaction removed a key's last record, or left an older one after its tombstone. */
+  /** Key compaction removed a key's last record, or a deleted key has a record again. */
   WRONG_COMPACTION,
+  /** LogAppendTime decreased within one leader epoch. */
+  WRONG_TIMESTAMP,
   /** The index names an object that is missing or corrupt, or counts its references wrongly. */
   CORRUPT_HISTORY,
   /** Moving the partitions transferred a large part of their records. */
@@ -49,5 +51,9 @@ public enum Anomaly {
   /** A client or node did not resume after the faults were healed. */
   NO_PROGRESS,
   /** A node exited by itself. */
-  NODE_CRASH
+  NODE_CRASH,
+  /** The load generator that runs beside the recorded clients failed its own verification. */
+  UNVERIFIED_LOAD,
+  /** The run proves less than it claims: a fault command failed, or a limit was not reached. */
+  INVALID_RUN
 }

@@ -57,7 +57,7 @@ public sealed interface Event {
       implements Event {}
 
   /**
-   * A commit of a group's position.
+   * A commit of a group's position. The deletion of a topic counts as a commit of offset -1.
    *
    * @param transactionId the transaction that contains the commit, or {@link #NO_TRANSACTION}
    * @param resent whether the client may have abandoned an attempt, which can take effect later
@@ -107,6 +107,35 @@ public sealed interface Event {
       long endOffset,
       List<Entry> entries)
       implements Event {}
+
+  /** The records from {@code startOffset} to {@code endOffset}, read by a new consumer. */
+  record Scan(
+      TopicPartition partition,
+      long startOffset,
+      long endOffset,
+      List<Entry> entries,
+      long startNs,
+      long endNs)
+      implements Event {}
+
+  /**
+   * A confirmed deletion of the partition's topic, which is then created again under the same name.
+   * One with {@code endNs=0} declares such a partition.
+   */
+  record TopicDeletion(TopicPartition partition, long endNs) implements Event {}
+
+  /** The timestamp that the leader gave a record of a topic with LogAppendTime. */
+  record AppendTime(TopicPartition partition, long offset, int leaderEpoch, long timestampMs)
+      implements Event {}
+
+  /** Declares that a committed offset may expire once it is {@code retentionNs} old. */
+  record OffsetRetention(long retentionNs) implements Event {}
+
+  /** Declares that the run must reach an expiry or a budget at least {@code minCount} times. */
+  record LimitExpectation(String limit, long minCount) implements Event {}
+
+  /** A client observed the effect of an expiry or a budget. */
+  record LimitReached(String limit, long timeNs) implements Event {}
 
   /** A period with moves and drains but without faults. */
   record FaultFreePeriod(long startNs, long endNs) implements Event {}

@@ -56,6 +56,8 @@ public final class HistoryChecker {
     List<ObservedLog> logs = checker.createLogs();
     checker.checkLogs(logs);
     checker.checkTransactionsAndOffsets(logs);
+    checker.checkAppendTimes();
+    checker.checkLimitsWereReached();
     checker.checkMoveDelays();
     checker.checkMoveTraffic();
     return checker.violations;
@@ -65,6 +67,9 @@ public final class HistoryChecker {
     var pollsByPartition = groupEvents(Poll.class, Poll::partition);
     var readsByPartition = groupEvents(FinalRead.class, FinalRead::partition);
     var compactedPartitions = groupEvents(KeyCompaction.class, KeyCompaction::partition).keySet();
+    var scansByPartition = groupEvents(Event.Scan.class, Event.Scan::partition);
+    var topicDeletionsByPartition =
+        groupEvents(Event.TopicDeletion.class, Event.TopicDeletion::partition);
     var logs = new ArrayList<ObservedLog>();
     groupEvents(Send.class, Send::partition)
         .forEach(
@@ -74,7 +79,11 @@ public final class HistoryChecker {
                       .collect(Collectors.toMap(FinalRead::committedOnly, read -> read));
               FinalRead fullRead = reads.get(false);
               FinalRead committedRead = reads.get(true);
-              if (fullRead == null || committedRead == null) {
+              List<Event.Scan> scans = scansByPartition.getOrDefault(partition, List.of());
+              List<Event.TopicDeletion> topicDeletions = topicDeletionsByPartition.get(partition);
+              if (topicDeletions != null) {
+                new RecreationChecks(sends, topicDeletions, violations).checkScans(scans);
+              } else if (fullRead == null || committedRead == null) {
                 violations.addViolation(
                     Anomaly.NO_PROGRESS,
                     "%s could not be read to its end, so it is unchecked",
@@ -82,6 +91,7 @@ public final class HistoryChecker {
               } else if (compactedPartitions.contains(partition)) {
                 new CompactionChecks(committedRead, sends, transactionsById, violations)
                     .runChecks();
+                new DeletedKeyChecks(violations).checkScans(scans);
               } else {
                 logs.add(
                     ObservedLog.createLog(
@@ -101,7 +111,7 @@ public final class HistoryChecker {
     var expirationsByPartition = groupEvents(Expiration.class, Expiration::partition);
     List<Subscription> subscriptions = history.getEvents(Subscription.class);
     for (ObservedLog log : logs) {
-      new WriteChecks(log, violations).runChecks();
+      new WriteChecks(log, violations).runChecks(WriteChecks.hasTransactions(log.sends()));
       var readChecks = new ReadChecks(log, violations);
       readChecks.checkPolls();
       TopicPartition partition = log.partition();
@@ -126,6 +136,11 @@ public final class HistoryChecker {
   private void checkTransactionsAndOffsets(List<ObservedLog> logs) {
     var transactionChecks = new TransactionChecks(transactionsById, violations);
     transactionChecks.checkLogs(logs);
+    long retentionNs =
+        history.getEvents(Event.OffsetRetention.class).stream()
+            .mapToLong(Event.OffsetRetention::retentionNs)
+            .min()
+            .orElse(Long.MAX_VALUE);
     var commitsByPosition =
         groupEvents(OffsetCommit.class, commit -> new Position(commit.group(), commit.partition()));
     groupEvents(OffsetFetch.class, fetch -> new Position(fetch.group(), fetch.partition()))
@@ -133,7 +148,31 @@ public final class HistoryChecker {
             (position, fetches) ->
                 transactionChecks
                     .createOffsetChecks(commitsByPosition.getOrDefault(position, List.of()))
-                    .checkFetches(fetches));
+                    .checkFetches(fetches, retentionNs));
+  }
+
+  private void checkAppendTimes() {
+    for (List<Event.AppendTime> times :
+        groupEvents(Event.AppendTime.class, Event.AppendTime::partition).values()) {
+      for (int index = 1; index < times.size(); index++) {
+        Event.AppendTime previous = times.get(index - 1);
+        Event.AppendTime current = times.get(index);
+        if (current.leaderEpoch() == previous.leaderEpoch()
+            && current.timestampMs() < previous.timestampMs()) {
+          violations.addViolation(Anomaly.WRONG_TIMESTAMP, "%s follows %s", current, previous);
+        }
+      }
+    }
+  }
+
+  private void checkLimitsWereReached() {
+    var observationsByLimit = groupEvents(Event.LimitReached.class, Event.LimitReached::limit);
+    for (Event.LimitExpectation expectation : history.getEvents(Event.LimitExpectation.class)) {
+      int count = observationsByLimit.getOrDefault(expectation.limit(), List.of()).size();
+      if (count < expectation.minCount()) {
+        violations.addViolation(Anomaly.INVALID_RUN, "%s was reached %d times", expectation, count);
+      }
+    }
   }
 
   private void checkMoveTraffic() {

@@ -61,6 +61,7 @@ public final class HistoryReport {
         Offset commits: %s
         Offset fetches: %d, offset queries: %d, deletions: %d
         Records in the final logs: %d, with %d bytes of values
+        Limits reached: %s
         %s\
         """,
         TimeUnit.NANOSECONDS.toSeconds(history.getTimeNs()),
@@ -79,6 +80,7 @@ public final class HistoryReport {
             .mapToLong(read -> read.entries().size())
             .sum(),
         history.countStoredBytes(),
+        countBy(history.getEvents(Event.LimitReached.class), Event.LimitReached::limit),
         history.getEvents(Event.IdleMove.class).stream()
             .map(
                 move ->

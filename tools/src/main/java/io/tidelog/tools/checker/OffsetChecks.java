@@ -21,7 +21,8 @@ record OffsetChecks(
     Map<Long, Long> readTimesNsByTransactionId,
     Set<Long> invisibleTransactionIds,
     Violations violations) {
-  void checkFetches(List<OffsetFetch> fetches) {
+  /** A fetch may also find no offset if the latest commit is older than {@code retentionNs}. */
+  void checkFetches(List<OffsetFetch> fetches, long retentionNs) {
     var commitsByOffset = commits.stream().collect(groupingBy(OffsetCommit::offset));
     var appliedStartTimes = new RunningMaximum();
     for (OffsetCommit commit : commits) {
@@ -36,10 +37,10 @@ record OffsetChecks(
     for (OffsetFetch fetch : fetches) {
       long latestStartNs = appliedStartTimes.getMaximumBefore(fetch.startNs());
       List<OffsetCommit> candidates = commitsByOffset.getOrDefault(fetch.offset(), List.of());
+      boolean mayBeAbsent = latestStartNs < 0 || fetch.endNs() - latestStartNs >= retentionNs;
       boolean valid =
-          fetch.offset() < 0
-              ? latestStartNs < 0
-              : candidates.stream().anyMatch(commit -> mayBeCurrent(commit, fetch, latestStartNs));
+          (fetch.offset() < 0 && mayBeAbsent)
+              || candidates.stream().anyMatch(commit -> mayBeCurrent(commit, fetch, latestStartNs));
       if (!valid) {
         violations.addViolation(
             Anomaly.WRONG_COMMITTED_OFFSET,

@@ -13,12 +13,16 @@ import java.util.stream.Stream;
 
 /** Checks the content of a partition against what its producers sent and were told. */
 record WriteChecks(ObservedLog log, Violations violations) {
-  void runChecks() {
+  static boolean hasTransactions(List<Send> sends) {
+    return sends.stream().anyMatch(send -> send.transactionId() != Event.NO_TRANSACTION);
+  }
+
+  void runChecks(boolean hasTransactions) {
     checkOffsetsAreStable();
     checkSendOutcomes();
     checkOrder();
     // Transaction markers use offsets that no consumer sees.
-    if (log.sends().stream().allMatch(send -> send.transactionId() == Event.NO_TRANSACTION)) {
+    if (!hasTransactions) {
       checkOffsetsAreDense();
     }
   }

@@ -38,7 +38,7 @@ public final class FaultOptions {
     Map<F, Double> probabilities = new LinkedHashMap<>();
     probabilityByName.forEach(
         (name, probability) -> {
-          F fault = faultByName.get(name);
+          F fault = faultByName.get(normalizeName(name));
           if (fault == null || !(probability >= 0 && probability <= 1)) {
             throw new ConfigurationException(
                 "Invalid --probability " + name + "=" + probability + ". " + expectation);
@@ -61,7 +61,11 @@ public final class FaultOptions {
                 "Set the probability of " + formatName(fault) + " to " + probability + "."));
   }
 
-  private static String formatName(Enum<?> fault) {
-    return fault.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  static String formatName(Enum<?> fault) {
+    return normalizeName(fault.name());
+  }
+
+  private static String normalizeName(String name) {
+    return name.toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

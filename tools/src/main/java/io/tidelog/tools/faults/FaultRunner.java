@@ -1,16 +1,15 @@
 package io.tidelog.tools.faults;
 
-import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.cli.local.JavaCommand;
+import io.tidelog.cli.config.OptionChecks;
 import io.tidelog.cli.local.LocalNode;
-import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.tools.checker.Anomaly;
 import io.tidelog.tools.checker.ClientHistory;
 import io.tidelog.tools.checker.Event;
+import io.tidelog.tools.client.Deadline;
+import io.tidelog.tools.faults.FaultTestOptions.Profile;
 import io.tidelog.tools.faults.FaultType.ActiveFault;
-import io.tidelog.tools.harness.Sandbox;
 import io.tidelog.tools.workload.Workload;
 import io.tidelog.tools.workload.WorkloadOptions;
 import java.io.IOException;
@@ -22,14 +21,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -45,90 +39,149 @@ final class FaultRunner {
   private static final int MAX_FAULT_DURATION_MS = 4000;
 
   /**
-   * Beyond every timeout that ends a session, which one fault in {@link #LONG_FAULT_PERIOD} lasts.
+   * Beyond every timeout that ends a session, which one fault in {@link #SESSION_FAULT_PERIOD}
+   * lasts.
    */
-  private static final int LONG_FAULT_DURATION_MS = 12_000;
+  private static final int SESSION_FAULT_DURATION_MS = 12_000;
 
-  private static final int LONG_FAULT_PERIOD = 60;
+  private static final int SESSION_FAULT_PERIOD = 60;
 
   private final SandboxCluster cluster;
+  private final ClusterControl control;
+  private final FaultTestOptions options;
   private final ClientHistory history = new ClientHistory();
   private final NodeMonitor monitor;
+  private final NetworkFaults networkFaults;
+  private final ProcessFaults processFaults;
+  private final OwnershipChanges ownershipChanges;
   private final PrintWriter output;
   private final PrintWriter faultLog;
   private final AtomicInteger faultCount = new AtomicInteger();
+  private volatile boolean hasFailedCommand;
 
-  FaultRunner(SandboxCluster cluster, PrintWriter output, PrintWriter faultLog) {
+  FaultRunner(
+      SandboxCluster cluster,
+      ClusterControl control,
+      FaultTestOptions options,
+      PrintWriter output,
+      PrintWriter faultLog) {
     this.cluster = cluster;
+    this.control = control;
+    this.options = options;
     this.output = output;
     this.faultLog = faultLog;
     monitor = new NodeMonitor(cluster.getNodes(), history);
+    networkFaults = new NetworkFaults(cluster);
+    processFaults = new ProcessFaults(cluster, monitor, networkFaults);
+    ownershipChanges = new OwnershipChanges(cluster, control, history);
   }
 
-  /**
-   * Runs until both {@code minFaultCount} and {@code minDuration} are reached, or progress ends.
-   */
-  ClientHistory runTest(
-      WorkloadOptions options,
-      int minFaultCount,
-      Duration minDuration,
-      Predicate<String> typeFilter)
-      throws IOException, InterruptedException, ExecutionException {
-    var seeds = new Random(options.getSeed());
-    var processFaults = new ProcessFaults(cluster, monitor);
-    var networkFaults = new NetworkFaults(cluster);
-    try (var serviceFaults = new ServiceFaults(cluster, networkFaults);
-        var monitorThread = Executors.newSingleThreadScheduledExecutor()) {
-      List<FaultType> faultTypes =
-          Stream.of(
-                  processFaults.listFaultTypes(),
-                  networkFaults.listFaultTypes(),
-                  serviceFaults.listFaultTypes())
-              .flatMap(List::stream)
-              .filter(faultType -> typeFilter.test(faultType.name()))
-              .flatMap(faultType -> Collections.nCopies(faultType.weight(), faultType).stream())
-              .toList();
-      if (faultTypes.isEmpty()) {
-        throw new ConfigurationException("--types matches no fault type.");
-      }
-      cluster.getCluster().startCluster();
+  /** Runs until both the fault count and the duration are reached, or progress ends. */
+  ClientHistory runTest(WorkloadOptions workloadOptions) throws IOException, InterruptedException {
+    List<FaultType> faultTypes = listFaultTypes();
+    cluster.getCluster().startCluster();
+    try (var monitorThread = Executors.newSingleThreadScheduledExecutor()) {
       var _ =
           monitorThread.scheduleWithFixedDelay(
-              monitor::restartExitedNodes, 0, 200, TimeUnit.MILLISECONDS);
-      Workload workload = Workload.startWorkload(cluster.getBootstrap(), history, options);
-      BooleanSupplier unfinished =
-          () -> faultCount.get() < minFaultCount || history.getTimeNs() < minDuration.toNanos();
-      boolean recovered = waitForRecovery(workload);
-      try (var ownershipChanges = new OwnershipChanges(cluster)) {
-        ownershipChanges.startChanges(seeds);
-        runFaultFreePeriod();
-        while (recovered && unfinished.getAsBoolean()) {
-          processFaults.saveControllerDisks();
-          runRound(faultTypes, seeds, unfinished);
-          long healTimeNs = history.getTimeNs();
-          recovered = waitForRecovery(workload);
-          output.printf(
-              Locale.ROOT,
-              "%4d s: %d faults, %d moves, %d drains, %d failures; recovered in %.1f s%n",
-              TimeUnit.NANOSECONDS.toSeconds(history.getTimeNs()),
-              faultCount.get(),
-              ownershipChanges.getRequestedMoveCount(),
-              monitor.getRetirementCount(),
-              history.getEvents(Event.Failure.class).size(),
-              (double) (history.getTimeNs() - healTimeNs) / 1e9);
-        }
+              () -> runCommand("restarting a node", monitor::restartExitedNodes),
+              0,
+              200,
+              TimeUnit.MILLISECONDS);
+      BackgroundLoad load =
+          options.profile == Profile.LOAD ? new BackgroundLoad(cluster.getBootstrap()) : null;
+      Workload workload =
+          Workload.startWorkload(
+              cluster.getBootstrap(), history, workloadOptions, options.getMaxOutage());
+      if (options.profile == Profile.AGED) {
+        workload.startAgedClients();
       }
-      if (recovered) {
+      boolean recovered =
+          waitForRecovery(workload)
+              && runRounds(workload, faultTypes, new Random(workloadOptions.getSeed()));
+      // With default settings, retention and compaction take minutes, and never leave brokers idle.
+      boolean checksMaintenance = recovered && load == null;
+      if (load != null) {
+        output.print(load.finishLoad(history));
+      }
+      if (checksMaintenance) {
         workload.waitForCleanup();
       }
       workload.finishRun();
-      if (recovered) {
+      if (checksMaintenance && options.launcher == null) {
         measureIdleMove();
+      }
+      if (recovered) {
         verifyObjects();
       }
       monitor.reportLoggedHalts();
     }
     return history;
+  }
+
+  private List<FaultType> listFaultTypes() {
+    // Retention by the clients' clock is promised only while at most one node's clock is wrong.
+    var clockFaults = new ClockFaults(cluster, monitor, options.profile != Profile.SMALL);
+    List<FaultType> faultTypes =
+        Stream.of(
+                processFaults.listFaultTypes(),
+                networkFaults.listFaultTypes(),
+                clockFaults.listFaultTypes(),
+                new ServiceFaults(cluster, control, networkFaults).listFaultTypes())
+            .flatMap(List::stream)
+            .filter(faultType -> options.typePattern.matcher(faultType.name()).find())
+            .toList();
+    OptionChecks.checkOption(!faultTypes.isEmpty(), "--types matches no fault type.");
+    OptionChecks.checkOption(
+        options.longFaultSeconds == 0 || !selectLongTypes(faultTypes).isEmpty(),
+        "--types matches no fault type that --long-faults can use.");
+    return faultTypes;
+  }
+
+  private static List<FaultType> selectLongTypes(List<FaultType> faultTypes) {
+    return faultTypes.stream().filter(faultType -> faultType.availability() != null).toList();
+  }
+
+  /** Returns whether the cluster recovered after every round. */
+  private boolean runRounds(Workload workload, List<FaultType> faultTypes, Random seeds)
+      throws IOException, InterruptedException {
+    List<FaultType> weightedTypes =
+        faultTypes.stream()
+            .flatMap(faultType -> Collections.nCopies(faultType.weight(), faultType).stream())
+            .toList();
+    var longTypes = new ArrayList<>(selectLongTypes(faultTypes));
+    Collections.shuffle(longTypes, seeds);
+    boolean recovered = true;
+    try (ownershipChanges) {
+      ownershipChanges.startChanges(seeds);
+      runFaultFreePeriod();
+      for (int round = 0; recovered && isUnfinished(); round++) {
+        processFaults.saveControllerDisks();
+        Runnable shortFaults = () -> runShortFaults(weightedTypes, seeds);
+        if (options.longFaultSeconds == 0) {
+          shortFaults.run();
+        } else {
+          runLongFault(longTypes.get(round % longTypes.size()), seeds, shortFaults, workload);
+        }
+        long healTimeNs = history.getTimeNs();
+        recovered = waitForRecovery(workload);
+        output.printf(
+            Locale.ROOT,
+            "%4d s: %d faults, %d moves, %d drains, %d failures; recovered in %.1f s%n",
+            TimeUnit.NANOSECONDS.toSeconds(history.getTimeNs()),
+            faultCount.get(),
+            ownershipChanges.getRequestedMoveCount(),
+            monitor.getRetirementCount(),
+            history.getEvents(Event.Failure.class).size(),
+            (double) (history.getTimeNs() - healTimeNs) / 1e9);
+      }
+    }
+    return recovered;
+  }
+
+  private boolean isUnfinished() {
+    return !hasFailedCommand
+        && (faultCount.get() < options.faultCount
+            || history.getTimeNs() < TimeUnit.SECONDS.toNanos(options.durationSeconds));
   }
 
   private void measureIdleMove() {
@@ -140,16 +193,8 @@ final class FaultRunner {
   }
 
   private void verifyObjects() {
-    List<String> command =
-        JavaCommand.createCommand(
-            JavaCommand.SHORT_RUN_OPTIONS,
-            "history",
-            "verify",
-            "--read-data",
-            "--dir",
-            cluster.getDirectory().toString());
     try {
-      output.print(Sandbox.runCommand(command.toArray()));
+      output.print(control.runCommand("history", "verify", "--read-data"));
     } catch (OperationException e) {
       history.addFailure(Anomaly.CORRUPT_HISTORY, String.valueOf(e.getMessage()));
     }
@@ -161,45 +206,83 @@ final class FaultRunner {
     history.addEvent(new Event.FaultFreePeriod(startNs, history.getTimeNs()));
   }
 
-  private void runRound(List<FaultType> faultTypes, Random seeds, BooleanSupplier unfinished)
-      throws InterruptedException, ExecutionException {
+  private void runShortFaults(List<FaultType> faultTypes, Random seeds) {
     long deadlineNs = history.getTimeNs() + ROUND_DURATION_NS;
-    var tasks = new ArrayList<Callable<Boolean>>();
-    for (int count = FaultType.chooseElement(seeds, THREAD_COUNTS); count > 0; count--) {
-      var random = new Random(seeds.nextLong());
-      tasks.add(
-          () -> {
-            while (history.getTimeNs() < deadlineNs && unfinished.getAsBoolean()) {
-              Thread.sleep(random.nextInt(300));
-              runFault(FaultType.chooseElement(random, faultTypes), new Random(random.nextLong()));
-            }
-            return true;
-          });
-    }
     try (var threads = Executors.newCachedThreadPool()) {
-      for (Future<Boolean> result : threads.invokeAll(tasks)) {
-        result.get();
+      for (int count = FaultType.chooseElement(seeds, THREAD_COUNTS); count > 0; count--) {
+        var random = new Random(seeds.nextLong());
+        threads.execute(
+            () -> {
+              while (history.getTimeNs() < deadlineNs && isUnfinished()) {
+                Polling.sleepFor(Duration.ofMillis(random.nextInt(300)));
+                runShortFault(
+                    FaultType.chooseElement(random, faultTypes), new Random(random.nextLong()));
+              }
+            });
       }
     }
   }
 
-  private void runFault(FaultType faultType, Random random)
-      throws IOException, InterruptedException {
-    long startNs = history.getTimeNs();
-    ActiveFault fault = faultType.injector().injectFault(random);
-    if (fault == null) {
-      return;
+  private void runShortFault(FaultType faultType, Random random) {
+    int durationMs =
+        random.nextInt(SESSION_FAULT_PERIOD) == 0
+            ? SESSION_FAULT_DURATION_MS
+            : random.nextInt(MIN_FAULT_DURATION_MS, MAX_FAULT_DURATION_MS);
+    runFault(faultType, random, () -> Polling.sleepFor(Duration.ofMillis(durationMs)));
+  }
+
+  /** The fault is the only one until its last seconds, which {@code shortFaults} overlap. */
+  private void runLongFault(
+      FaultType faultType, Random random, Runnable shortFaults, Workload workload) {
+    ownershipChanges.setSuspended(true);
+    runFault(
+        faultType,
+        random,
+        () -> {
+          long overlapStartNs =
+              System.nanoTime()
+                  + TimeUnit.SECONDS.toNanos(options.longFaultSeconds)
+                  - ROUND_DURATION_NS;
+          if (faultType.availability() == FaultType.Availability.RESTORED
+              && !workload.waitForProgress()) {
+            history.addFailure(
+                Anomaly.NO_PROGRESS,
+                "clients do not resume during " + faultType.name() + "; " + describeCluster());
+          }
+          Deadline.sleepUntil(overlapStartNs);
+          ownershipChanges.setSuspended(false);
+          shortFaults.run();
+        });
+    ownershipChanges.setSuspended(false);
+  }
+
+  private void runFault(FaultType faultType, Random random, FaultType.Action whileActive) {
+    runCommand(
+        faultType.name(),
+        () -> {
+          long startNs = history.getTimeNs();
+          ActiveFault fault = faultType.injector().injectFault(random);
+          if (fault != null) {
+            faultCount.incrementAndGet();
+            logFault("inject", faultType, fault);
+            whileActive.run();
+            fault.heal().run();
+            logFault("heal", faultType, fault);
+            history.addEvent(
+                new Event.Fault(
+                    faultType.name(), fault.description(), startNs, history.getTimeNs()));
+          }
+        });
+  }
+
+  /** A command that fails leaves the cluster in an unknown state, so it fails and ends the run. */
+  private void runCommand(String description, FaultType.Action command) {
+    try {
+      command.run();
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      hasFailedCommand = true;
+      history.addFailure(Anomaly.INVALID_RUN, description + " failed: " + e);
     }
-    faultCount.incrementAndGet();
-    logFault("inject", faultType, fault);
-    Thread.sleep(
-        random.nextInt(LONG_FAULT_PERIOD) == 0
-            ? LONG_FAULT_DURATION_MS
-            : random.nextInt(MIN_FAULT_DURATION_MS, MAX_FAULT_DURATION_MS));
-    fault.heal().run();
-    logFault("heal", faultType, fault);
-    history.addEvent(
-        new Event.Fault(faultType.name(), fault.description(), startNs, history.getTimeNs()));
   }
 
   private void logFault(String step, FaultType faultType, ActiveFault fault) {
@@ -236,9 +319,8 @@ final class FaultRunner {
   }
 
   private String describeCluster() {
-    try (var admin =
-        new ClusterAdmin(cluster.getCluster().getClientSettings(), Duration.ofSeconds(5))) {
-      return admin.describeCluster().toString();
+    try {
+      return control.describeCluster();
     } catch (OperationException e) {
       return e.toString();
     }

@@ -10,13 +10,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,33 +35,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       description = "A new directory for the report, the plot, the history and the logs.")
   private Path outputDirectory;
 
-  @Option(
-      names = "--faults",
-      paramLabel = "COUNT",
-      defaultValue = "50",
-      description = "The minimum number of faults (default: ${DEFAULT-VALUE}).")
-  private int faultCount;
-
-  @Option(
-      names = "--duration",
-      paramLabel = "SECONDS",
-      defaultValue = "0",
-      description = "The minimum length of the run.")
-  private int durationSeconds;
-
-  @Option(
-      names = "--types",
-      paramLabel = "REGEX",
-      defaultValue = "",
-      description =
-          "Injects only the fault types whose names contain a match, such as 'kill|pause'.")
-  private Pattern typePattern;
-
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      description = "Overrides a setting of the cluster.")
-  private Map<String, String> overrides = new HashMap<>();
+  @Mixin private FaultTestOptions testOptions;
 
   @Mixin private WorkloadOptions options;
 
@@ -75,10 +45,7 @@ public final class FaultTestCommand implements Callable<Integer> {
   }
 
   private int startSandbox() throws IOException, InterruptedException {
-    if (!Files.exists(SandboxCluster.FAKETIME_LIBRARY)) {
-      throw new ConfigurationException(
-          "Clock faults need " + SandboxCluster.FAKETIME_LIBRARY + " (Debian: libfaketime).");
-    }
+    testOptions.validateOptions();
     if (Files.exists(outputDirectory.resolve("cluster"))) {
       throw new ConfigurationException("--output " + outputDirectory + " already holds a run.");
     }
@@ -98,16 +65,20 @@ public final class FaultTestCommand implements Callable<Integer> {
   private int runTest() throws IOException, InterruptedException, ExecutionException {
     options.validateOptions();
     PrintWriter output = specification.commandLine().getOut();
-    var cluster = new SandboxCluster(outputDirectory.resolve("cluster"), overrides);
+    var cluster =
+        new SandboxCluster(
+            outputDirectory.resolve("cluster"),
+            testOptions.loadSettings(),
+            testOptions.profile != FaultTestOptions.Profile.LOAD,
+            testOptions.faketimeLibrary);
     try (var faultLog =
-        new PrintWriter(Files.newBufferedWriter(outputDirectory.resolve("faults.log")), true)) {
+            new PrintWriter(Files.newBufferedWriter(outputDirectory.resolve("faults.log")), true);
+        ClusterControl control =
+            testOptions.launcher == null
+                ? new RpcControl(cluster.getCluster())
+                : new LauncherControl(cluster, testOptions.launcher)) {
       ClientHistory history =
-          new FaultRunner(cluster, output, faultLog)
-              .runTest(
-                  options,
-                  faultCount,
-                  Duration.ofSeconds(durationSeconds),
-                  typePattern.asPredicate());
+          new FaultRunner(cluster, control, testOptions, output, faultLog).runTest(options);
       cluster.getCluster().stopCluster();
       return HistoryReport.writeReport(history, outputDirectory, output) ? 0 : 1;
     }

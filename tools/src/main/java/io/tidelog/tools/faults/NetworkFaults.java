@@ -4,24 +4,26 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
 import io.tidelog.tools.faults.FaultType.ActiveFault;
+import io.tidelog.tools.faults.FaultType.Availability;
 import io.tidelog.tools.harness.VirtualNetwork;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Faults that drop packets or set a wall clock wrong. */
+/** Faults that drop or delay packets. */
 final class NetworkFaults {
-  private static final List<Long> CLOCK_OFFSETS_SECONDS =
-      List.of(5L, 120L, 7200L, TimeUnit.DAYS.toSeconds(3));
+  /** Below a broker's traffic, so that its packets queue and some are dropped. */
+  private static final int BROKER_KBIT_PER_SECOND = 1000;
+
+  /** Admits 40 writes of 4 KiB per second. */
+  private static final int VOLUME_SERVICE_KBIT_PER_SECOND = 1400;
 
   private final SandboxCluster cluster;
-  private final Set<NodeId> skewedIds = ConcurrentHashMap.newKeySet();
+  private final Set<NodeId> congestedIds = ConcurrentHashMap.newKeySet();
 
   NetworkFaults(SandboxCluster cluster) {
     this.cluster = cluster;
@@ -42,11 +44,46 @@ final class NetworkFaults {
       faultTypes.add(
           new FaultType(
               "one-way partition " + role, weight, random -> partitionNode(random, role, false)));
-      faultTypes.add(
-          new FaultType(
-              "clock jump " + role, Math.ceilDiv(weight, 2), random -> shiftClock(random, role)));
     }
+    faultTypes.addAll(
+        List.of(
+            new FaultType(
+                "drop packets from broker to clients",
+                2,
+                Availability.RESTORED,
+                this::dropPacketsToClients),
+            new FaultType(
+                "partition broker from brokers",
+                2,
+                Availability.RESTORED,
+                this::isolateFromBrokers),
+            new FaultType(
+                "partition all brokers from controllers",
+                1,
+                Availability.INTERRUPTED,
+                _ -> isolateControllers()),
+            new FaultType(
+                "congested link broker",
+                2,
+                Availability.RESTORED,
+                random ->
+                    congestLink(cluster.chooseNode(random, Role.BROKER), BROKER_KBIT_PER_SECOND)),
+            new FaultType(
+                "congested link volume-service",
+                1,
+                Availability.RESTORED,
+                random ->
+                    congestLink(
+                        cluster.chooseNode(random, Role.VOLUME_SERVICE),
+                        VOLUME_SERVICE_KBIT_PER_SECOND))));
     return faultTypes;
+  }
+
+  /** Drops all of a node's packets, so that its peers get no reset when its process ends. */
+  Runnable isolateFromAll(LocalNode node) {
+    var peers = new ArrayList<>(listHosts(cluster.getNodes(), node));
+    peers.add(VirtualNetwork.CLIENTS);
+    return dropPacketsBothWays(node, peers);
   }
 
   /**
@@ -57,8 +94,43 @@ final class NetworkFaults {
         broker, listHosts(cluster.getNodes(Role.BROKER, Role.CONTROLLER), broker));
   }
 
+  private ActiveFault dropPacketsToClients(Random random) {
+    String host = cluster.chooseNode(random, Role.BROKER).toString();
+    return new ActiveFault(
+        host,
+        cluster.getNetwork().dropPackets(List.of(host), List.of(VirtualNetwork.CLIENTS))::run);
+  }
+
+  private ActiveFault isolateFromBrokers(Random random) {
+    LocalNode broker = cluster.chooseNode(random, Role.BROKER);
+    return new ActiveFault(
+        broker.toString(),
+        dropPacketsBothWays(broker, listHosts(cluster.getNodes(Role.BROKER), broker))::run);
+  }
+
+  private ActiveFault isolateControllers() {
+    List<Runnable> heals =
+        cluster.getNodes(Role.CONTROLLER).stream()
+            .map(node -> dropPacketsBothWays(node, listHosts(cluster.getNodes(Role.BROKER), node)))
+            .toList();
+    return new ActiveFault("both ways", () -> heals.forEach(Runnable::run));
+  }
+
+  private @Nullable ActiveFault congestLink(LocalNode node, int kbitPerSecond) {
+    if (!congestedIds.add(node.getId())) {
+      return null;
+    }
+    Runnable removeLimit = cluster.getNetwork().limitRate(node.toString(), kbitPerSecond);
+    return new ActiveFault(
+        node + " at " + kbitPerSecond + " kbit/s",
+        () -> {
+          removeLimit.run();
+          congestedIds.remove(node.getId());
+        });
+  }
+
   private ActiveFault partitionNode(Random random, Role role, boolean bothWays) {
-    LocalNode node = FaultType.chooseElement(random, cluster.getNodes(role));
+    LocalNode node = cluster.chooseNode(random, role);
     List<String> peers =
         new ArrayList<>(
             listHosts(
@@ -90,22 +162,6 @@ final class NetworkFaults {
       healOutput.run();
       healInput.run();
     };
-  }
-
-  private @Nullable ActiveFault shiftClock(Random random, Role role) throws IOException {
-    LocalNode node = FaultType.chooseElement(random, cluster.getNodes(role));
-    long offsetSeconds =
-        FaultType.chooseElement(random, CLOCK_OFFSETS_SECONDS) * (random.nextBoolean() ? 1 : -1);
-    if (!skewedIds.add(node.getId())) {
-      return null;
-    }
-    cluster.setClockOffset(node, offsetSeconds);
-    return new ActiveFault(
-        node + " by " + offsetSeconds + " s",
-        () -> {
-          cluster.setClockOffset(node, 0);
-          skewedIds.remove(node.getId());
-        });
   }
 
   private static List<String> listHosts(List<LocalNode> nodes, LocalNode excludedNode) {

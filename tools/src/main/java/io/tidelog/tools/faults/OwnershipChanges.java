@@ -1,47 +1,57 @@
 package io.tidelog.tools.faults;
 
-import io.tidelog.cli.admin.ClusterAdmin;
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
-import io.tidelog.cli.local.LocalNode;
-import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.tools.checker.Anomaly;
+import io.tidelog.tools.checker.ClientHistory;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps moving partitions and draining brokers, with or without faults. */
 final class OwnershipChanges implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OwnershipChanges.class);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MOVE_INTERVAL = Duration.ofMillis(300);
   private static final Duration DRAIN_INTERVAL = Duration.ofSeconds(7);
   private static final int MAX_PARTITIONS_PER_MOVE = 5;
 
-  private final List<LocalNode> brokers;
-  private final ClusterAdmin admin;
+  private final SandboxCluster cluster;
+  private final ClusterControl control;
+  private final ClientHistory history;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final AtomicInteger requestedMoveCount = new AtomicInteger();
+  private volatile boolean suspended;
 
-  OwnershipChanges(SandboxCluster cluster) {
-    brokers = cluster.getNodes(Role.BROKER);
-    admin = new ClusterAdmin(cluster.getCluster().getClientSettings(), CALL_TIMEOUT);
+  OwnershipChanges(SandboxCluster cluster, ClusterControl control, ClientHistory history) {
+    this.cluster = cluster;
+    this.control = control;
+    this.history = history;
   }
 
   void startChanges(Random seeds) {
-    startLoop(MOVE_INTERVAL, new Random(seeds.nextLong()), this::movePartitions);
-    startLoop(DRAIN_INTERVAL, new Random(seeds.nextLong()), this::drainBroker);
+    var moveRandom = new Random(seeds.nextLong());
+    var drainRandom = new Random(seeds.nextLong());
+    threads.execute(() -> repeatOperation("move", MOVE_INTERVAL, () -> movePartitions(moveRandom)));
+    // Other faults may hit a broker during its drain. The monitor restarts it once it has retired.
+    threads.execute(
+        () ->
+            repeatOperation(
+                "drain", DRAIN_INTERVAL, () -> control.requestDrain(chooseBrokerId(drainRandom))));
+  }
+
+  void setSuspended(boolean suspended) {
+    this.suspended = suspended;
   }
 
   int getRequestedMoveCount() {
@@ -51,48 +61,42 @@ final class OwnershipChanges implements AutoCloseable {
   @Override
   public void close() {
     threads.close();
-    admin.close();
   }
 
-  private void startLoop(Duration interval, Random random, Consumer<Random> operation) {
-    threads.execute(
-        () -> {
-          for (Polling.sleepFor(interval); !threads.isShutdown(); Polling.sleepFor(interval)) {
-            try {
-              operation.accept(random);
-            } catch (OperationException e) {
-              LOG.debug("An ownership change was refused or timed out", e);
-            }
-          }
-        });
+  private void repeatOperation(String name, Duration interval, Runnable operation) {
+    boolean accepted = false;
+    for (Polling.sleepFor(interval); !threads.isShutdown(); Polling.sleepFor(interval)) {
+      try {
+        if (!suspended) {
+          operation.run();
+          accepted = true;
+        }
+      } catch (OperationException e) {
+        LOG.info("A {} was refused or timed out: {}", name, e.getMessage());
+      } catch (RuntimeException e) {
+        history.addFailure(Anomaly.INVALID_RUN, "a " + name + " failed with " + e);
+      }
+    }
+    if (!accepted) {
+      history.addFailure(Anomaly.INVALID_RUN, "the cluster accepted no " + name);
+    }
   }
 
   /** With few brokers, partitions often return to a former owner. Internal topics move too. */
   private void movePartitions(Random random) {
-    List<Topic> topics =
-        admin.fetchView().topicsByName().values().stream()
-            .sorted(Comparator.comparingInt(Topic::topicNumber))
-            .toList();
-    int brokerId = FaultType.chooseElement(random, brokers).getId().id();
-    var assignments = new HashMap<Long, Integer>();
+    Map<String, Integer> partitionCounts = control.countPartitionsByTopic();
+    List<String> topics = partitionCounts.keySet().stream().sorted().toList();
+    var partitions = new HashSet<TopicPartition>();
     for (int count = 1 + random.nextInt(MAX_PARTITIONS_PER_MOVE); count > 0; count--) {
-      Topic topic = FaultType.chooseElement(random, topics);
-      assignments.put(
-          PartitionIds.of(topic.topicNumber(), random.nextInt(topic.partitionCount())), brokerId);
+      String topic = FaultType.chooseElement(random, topics);
+      partitions.add(
+          new TopicPartition(topic, random.nextInt(requireNonNull(partitionCounts.get(topic)))));
     }
-    admin.submitCommand(new TopicCommand.ReassignPartitions(assignments));
-    requestedMoveCount.addAndGet(assignments.size());
+    control.requestMoves(partitions, chooseBrokerId(random));
+    requestedMoveCount.addAndGet(partitions.size());
   }
 
-  /**
-   * Other faults may hit the broker during its drain. The monitor restarts it once it has retired.
-   */
-  private void drainBroker(Random random) {
-    if (admin.describeCluster().brokers().stream()
-        .anyMatch(status -> status.broker().phase() == Broker.Phase.DRAINING)) {
-      return;
-    }
-    LocalNode broker = FaultType.chooseElement(random, brokers);
-    admin.requestDrain(List.of(broker.getId().id()));
+  private int chooseBrokerId(Random random) {
+    return cluster.chooseNode(random, Role.BROKER).getId().id();
   }
 }

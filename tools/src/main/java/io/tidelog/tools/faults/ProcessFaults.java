@@ -5,11 +5,15 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.tools.faults.FaultType.Action;
 import io.tidelog.tools.faults.FaultType.ActiveFault;
+import io.tidelog.tools.faults.FaultType.Availability;
 import io.tidelog.tools.harness.Sandbox;
+import io.tidelog.tools.workload.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,11 +31,13 @@ final class ProcessFaults {
 
   private final SandboxCluster cluster;
   private final NodeMonitor monitor;
+  private final NetworkFaults networkFaults;
 
   /** A quorum cannot survive the loss of a second disk before the first has been replaced. */
   private final AtomicBoolean controllerDiskLost = new AtomicBoolean();
 
-  ProcessFaults(SandboxCluster cluster, NodeMonitor monitor) {
+  ProcessFaults(SandboxCluster cluster, NodeMonitor monitor, NetworkFaults networkFaults) {
+    this.networkFaults = networkFaults;
     this.cluster = cluster;
     this.monitor = monitor;
   }
@@ -47,14 +53,11 @@ final class ProcessFaults {
           };
       faultTypes.add(createFaultType("kill " + role, weight, role, ProcessFaults::killNode));
       faultTypes.add(
-          createFaultType(
+          new FaultType(
               "pause " + role,
               weight,
-              role,
-              node -> {
-                node.pauseProcess();
-                return node::resumeProcess;
-              }));
+              role == Role.BROKER ? Availability.RESTORED : null,
+              random -> injectFault(cluster.chooseNode(random, role), ProcessFaults::pauseNode)));
       faultTypes.add(
           createFaultType(
               "restart " + role,
@@ -67,7 +70,7 @@ final class ProcessFaults {
                 node.startProcess();
                 return () -> {};
               }));
-      if (role != Role.BROKER) {
+      if (role != Role.BROKER && cluster.hasMemoryDisks()) {
         faultTypes.add(createFaultType("full disk " + role, 1, role, this::fillDisk));
       }
     }
@@ -76,6 +79,18 @@ final class ProcessFaults {
         new FaultType("empty disk controller", 2, random -> replaceControllerDisk(random, false)));
     faultTypes.add(
         new FaultType("older disk controller", 2, random -> replaceControllerDisk(random, true)));
+    faultTypes.add(
+        new FaultType(
+            "power loss broker",
+            3,
+            Availability.RESTORED,
+            random -> injectFault(cluster.chooseNode(random, Role.BROKER), this::cutPower)));
+    faultTypes.add(
+        new FaultType(
+            "kill controller and restart another",
+            1,
+            Availability.INTERRUPTED,
+            this::killAndRestartControllers));
     return faultTypes;
   }
 
@@ -94,9 +109,7 @@ final class ProcessFaults {
 
   private FaultType createFaultType(String name, int weight, Role role, NodeFault fault) {
     return new FaultType(
-        name,
-        weight,
-        random -> injectFault(FaultType.chooseElement(random, cluster.getNodes(role)), fault));
+        name, weight, random -> injectFault(cluster.chooseNode(random, role), fault));
   }
 
   private @Nullable ActiveFault injectFault(LocalNode node, NodeFault fault) throws IOException {
@@ -115,6 +128,44 @@ final class ProcessFaults {
   private static Action killNode(LocalNode node) {
     node.killProcess();
     return node::startProcess;
+  }
+
+  /** Throws unless the kernel reports the process as stopped. */
+  static Action pauseNode(LocalNode node) {
+    node.pauseProcess();
+    Polling.waitUntil(
+        node + " is paused", Workload.PROGRESS_TIMEOUT, () -> !node.isRunning() || isPaused(node));
+    return node::resumeProcess;
+  }
+
+  private static boolean isPaused(LocalNode node) {
+    try {
+      return Files.readString(Path.of("/proc/" + node.getPid() + "/status")).contains("(stopped)");
+    } catch (IOException e) {
+      return false; // The process has exited, which the monitor reports.
+    }
+  }
+
+  private Action cutPower(LocalNode node) {
+    Runnable reconnect = networkFaults.isolateFromAll(node);
+    node.killProcess();
+    return () -> {
+      reconnect.run();
+      node.startProcess();
+    };
+  }
+
+  private @Nullable ActiveFault killAndRestartControllers(Random random)
+      throws IOException, InterruptedException {
+    var controllers = new ArrayList<>(cluster.getNodes(Role.CONTROLLER));
+    Collections.shuffle(controllers, random);
+    ActiveFault kill = injectFault(controllers.getFirst(), ProcessFaults::killNode);
+    ActiveFault restart =
+        kill == null ? null : injectFault(controllers.getLast(), ProcessFaults::killNode);
+    if (restart != null) {
+      restart.heal().run();
+    }
+    return kill;
   }
 
   /** A controller that cannot write its log is expected to stop, so it is restarted afterwards. */
@@ -154,7 +205,7 @@ final class ProcessFaults {
       return null;
     }
     return injectFault(
-        FaultType.chooseElement(random, cluster.getNodes(Role.CONTROLLER)),
+        cluster.chooseNode(random, Role.CONTROLLER),
         node -> {
           node.killProcess();
           Utils.delete(node.getDataDirectory().toFile());

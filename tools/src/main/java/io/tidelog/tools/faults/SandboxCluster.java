@@ -1,6 +1,7 @@
 package io.tidelog.tools.faults;
 
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.LocalCluster;
@@ -10,23 +11,20 @@ import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.tools.harness.Sandbox;
 import io.tidelog.tools.harness.VirtualNetwork;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
+import java.util.Random;
 import java.util.stream.Collectors;
 
 /**
  * A local cluster inside a {@link Sandbox}. Each node has its own network namespace, its own wall
- * clock and, unless it is a broker, its own file system in memory.
+ * clock and, unless it is a broker, its own file system, in memory if requested.
  */
 final class SandboxCluster {
-  static final Path FAKETIME_LIBRARY =
-      Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1");
 
   private static final int BASE_PORT = 9092;
   private static final int BROKER_COUNT = 4;
@@ -34,30 +32,33 @@ final class SandboxCluster {
   private static final int VOLUME_SERVICE_COUNT = 2;
 
   private final VirtualNetwork network = new VirtualNetwork();
-  private final Path directory;
+  private final boolean hasMemoryDisks;
   private final LocalCluster cluster;
   private final List<LocalNode> nodes;
 
-  SandboxCluster(Path directory, Map<String, String> overrides) throws IOException {
-    this.directory = directory;
+  SandboxCluster(
+      Path directory, Map<String, String> settings, boolean hasMemoryDisks, Path faketimeLibrary)
+      throws IOException {
+    this.hasMemoryDisks = hasMemoryDisks;
     // libfaketime leaves shared memory behind when its process is killed.
     Sandbox.mountMemoryFileSystem(Path.of("/dev/shm"));
     cluster =
         LocalCluster.createCluster(
             directory,
-            ClusterDefinition.of(BASE_PORT, BROKER_COUNT, CONTROLLER_COUNT, loadSettings())
+            ClusterDefinition.of(BASE_PORT, BROKER_COUNT, CONTROLLER_COUNT, Map.of())
                 .withNodeCount(Role.VOLUME_SERVICE, VOLUME_SERVICE_COUNT));
-    overrides.forEach(cluster::setOverride);
+    settings.forEach(cluster::setOverride);
     network.assignHosts(cluster, LocalNode::toString);
     nodes = cluster.getNodes();
     for (LocalNode node : nodes) {
-      isolateNode(node);
+      isolateNode(node, faketimeLibrary);
     }
     cluster.setOverride(VolumeSettings.LOCK_DIRECTORY.key(), "/run");
   }
 
-  Path getDirectory() {
-    return directory;
+  /** Returns whether {@link #fillDisk} is available. */
+  boolean hasMemoryDisks() {
+    return hasMemoryDisks;
   }
 
   LocalCluster getCluster() {
@@ -74,6 +75,16 @@ final class SandboxCluster {
 
   List<LocalNode> getNodes(Role... roles) {
     return nodes.stream().filter(node -> List.of(roles).contains(node.getId().role())).toList();
+  }
+
+  LocalNode chooseNode(Random random, Role role) {
+    return FaultType.chooseElement(random, getNodes(role));
+  }
+
+  /** Makes {@code command} execute the node's JVM from its next start. */
+  void extendLaunchPrefix(LocalNode node, String command) {
+    List<String> prefix = node.getSettings().getValue(ProcessSettings.LAUNCH_PREFIX);
+    cluster.setOverride(node + "/launch.prefix", String.join(" ", prefix) + " " + command);
   }
 
   String getBootstrap() {
@@ -114,17 +125,16 @@ final class SandboxCluster {
         "mount", "--options-mode", "ignore", "-o", "remount,size=" + sizeBytes, mountPoint);
   }
 
-  private void isolateNode(LocalNode node) throws IOException {
+  private void isolateNode(LocalNode node, Path faketimeLibrary) throws IOException {
     setClockOffset(node, 0);
-    cluster.setOverride(
-        node + "/launch.prefix",
-        VirtualNetwork.getLaunchPrefix(node.toString())
-            + " env LD_PRELOAD="
-            + FAKETIME_LIBRARY
+    extendLaunchPrefix(
+        node,
+        "env LD_PRELOAD="
+            + faketimeLibrary.toAbsolutePath()
             + " FAKETIME_TIMESTAMP_FILE="
             + getClockFile(node)
             + " FAKETIME_CACHE_DURATION=1 FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 NO_FAKE_STAT=1");
-    if (node.getId().role() != Role.BROKER) {
+    if (hasMemoryDisks && node.getId().role() != Role.BROKER) {
       Sandbox.mountMemoryFileSystem(getMountPoint(node));
       cluster.setOverride(node + "/data.directory", getMountPoint(node).resolve("data").toString());
     }
@@ -136,14 +146,5 @@ final class SandboxCluster {
 
   private static Path getMountPoint(LocalNode node) {
     return Path.of("/run", node.toString());
-  }
-
-  private static Map<String, String> loadSettings() throws IOException {
-    var properties = new Properties();
-    try (InputStream input = SandboxCluster.class.getResourceAsStream("fault-test.properties")) {
-      properties.load(input);
-    }
-    return properties.stringPropertyNames().stream()
-        .collect(Collectors.toMap(key -> key, properties::getProperty));
   }
 }

@@ -1,18 +1,16 @@
 package io.tidelog.tools.faults;
 
+import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.emulator.object.ObjectFault;
-import io.tidelog.emulator.object.ObjectServiceAdmin;
-import io.tidelog.emulator.volume.VolumeServiceAdmin;
 import io.tidelog.emulator.volume.model.FaultInjector;
 import io.tidelog.emulator.volume.model.VolumeFault;
-import io.tidelog.rpc.RpcException;
 import io.tidelog.tools.faults.FaultType.ActiveFault;
+import io.tidelog.tools.faults.FaultType.Availability;
 import io.tidelog.tools.workload.Workload;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,9 +19,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Faults that the volume service and the object service inject into their requests. */
-final class ServiceFaults implements AutoCloseable {
+final class ServiceFaults {
+  private static final Logger LOG = LoggerFactory.getLogger(ServiceFaults.class);
   private static final List<Double> PROBABILITIES = List.of(0.02, 0.3, 1.0, 1.0);
 
   /** Long enough for the controller to revoke a WAL and for a standby to preempt. */
@@ -31,15 +32,13 @@ final class ServiceFaults implements AutoCloseable {
 
   private final SandboxCluster cluster;
   private final NetworkFaults networkFaults;
-  private final VolumeServiceAdmin volumeAdmin;
-  private final ObjectServiceAdmin objectAdmin;
+  private final ClusterControl control;
   private final Set<String> activeFaults = ConcurrentHashMap.newKeySet();
 
-  ServiceFaults(SandboxCluster cluster, NetworkFaults networkFaults) {
+  ServiceFaults(SandboxCluster cluster, ClusterControl control, NetworkFaults networkFaults) {
     this.cluster = cluster;
     this.networkFaults = networkFaults;
-    volumeAdmin = new VolumeServiceAdmin(cluster.getCluster().getClientSettings());
-    objectAdmin = new ObjectServiceAdmin(cluster.getCluster().getClientSettings());
+    this.control = control;
   }
 
   List<FaultType> listFaultTypes() {
@@ -63,27 +62,29 @@ final class ServiceFaults implements AutoCloseable {
           new FaultType(
               "object " + fault,
               outage ? 3 : 1,
+              outage ? Availability.INTERRUPTED : null,
               random ->
                   injectFault(
                       fault + " of objects",
                       outage || random.nextBoolean() ? 1 : 0.3,
-                      probability -> objectAdmin.setFaultProbability(fault, probability))));
+                      probability -> control.setObjectFault(fault, probability))));
     }
     faultTypes.add(
         new FaultType("write completes after preempt", 5, this::completeWriteAfterPreempt));
+    faultTypes.add(
+        new FaultType(
+            "stall all volumes",
+            1,
+            Availability.INTERRUPTED,
+            _ -> injectVolumeFault(VolumeFault.STALL, FaultInjector.ALL_VOLUMES, 1)));
     return faultTypes;
-  }
-
-  @Override
-  public void close() {
-    volumeAdmin.close();
-    objectAdmin.close();
   }
 
   /**
    * Holds a broker's admitted writes during its takeover, and completes them while it is cut off.
    */
-  private @Nullable ActiveFault completeWriteAfterPreempt(Random random) throws IOException {
+  private @Nullable ActiveFault completeWriteAfterPreempt(Random random)
+      throws IOException, InterruptedException {
     LocalNode broker = chooseBroker(random);
     ActiveFault lateWrites = injectVolumeFault(VolumeFault.LATE_WRITE, broker.toString(), 1);
     if (lateWrites == null) {
@@ -100,7 +101,7 @@ final class ServiceFaults implements AutoCloseable {
     return injectFault(
         fault + " of volumes " + scope,
         probability,
-        value -> volumeAdmin.setFaultProbability(fault, scope, value));
+        value -> control.setVolumeFault(fault, scope, value));
   }
 
   private @Nullable ActiveFault injectFault(
@@ -126,7 +127,8 @@ final class ServiceFaults implements AutoCloseable {
           try {
             request.run();
             return true;
-          } catch (RpcException | UncheckedIOException _) {
+          } catch (OperationException e) {
+            LOG.info("Cannot set {}: {}", name, e.getMessage());
             return false;
           }
         });
@@ -134,6 +136,6 @@ final class ServiceFaults implements AutoCloseable {
 
   /** A broker's node name is also its default host id. */
   private LocalNode chooseBroker(Random random) {
-    return FaultType.chooseElement(random, cluster.getNodes(Role.BROKER));
+    return cluster.chooseNode(random, Role.BROKER);
   }
 }

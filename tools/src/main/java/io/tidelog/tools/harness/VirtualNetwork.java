@@ -29,6 +29,7 @@ public final class VirtualNetwork {
   private static final String ROUTER = "router";
 
   private final Map<String, String> addressesByHost = new HashMap<>();
+  private final Map<String, String> routerLinksByHost = new HashMap<>();
   private final AtomicInteger lastRulePriority = new AtomicInteger();
 
   public VirtualNetwork() throws IOException {
@@ -89,6 +90,24 @@ public final class VirtualNetwork {
     return () -> rules.forEach(rule -> runIp("-n " + ROUTER + " rule delete " + rule));
   }
 
+  /**
+   * Limits a host's link in both directions until healed. Packets that would queue for over 200 ms
+   * are dropped.
+   */
+  public Runnable limitRate(String host, int kbitPerSecond) {
+    Map<String, String> devicesByNamespace =
+        Map.of(host, "eth0", ROUTER, requireNonNull(routerLinksByHost.get(host)));
+    devicesByNamespace.forEach(
+        (namespace, device) ->
+            runWords(
+                "tc -n %s qdisc add dev %s root tbf rate %dkbit burst 8k latency 200ms"
+                    .formatted(namespace, device, kbitPerSecond)));
+    return () ->
+        devicesByNamespace.forEach(
+            (namespace, device) ->
+                runWords("tc -n %s qdisc delete dev %s root".formatted(namespace, device)));
+  }
+
   public long countReceivedBytes(String host) {
     return Long.parseLong(
         Sandbox.runCommand(
@@ -103,6 +122,7 @@ public final class VirtualNetwork {
   private void connectHost(String host) {
     String subnet = "10.0." + addressesByHost.size() + ".";
     String link = "link" + addressesByHost.size();
+    routerLinksByHost.put(host, link);
     addressesByHost.put(host, subnet + 2);
     runIp("-n %s link add %s up type veth peer name eth0 netns %s".formatted(ROUTER, link, host));
     runIp("-n %s address add %s1/24 dev %s".formatted(ROUTER, subnet, link));
@@ -123,6 +143,10 @@ public final class VirtualNetwork {
   }
 
   private static void runIp(String arguments) {
-    Sandbox.runCommand((Object[]) ("ip " + arguments).split(" ", -1));
+    runWords("ip " + arguments);
+  }
+
+  private static void runWords(String command) {
+    Sandbox.runCommand((Object[]) command.split(" ", -1));
   }
 }

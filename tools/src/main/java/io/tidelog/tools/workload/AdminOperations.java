@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -22,14 +23,20 @@ import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 
 /** The calls of Kafka's Admin client that a run uses, and their events. Thread-safe. */
 final class AdminOperations implements AutoCloseable {
@@ -62,11 +69,12 @@ final class AdminOperations implements AutoCloseable {
     var _ = awaitSuccess(admin.deleteTopics(names).all());
   }
 
-  /** Makes one attempt. */
-  void setTopicConfig(String topic, String key, String value) throws InterruptedException {
+  /** Makes one attempt, and returns whether it was acknowledged. */
+  @CanIgnoreReturnValue
+  boolean setTopicConfig(String topic, String key, String value) throws InterruptedException {
     var change = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    var _ = awaitSuccess(admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all());
+    return awaitSuccess(admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all());
   }
 
   /** Commits offset 0 for every partition, so that a consumer never has a reason to reset. */
@@ -117,34 +125,78 @@ final class AdminOperations implements AutoCloseable {
     return queries;
   }
 
-  void fetchCommittedOffsets(String group) throws InterruptedException {
-    long progressId = context.allocateValueId();
+  /**
+   * Records and returns a group's offsets, with -1 for none. The result is empty after an error.
+   */
+  @CanIgnoreReturnValue
+  List<OffsetFetch> fetchCommittedOffsets(String group, List<TopicPartition> partitions)
+      throws InterruptedException {
     long startNs = context.getTimeNs();
     var result =
         admin
             .listConsumerGroupOffsets(
-                Map.of(
-                    group,
-                    new ListConsumerGroupOffsetsSpec()
-                        .topicPartitions(context.getRetainedPartitions())),
+                Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions)),
                 new ListConsumerGroupOffsetsOptions().requireStable(true))
             .partitionsToOffsetAndMetadata();
-    if (!awaitSuccess(result)) {
-      return;
-    }
-    getResult(result)
+    var fetches = new ArrayList<OffsetFetch>();
+    awaitResult(result)
+        .orElse(Map.of())
         .forEach(
             (partition, offset) ->
-                context
-                    .getHistory()
-                    .addEvent(
-                        new OffsetFetch(
-                            group,
-                            partition,
-                            offset == null ? -1 : offset.offset(),
-                            startNs,
-                            context.getTimeNs())));
-    context.reportProgress(group + " offset fetches", progressId);
+                fetches.add(
+                    new OffsetFetch(
+                        group,
+                        partition,
+                        offset == null ? -1 : offset.offset(),
+                        startNs,
+                        context.getTimeNs())));
+    fetches.forEach(context.getHistory()::addEvent);
+    return fetches;
+  }
+
+  /** Makes one attempt. */
+  Optional<TopicDescription> describeTopic(String name) throws InterruptedException {
+    return awaitResult(admin.describeTopics(List.of(name)).allTopicNames())
+        .map(topics -> topics.get(name));
+  }
+
+  /**
+   * Returns whether the topic is known not to exist. A delayed request cannot delete a later topic
+   * of the same name, because that has another {@code topicId}.
+   */
+  boolean deleteTopic(Uuid topicId) throws InterruptedException {
+    try {
+      admin.deleteTopics(TopicCollection.ofTopicIds(List.of(topicId))).all().get();
+      return true;
+    } catch (ExecutionException e) {
+      throwUnlessRetriable(e);
+      return e.getCause() instanceof UnknownTopicIdException;
+    }
+  }
+
+  /** Returns whether the coordinators are known to have all the ids. */
+  boolean createTransactionalIds(List<String> ids) throws InterruptedException {
+    return awaitSuccess(admin.fenceProducers(ids).all());
+  }
+
+  /** Returns whether its coordinator reports that it does not have the id. */
+  boolean isTransactionalIdAbsent(String id) throws InterruptedException {
+    try {
+      var _ = awaitSuccess(admin.describeTransactions(List.of(id)).description(id));
+      return false;
+    } catch (TransactionalIdNotFoundException _) {
+      return true;
+    }
+  }
+
+  /** Makes one attempt. */
+  Optional<Set<Long>> listProducerIds(TopicPartition partition) throws InterruptedException {
+    return awaitResult(admin.describeProducers(List.of(partition)).partitionResult(partition))
+        .map(
+            state ->
+                state.activeProducers().stream()
+                    .map(ProducerState::producerId)
+                    .collect(Collectors.toSet()));
   }
 
   void deleteRecords(TopicPartition partition, long beforeOffset) throws InterruptedException {
@@ -179,10 +231,18 @@ final class AdminOperations implements AutoCloseable {
       future.get();
       return true;
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof RetriableException) {
-        return false;
-      }
-      throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
+      throwUnlessRetriable(e);
+      return false;
+    }
+  }
+
+  private static <T> Optional<T> awaitResult(KafkaFuture<T> future) throws InterruptedException {
+    return awaitSuccess(future) ? Optional.of(getResult(future)) : Optional.empty();
+  }
+
+  private static void throwUnlessRetriable(ExecutionException error) {
+    if (!(error.getCause() instanceof RetriableException)) {
+      throw error.getCause() instanceof KafkaException cause ? cause : new KafkaException(error);
     }
   }
 

@@ -51,7 +51,7 @@ public final class CheckCommand implements Callable<Integer> {
     options.validateOptions();
     Files.createDirectories(outputDirectory);
     var history = new ClientHistory();
-    Workload workload = Workload.startWorkload(bootstrap, history, options);
+    Workload workload = Workload.startWorkload(bootstrap, history, options, Duration.ZERO);
     specification
         .commandLine()
         .getOut()

@@ -10,6 +10,13 @@ import org.apache.kafka.common.TopicPartition;
 
 /** The topics from which the cluster removes records by itself: by key, by size and by age. */
 final class CleanupTopics {
+  static final Map<String, String> COMPACTION_CONFIG =
+      Map.of(
+          "cleanup.policy", "compact",
+          "segment.ms", "2000",
+          "min.cleanable.dirty.ratio", "0.01",
+          "delete.retention.ms", "3000");
+
   private static final int RETENTION_BYTES = 50_000;
 
   /** Records expire this many value ids behind the writers. */
@@ -39,13 +46,7 @@ final class CleanupTopics {
 
   /** Returns whether all topics are known to exist. */
   boolean createTopics() throws InterruptedException {
-    return admin.createTopic(
-            compactedPartitions,
-            Map.of(
-                "cleanup.policy", "compact",
-                "segment.ms", "2000",
-                "min.cleanable.dirty.ratio", "0.01",
-                "delete.retention.ms", "3000"))
+    return admin.createTopic(compactedPartitions, COMPACTION_CONFIG)
         && admin.createTopic(
             sizeLimitedPartitions,
             Map.of("retention.ms", "-1", "retention.bytes", String.valueOf(RETENTION_BYTES)))
@@ -93,7 +94,7 @@ final class CleanupTopics {
     }
     for (TopicPartition partition : compactedPartitions) {
       List<Event.Entry> entries =
-          new FinalReader(context, admin).readPartition(partition).entries();
+          new PartitionReader(context, admin, partition).scanRecords(Long.MAX_VALUE).entries();
       long storedCount =
           context.getHistory().getEvents(Event.Send.class).stream()
               .filter(send -> send.partition().equals(partition) && send.offset() >= 0)

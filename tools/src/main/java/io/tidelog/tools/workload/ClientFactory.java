@@ -9,13 +9,24 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 
-/** Creates the clients of a checked workload, with short timeouts. Thread-safe. */
-record ClientFactory(String bootstrap) {
+/**
+ * Creates the clients of a checked workload, with short request timeouts. Thread-safe.
+ *
+ * @param maxOutage extends the time for which a producer retries
+ */
+record ClientFactory(String bootstrap, Duration maxOutage) {
   /** Short, so that clients resend while the original request may still take effect. */
   static final int REQUEST_TIMEOUT_MS = 2000;
 
   static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final int ADMIN_CALL_TIMEOUT_MS = 5000;
+
+  /** By default, librdkafka looks for a re-created topic or a new leader only every 5 minutes. */
+  static Map<String, Object> getFrequentRefreshConfig(ClientLibrary library) {
+    return library instanceof Librdkafka
+        ? Map.of("topic.metadata.refresh.interval.ms", 500)
+        : Map.of();
+  }
 
   /** The producer is idempotent unless {@code overrides} has {@code enable.idempotence}. */
   ProducerClient createProducer(ClientLibrary library, String clientId, Map<String, ?> overrides) {
@@ -23,6 +34,10 @@ record ClientFactory(String bootstrap) {
     config.put("enable.idempotence", true);
     if (library instanceof Librdkafka) {
       config.put("compression.type", "lz4");
+      config.put("delivery.timeout.ms", extendTimeoutMs(300_000));
+    } else {
+      config.put("delivery.timeout.ms", extendTimeoutMs(120_000));
+      config.put("max.block.ms", extendTimeoutMs(60_000));
     }
     config.putAll(overrides);
     return library.createProducer(config);
@@ -40,6 +55,10 @@ record ClientFactory(String bootstrap) {
     Map<String, Object> config = createConfig(ClientLibrary.JAVA, "admin");
     config.put("default.api.timeout.ms", ADMIN_CALL_TIMEOUT_MS);
     return Admin.create(config);
+  }
+
+  private int extendTimeoutMs(int defaultTimeoutMs) {
+    return Math.toIntExact(defaultTimeoutMs + maxOutage.toMillis());
   }
 
   private Map<String, Object> createConfig(ClientLibrary library, String clientId) {

@@ -3,7 +3,6 @@ package io.tidelog.tools.workload;
 import io.tidelog.tools.checker.Event;
 import io.tidelog.tools.checker.Values;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -40,10 +39,8 @@ enum RecordFormat {
     return record;
   }
 
-  static List<Event.Entry> parseEntries(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
-    return records.stream()
-        .map(record -> new Event.Entry(record.offset(), parseValueId(record)))
-        .toList();
+  static Event.Entry parseEntry(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    return new Event.Entry(record.offset(), parseValueId(record));
   }
 
   /** Returns a negative id unless the record is as either format created it. */

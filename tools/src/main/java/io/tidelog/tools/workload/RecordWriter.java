@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 
 /** Sends at a fixed rate, without waiting for acknowledgements. Low partitions get the most. */
-final class RecordWriter implements Actor {
+final class RecordWriter implements Actor, AutoCloseable {
   private final RecordingProducer producer;
   private final List<TopicPartition> partitions;
   private final long intervalNs;

@@ -58,7 +58,7 @@ final class RecordingConsumer implements AutoCloseable {
                   committedOnly,
                   context.getTimeNs(),
                   positions.getOrDefault(partition, -1L),
-                  RecordFormat.parseEntries(records)));
+                  records.stream().map(RecordFormat::parseEntry).toList()));
           positions.put(partition, records.getLast().offset() + 1);
         });
     return !recordsByPartition.isEmpty();

@@ -1,11 +1,15 @@
 package io.tidelog.tools.workload;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.tools.checker.Anomaly;
 import io.tidelog.tools.checker.Event;
 import io.tidelog.tools.checker.Event.Outcome;
+import io.tidelog.tools.client.LibrdkafkaProducer;
 import io.tidelog.tools.client.ProducerClient;
 import io.tidelog.tools.client.RecordNotSentException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +23,8 @@ record RecordingProducer(
     RecordFormat format)
     implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Set<String> SEQUENCE_ERRORS =
+      Set.of("OUT_OF_ORDER_SEQUENCE_NUMBER", "UNKNOWN_PRODUCER_ID", "_INCONSISTENT");
 
   RecordingProducer withFormat(RecordFormat newFormat) {
     return new RecordingProducer(context, name, client, idempotent, newFormat);
@@ -59,10 +65,27 @@ record RecordingProducer(
         });
   }
 
+  /**
+   * Returns whether a sequence error has ended a librdkafka producer, and records that violation.
+   */
+  @CanIgnoreReturnValue
+  boolean reportFatalSequenceError() {
+    Optional<String> error =
+        client instanceof LibrdkafkaProducer librdkafka
+            ? librdkafka.findFatalError().filter(SEQUENCE_ERRORS::contains)
+            : Optional.empty();
+    error.ifPresent(
+        errorName ->
+            context
+                .getHistory()
+                .addFailure(Anomaly.CLIENT_ERROR, name + " has the fatal error " + errorName));
+    return error.isPresent();
+  }
+
   /** Waits for the pending sends. */
   @Override
   public void close() {
-    client.close(CLOSE_TIMEOUT);
+    client.close(CLOSE_TIMEOUT.plus(context.getClients().maxOutage()));
   }
 
   /** Stricter than Kafka, which may store a batch and still answer NOT_LEADER_OR_FOLLOWER. */

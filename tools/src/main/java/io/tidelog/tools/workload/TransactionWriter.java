@@ -68,6 +68,8 @@ final class TransactionWriter implements Actor {
     var config = new HashMap<String, Object>(Map.of("transactional.id", context.qualifyName(name)));
     if (library.equals(ClientLibrary.JAVA)) {
       config.put("max.block.ms", CALL_TIMEOUT_MS);
+    } else {
+      config.putAll(ClientFactory.getFrequentRefreshConfig(library));
     }
     currentProducer = context.createProducer(library, name, config).withFormat(format);
     currentProducer.client().initTransactions();
@@ -135,6 +137,7 @@ final class TransactionWriter implements Actor {
 
   private void abandonProducer() {
     if (currentProducer != null) {
+      currentProducer.reportFatalSequenceError();
       currentProducer.client().close(Duration.ZERO);
       currentProducer = null;
     }

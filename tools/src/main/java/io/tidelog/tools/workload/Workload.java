@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.common.TopicPartition;
 
 /** Drives real Java and librdkafka clients against a cluster, and records what they observe. */
@@ -38,23 +38,30 @@ public final class Workload {
   private final CleanupTopics cleanupTopics;
   private final ActorGroup writers;
   private final ActorGroup readers;
+  private final List<TopicPartition> checkedPartitions = new CopyOnWriteArrayList<>();
 
-  private Workload(String bootstrap, ClientHistory history, WorkloadOptions options) {
+  private Workload(ClientFactory clients, ClientHistory history, WorkloadOptions options) {
     this.history = history;
     librdkafka = options.loadLibrdkafka();
-    context = new WorkloadContext(new ClientFactory(bootstrap), history);
+    context = new WorkloadContext(clients, history);
     seeds = new Random(options.getSeed());
     admin = new AdminOperations(context);
     cleanupTopics = new CleanupTopics(context, admin);
     writers = new ActorGroup(history);
     readers = new ActorGroup(history);
+    checkedPartitions.addAll(context.getAllPartitions());
+    checkedPartitions.addAll(cleanupTopics.getAllPartitions());
   }
 
-  /** Creates the run's own topics and starts its clients. */
+  /**
+   * Creates the run's own topics and starts its clients.
+   *
+   * @param maxOutage how much longer than by default the producers retry
+   */
   public static Workload startWorkload(
-      String bootstrap, ClientHistory history, WorkloadOptions options)
+      String bootstrap, ClientHistory history, WorkloadOptions options, Duration maxOutage)
       throws InterruptedException {
-    var workload = new Workload(bootstrap, history, options);
+    var workload = new Workload(new ClientFactory(bootstrap, maxOutage), history, options);
     workload.createTopics();
     workload.startGroups();
     workload.startAssignedReaders();
@@ -63,6 +70,12 @@ public final class Workload {
     workload.startDeletions();
     workload.startLongTimeoutWriter(options.getRecordsPerSecond());
     return workload;
+  }
+
+  /** Adds the clients of {@link AgedWorkload}, for a cluster that has its settings. */
+  public void startAgedClients() throws InterruptedException {
+    checkedPartitions.addAll(
+        new AgedWorkload(context, admin, librdkafka, writers, createRandom()).startClients());
   }
 
   /** Waits until every client has completed new work on every partition, or records a failure. */
@@ -89,15 +102,16 @@ public final class Workload {
 
   /** Stops the writers, reads every partition again, lets the readers catch up, and stops them. */
   public void finishRun() throws InterruptedException {
-    writers.stopActors(PROGRESS_TIMEOUT);
+    writers.stopActors(PROGRESS_TIMEOUT.plus(context.getClients().maxOutage()));
     Map<TopicPartition, Long> lastOffsets = new ConcurrentHashMap<>();
     var finalReaders = new ActorGroup(history);
-    for (TopicPartition partition : listCheckedPartitions()) {
+    for (TopicPartition partition : checkedPartitions) {
       finalReaders.startLoop(
           "final-read-" + partition,
           () -> Thread.sleep(1),
           () -> {
-            List<FinalRead> reads = new FinalReader(context, admin).readInBothModes(partition);
+            List<FinalRead> reads =
+                new PartitionReader(context, admin, partition).readInBothModes();
             reads.forEach(history::addEvent);
             reads.getLast().entries().forEach(entry -> lastOffsets.put(partition, entry.offset()));
           });
@@ -132,12 +146,6 @@ public final class Workload {
     context.waitUntil("the topics with a cleanup policy are created", cleanupTopics::createTopics);
   }
 
-  private List<TopicPartition> listCheckedPartitions() {
-    return Stream.concat(
-            context.getAllPartitions().stream(), cleanupTopics.getAllPartitions().stream())
-        .toList();
-  }
-
   private void startGroups() throws InterruptedException {
     startGroup(
         "classic",
@@ -165,7 +173,15 @@ public final class Workload {
   private String startOffsetFetches(String name) throws InterruptedException {
     String group = context.qualifyName(name);
     context.waitUntil("group " + group + " has offsets", () -> admin.initializeGroup(group));
-    readers.startPeriodicTask(name + "-offsets", 100, () -> admin.fetchCommittedOffsets(group));
+    readers.startPeriodicTask(
+        name + "-offsets",
+        100,
+        () -> {
+          long progressId = context.allocateValueId();
+          if (!admin.fetchCommittedOffsets(group, context.getRetainedPartitions()).isEmpty()) {
+            context.reportProgress(group + " offset fetches", progressId);
+          }
+        });
     return group;
   }
 
@@ -180,7 +196,7 @@ public final class Workload {
           name, new Replayer(context, name, committedOnly, TAIL_READER, createRandom()));
     }
     readers.startPeriodicTask(
-        "offset-queries", 100, () -> admin.queryOffsets(listCheckedPartitions()));
+        "offset-queries", 100, () -> admin.queryOffsets(List.copyOf(checkedPartitions)));
   }
 
   private void startWriters(int recordsPerSecond) throws InterruptedException {

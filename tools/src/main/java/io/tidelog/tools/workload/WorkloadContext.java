@@ -1,14 +1,18 @@
 package io.tidelog.tools.workload;
 
 import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.Event;
 import io.tidelog.tools.checker.Event.OffsetCommit;
 import io.tidelog.tools.checker.Event.Outcome;
 import io.tidelog.tools.checker.Event.Poll;
 import io.tidelog.tools.checker.Event.Send;
 import io.tidelog.tools.checker.Event.Subscription;
 import io.tidelog.tools.client.ClientLibrary;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +27,11 @@ final class WorkloadContext {
   /** A predicate that may block. */
   interface Condition {
     boolean test() throws InterruptedException;
+  }
+
+  /** A query that may block, and may have no result yet. */
+  interface OptionalQuery<T> {
+    Optional<T> findValue() throws InterruptedException;
   }
 
   private record Reader(String name, TopicPartition partition) {}
@@ -121,6 +130,10 @@ final class WorkloadContext {
     expectProgress(reader, partitions);
   }
 
+  void reportLimit(AgedWorkload.Limit limit) {
+    history.addEvent(new Event.LimitReached(limit.name(), getTimeNs()));
+  }
+
   void addSend(Send send) {
     history.addEvent(send);
     if (send.outcome() == Outcome.SUCCEEDED) {
@@ -156,19 +169,29 @@ final class WorkloadContext {
                     group, partition, offset, transactionId, startNs, endNs, outcome, resent)));
   }
 
-  /** Throws unless {@code condition} holds within the progress timeout. */
+  /** Throws unless {@code condition} holds within the longest outage and the progress timeout. */
   void waitUntil(String description, Condition condition) throws InterruptedException {
-    if (!pollUntil(condition)) {
+    Duration timeout = Workload.PROGRESS_TIMEOUT.plus(clients.maxOutage());
+    if (!pollUntil(timeout, condition)) {
       throw new KafkaException(
-          "Timed out after "
-              + Workload.PROGRESS_TIMEOUT.toSeconds()
-              + " s waiting until "
-              + description);
+          "Timed out after " + timeout.toSeconds() + " s waiting until " + description);
     }
   }
 
+  /** Repeats {@code query} until it has a result, with the timeout of {@link #waitUntil}. */
+  <T> T waitForValue(String description, OptionalQuery<T> query) throws InterruptedException {
+    var results = new ArrayList<T>();
+    waitUntil(description, () -> query.findValue().map(results::add).isPresent());
+    return results.getFirst();
+  }
+
+  /** Returns whether {@code condition} held within the progress timeout. */
   boolean pollUntil(Condition condition) throws InterruptedException {
-    long deadlineNs = getTimeNs() + Workload.PROGRESS_TIMEOUT.toNanos();
+    return pollUntil(Workload.PROGRESS_TIMEOUT, condition);
+  }
+
+  private boolean pollUntil(Duration timeout, Condition condition) throws InterruptedException {
+    long deadlineNs = getTimeNs() + timeout.toNanos();
     while (!condition.test()) {
       if (getTimeNs() > deadlineNs) {
         return false;

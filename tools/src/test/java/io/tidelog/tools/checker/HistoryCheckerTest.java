@@ -491,4 +491,125 @@ class HistoryCheckerTest {
     history.addEvent(new Event.IdleMove(1, history.countStoredBytes()));
     assertAnomalies(Anomaly.COPIED_HISTORY);
   }
+
+  @Test
+  void detectsFirstBatchThatItsSuccessorOvertook() {
+    // librdkafka reports a batch as delivered, without an offset, once a later one is acknowledged.
+    addSend(100, SUCCEEDED, -1001);
+    addSend(101, SUCCEEDED, 0);
+    addFinalLog(0, 101);
+    assertAnomalies(LOST_WRITE);
+  }
+
+  /** Adds a topic with the value 100 at offset 0, which is scanned and then deleted at time 30. */
+  private void addDeletedTopic() {
+    addSend(100, SUCCEEDED, 0);
+    addScan(20, 1, 0, 100);
+    history.addEvent(new Event.TopicDeletion(PARTITION, 30));
+  }
+
+  private void addScan(long startNs, long endOffset, long... offsetsAndValues) {
+    history.addEvent(
+        new Event.Scan(
+            PARTITION, 0, endOffset, createEntries(offsetsAndValues), startNs, startNs + 5));
+  }
+
+  private void addAcknowledgedSend(long valueId, long offset, long startNs, long endNs) {
+    history.addEvent(
+        new Send(
+            "producer",
+            true,
+            PARTITION,
+            valueId,
+            Event.NO_TRANSACTION,
+            startNs,
+            endNs,
+            SUCCEEDED,
+            offset));
+  }
+
+  @Test
+  void detectsWriteAcknowledgedIntoDeletedTopic() {
+    addDeletedTopic();
+    addAcknowledgedSend(101, 1, 29, 40);
+    addAcknowledgedSend(102, 0, 29, 40);
+    addAcknowledgedSend(104, 1, 45, 51);
+    addScan(50, 1, 0, 102);
+    assertAnomalies();
+    addAcknowledgedSend(103, 2, 31, 40);
+    assertAnomalies(LOST_WRITE);
+  }
+
+  @Test
+  void detectsRecordOfDeletedTopicInTheNewOne() {
+    addDeletedTopic();
+    addScan(50, 1, 0, 100);
+    assertAnomalies(UNKNOWN_VALUE);
+  }
+
+  @Test
+  void detectsDuplicateAndGapInRecreatedTopic() {
+    addDeletedTopic();
+    addAcknowledgedSend(101, 1, 31, 40);
+    addScan(50, 3, 1, 101, 2, 101);
+    assertAnomalies(DUPLICATE, OFFSET_GAP);
+  }
+
+  @Test
+  void detectsCommittedOffsetOfDeletedTopic() {
+    addCommit(60, 10, SUCCEEDED);
+    addCommit(-1, 20, SUCCEEDED);
+    addFetch(60, 22);
+    addFetch(-1, 30);
+    assertAnomalies();
+    addFetch(60, 30);
+    assertAnomalies(WRONG_COMMITTED_OFFSET);
+  }
+
+  @Test
+  void detectsOffsetThatExpiresBeforeItsRetention() {
+    history.addEvent(new Event.OffsetRetention(100));
+    addCommit(1, 10, SUCCEEDED);
+    addFetch(-1, 109);
+    assertAnomalies();
+    addFetch(-1, 108);
+    assertAnomalies(WRONG_COMMITTED_OFFSET);
+  }
+
+  @Test
+  void detectsDeletedKeyThatReturns() {
+    addCompactedLog(1, 108);
+    addScan(20, 4, 1, 108);
+    addScan(24, 4, 1, 108, 2, 102, 3, 110);
+    addScan(30, 4, 0, 100, 1, 108);
+    assertAnomalies();
+    addScan(40, 4, 1, 108, 2, 102);
+    assertAnomalies(Anomaly.WRONG_COMPACTION);
+  }
+
+  @Test
+  void detectsAppendTimeThatDecreasesUnderOneLeader() {
+    history.addEvent(new Event.AppendTime(PARTITION, 0, 1, 1000));
+    history.addEvent(new Event.AppendTime(PARTITION, 1, 2, 900));
+    history.addEvent(new Event.AppendTime(PARTITION, 2, 2, 900));
+    assertAnomalies();
+    history.addEvent(new Event.AppendTime(PARTITION, 3, 2, 899));
+    assertAnomalies(Anomaly.WRONG_TIMESTAMP);
+  }
+
+  @Test
+  void detectsRangeThatEveryReaderSkips() {
+    IntStream.range(0, 3).forEach(offset -> addSend(100 + offset, SUCCEEDED, offset));
+    addFinalLog(0, 100, 2, 102);
+    assertAnomalies(LOST_WRITE, OFFSET_GAP);
+  }
+
+  @Test
+  void rejectsRunThatReachesALimitTooRarely() {
+    history.addEvent(new Event.LimitExpectation("expiry", 2));
+    history.addEvent(new Event.LimitReached("expiry", 10));
+    assertAnomalies(Anomaly.INVALID_RUN);
+    history.addEvent(new Event.LimitReached("expiry", 20));
+    assertAnomalies();
+  }
 }

@@ -2,6 +2,7 @@ package io.tidelog.tools.bench.client;
 
 import io.tidelog.tools.bench.measure.GroupLedger;
 import io.tidelog.tools.bench.measure.RunMetrics;
+import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -35,7 +36,7 @@ public interface ClientPool extends AutoCloseable {
   void startClients();
 
   /** Starts sending, and returns at once. */
-  void startLoad(long startTimeNs, long durationNs);
+  void startLoad(LoadPeriod period);
 
   /** Returns whether the load has ended, and every send has been acknowledged or has failed. */
   boolean isLoadFinished();

@@ -3,6 +3,7 @@ package io.tidelog.tools.bench.client;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.tools.bench.measure.GroupLedger;
 import io.tidelog.tools.bench.traffic.ArrivalSchedule;
+import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.Deadline;
 import io.tidelog.tools.client.ProducerClient;
@@ -91,11 +92,9 @@ public final class StockClientPool implements ClientPool {
   }
 
   @Override
-  public void startLoad(long startTimeNs, long durationNs) {
+  public void startLoad(LoadPeriod period) {
     for (ProducerClient producer : producers) {
-      var schedule =
-          new ArrivalSchedule(
-              assignment.workload(), 1.0 / producers.size(), startTimeNs, durationNs);
+      var schedule = new ArrivalSchedule(assignment.workload(), 1.0 / producers.size(), period);
       sendTasks.add(
           producerThreads.submit(
               () -> new StockProducer(producer, assignment).sendRecords(schedule)));

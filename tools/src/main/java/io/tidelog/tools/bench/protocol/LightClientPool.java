@@ -9,6 +9,7 @@ import io.tidelog.tools.bench.client.ClientPool;
 import io.tidelog.tools.bench.measure.GroupLedger;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.measure.Violations;
+import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
 import io.tidelog.tools.client.ClusterClient;
 import java.time.Duration;
@@ -138,11 +139,11 @@ public final class LightClientPool implements ClientPool {
   }
 
   @Override
-  public void startLoad(long startTimeNs, long durationNs) {
+  public void startLoad(LoadPeriod period) {
     load =
         CompletableFuture.allOf(
             drivers.stream()
-                .map(driver -> driver.sendLoad(startTimeNs, durationNs))
+                .map(driver -> driver.sendLoad(period))
                 .toArray(CompletableFuture[]::new));
   }
 

@@ -3,6 +3,7 @@ package io.tidelog.tools.bench.protocol;
 import io.netty.channel.EventLoop;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.ArrivalSchedule;
+import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.TelemetryRecord;
 import io.tidelog.tools.bench.traffic.Traffic;
@@ -64,13 +65,9 @@ final class ProducerDriver {
   /**
    * Sends this driver's share of the load. The future completes when every record has an outcome.
    */
-  CompletableFuture<Void> sendLoad(long startTimeNs, long durationNs) {
+  CompletableFuture<Void> sendLoad(LoadPeriod period) {
     var schedule =
-        new ArrivalSchedule(
-            workload,
-            (double) producers.size() / workload.producerCount(),
-            startTimeNs,
-            durationNs);
+        new ArrivalSchedule(workload, (double) producers.size() / workload.producerCount(), period);
     var completion = new CompletableFuture<Void>();
     loop.execute(() -> sendDueRecords(schedule, completion));
     return completion;

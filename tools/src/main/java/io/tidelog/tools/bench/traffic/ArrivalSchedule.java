@@ -13,27 +13,26 @@ public final class ArrivalSchedule {
 
   private final Traffic workload;
   private final double share;
-  private final long startTimeNs;
-  private final long durationNs;
+  private final LoadPeriod period;
   private final SplittableRandom random = new SplittableRandom(new Random().nextLong());
   private final long phaseNs = random.nextLong(TICK_NS);
   private double elapsedNs;
 
-  public ArrivalSchedule(Traffic workload, double share, long startTimeNs, long durationNs) {
+  public ArrivalSchedule(Traffic workload, double share, LoadPeriod period) {
     this.workload = workload;
     this.share = share;
-    this.startTimeNs = startTimeNs;
-    this.durationNs = durationNs;
+    this.period = period;
     drawNextArrival();
   }
 
   /** Returns false after the last record, or at the end time if the sender has fallen behind. */
   public boolean hasNext(long nowNs) {
-    return elapsedNs < durationNs && nowNs - startTimeNs < durationNs;
+    long durationNs = period.getDurationNs();
+    return elapsedNs < durationNs && nowNs - period.getStartTimeNs() < durationNs;
   }
 
   public long getIntendedTimeNs() {
-    return startTimeNs + (long) elapsedNs / TICK_NS * TICK_NS + phaseNs;
+    return period.getStartTimeNs() + (long) elapsedNs / TICK_NS * TICK_NS + phaseNs;
   }
 
   public void drawNextArrival() {

@@ -1,0 +1,79 @@
+package io.tidelog.tools.faults;
+
+import io.tidelog.tools.bench.BenchOptions;
+import io.tidelog.tools.bench.BenchResult;
+import io.tidelog.tools.bench.Benchmark;
+import io.tidelog.tools.bench.ResultFormatter;
+import io.tidelog.tools.checker.Anomaly;
+import io.tidelog.tools.checker.ClientHistory;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the load generator beside the recorded clients, which are too slow for a real load. */
+final class BackgroundLoad implements Benchmark.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(BackgroundLoad.class);
+
+  /** The mean that a run must reach. The offered rate is higher, since the load ends unflushed. */
+  private static final int MIN_MB_PER_SECOND = 20;
+
+  private static final String ARGUMENTS =
+      "--rate 22 --partitions 1000 --producers 8 --consumers 2 --warmup 0 --duration 1000000 --timeout 300"
+          + " --topic-config retention.ms=180000 --topic-config message.timestamp.after.max.ms="
+          + Long.MAX_VALUE;
+
+  private final CompletableFuture<Void> firstSample = new CompletableFuture<>();
+  private final CompletableFuture<BenchResult> result;
+  private volatile boolean stopRequested;
+
+  /** Returns once the load is running. */
+  BackgroundLoad(String bootstrap) {
+    BenchOptions options = BenchOptions.parseArguments(ARGUMENTS.split(" ", -1));
+    result =
+        CompletableFuture.supplyAsync(
+            () -> Benchmark.runLoad(bootstrap, options, Map.of(), this),
+            task -> Thread.ofPlatform().daemon().name("load").start(task));
+    CompletableFuture.anyOf(firstSample, result).join();
+  }
+
+  /** Ends the load, adds its violations to {@code history}, and returns its report. */
+  String finishLoad(ClientHistory history) {
+    stopRequested = true;
+    try {
+      BenchResult outcome = result.join();
+      outcome
+          .violationExamples()
+          .forEach(example -> history.addFailure(Anomaly.UNVERIFIED_LOAD, example));
+      if (outcome.inMbPerSecond() < MIN_MB_PER_SECOND) {
+        history.addFailure(
+            Anomaly.INVALID_RUN,
+            "the load had inMbPerSecond="
+                + outcome.inMbPerSecond()
+                + ", expected "
+                + MIN_MB_PER_SECOND);
+      }
+      return ResultFormatter.formatResult(outcome);
+    } catch (CompletionException e) {
+      history.addFailure(Anomaly.UNVERIFIED_LOAD, e.toString());
+      return "";
+    }
+  }
+
+  @Override
+  public void onStep(String description) {
+    LOG.info("{}", description);
+  }
+
+  @Override
+  public void onSample(BenchResult.Sample sample) {
+    firstSample.complete(null);
+    LOG.info("{}", ResultFormatter.formatSample(sample));
+  }
+
+  @Override
+  public boolean isStopRequested() {
+    return stopRequested;
+  }
+}

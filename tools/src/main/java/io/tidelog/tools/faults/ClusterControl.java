@@ -1,0 +1,37 @@
+package io.tidelog.tools.faults;
+
+import io.tidelog.emulator.object.ObjectFault;
+import io.tidelog.emulator.volume.model.VolumeFault;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The operations of the fault test that depend on the version of the nodes. Thread-safe. Each call
+ * makes one attempt, and throws OperationException if it is refused or times out.
+ */
+interface ClusterControl extends AutoCloseable {
+  Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Returns the partition count of every topic, internal ones included. */
+  Map<String, Integer> countPartitionsByTopic();
+
+  void requestMoves(Set<TopicPartition> partitions, int brokerId);
+
+  /** Does nothing while an earlier drain is unfinished. */
+  void requestDrain(int brokerId);
+
+  void setVolumeFault(VolumeFault fault, String scope, double probability);
+
+  void setObjectFault(ObjectFault fault, double probability);
+
+  /** Runs a {@code tidelog} command on the cluster, and returns its output. */
+  String runCommand(String... arguments);
+
+  /** Returns the cluster's state, for the report of a failure. */
+  String describeCluster();
+
+  @Override
+  void close();
+}

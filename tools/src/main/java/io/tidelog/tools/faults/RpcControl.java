@@ -1,0 +1,104 @@
+package io.tidelog.tools.faults;
+
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.local.JavaCommand;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.emulator.object.ObjectFault;
+import io.tidelog.emulator.object.ObjectServiceAdmin;
+import io.tidelog.emulator.volume.VolumeServiceAdmin;
+import io.tidelog.emulator.volume.model.VolumeFault;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.rpc.RpcException;
+import io.tidelog.tools.harness.Sandbox;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+
+/** Controls nodes of this version through their RPC interfaces. */
+final class RpcControl implements ClusterControl {
+  private final Path directory;
+  private final ClusterAdmin admin;
+  private final VolumeServiceAdmin volumes;
+  private final ObjectServiceAdmin objects;
+
+  RpcControl(LocalCluster cluster) {
+    directory = cluster.getDirectory().path();
+    admin = new ClusterAdmin(cluster.getClientSettings(), CALL_TIMEOUT);
+    volumes = new VolumeServiceAdmin(cluster.getClientSettings());
+    objects = new ObjectServiceAdmin(cluster.getClientSettings());
+  }
+
+  @Override
+  public Map<String, Integer> countPartitionsByTopic() {
+    return admin.fetchView().topicsByName().values().stream()
+        .collect(Collectors.toMap(Topic::name, Topic::partitionCount));
+  }
+
+  @Override
+  public void requestMoves(Set<TopicPartition> partitions, int brokerId) {
+    Map<String, Topic> topics = admin.fetchView().topicsByName();
+    var assignments = new HashMap<Long, Integer>();
+    for (TopicPartition partition : partitions) {
+      Topic topic = topics.get(partition.topic());
+      if (topic != null) {
+        assignments.put(PartitionIds.of(topic.topicNumber(), partition.partition()), brokerId);
+      }
+    }
+    admin.submitCommand(new TopicCommand.ReassignPartitions(assignments));
+  }
+
+  @Override
+  public void requestDrain(int brokerId) {
+    if (admin.describeCluster().brokers().stream()
+        .noneMatch(status -> status.broker().phase() == Broker.Phase.DRAINING)) {
+      admin.requestDrain(List.of(brokerId));
+    }
+  }
+
+  @Override
+  public void setVolumeFault(VolumeFault fault, String scope, double probability) {
+    callService(() -> volumes.setFaultProbability(fault, scope, probability));
+  }
+
+  @Override
+  public void setObjectFault(ObjectFault fault, double probability) {
+    callService(() -> objects.setFaultProbability(fault, probability));
+  }
+
+  @Override
+  public String runCommand(String... arguments) {
+    List<String> command = JavaCommand.createCommand(JavaCommand.SHORT_RUN_OPTIONS, arguments);
+    return Sandbox.runCommand(
+        Stream.concat(command.stream(), Stream.of("--dir=" + directory)).toArray());
+  }
+
+  @Override
+  public String describeCluster() {
+    return admin.describeCluster().toString();
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+    volumes.close();
+    objects.close();
+  }
+
+  private static void callService(Runnable call) {
+    try {
+      call.run();
+    } catch (RpcException | UncheckedIOException e) {
+      throw new OperationException("The service did not accept the fault: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidelog.tools.workload;
+
+import io.tidelog.tools.workload.AgedWorkload.Limit;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+
+/** Leaves idle offsets and transactional ids behind, and reports when they and producers expire. */
+final class ExpiryProbes {
+  /**
+   * With {@link #LARGE_ID_LENGTH}, exceeds transaction.state.max.bytes of every state partition.
+   */
+  private static final int LARGE_ID_COUNT = 200;
+
+  private static final int LARGE_ID_LENGTH = 3000;
+  private static final Duration LARGE_ID_INTERVAL =
+      AgedWorkload.TRANSACTIONAL_ID_EXPIRY.multipliedBy(3);
+
+  private final WorkloadContext context;
+  private final AdminOperations admin;
+  private final List<TopicPartition> partitions;
+  private final Queue<String> idleGroups = new ArrayDeque<>();
+  private final Map<String, Long> creationTimesNsByTransactionalId = new LinkedHashMap<>();
+  private Set<Long> producerIds = Set.of();
+  private long nextLargeIdTimeNs = TimeUnit.SECONDS.toNanos(30);
+
+  ExpiryProbes(
+      WorkloadContext context, AdminOperations admin, List<TopicPartition> sparsePartitions) {
+    this.context = context;
+    this.admin = admin;
+    partitions = sparsePartitions.subList(0, 1);
+  }
+
+  void runStep() throws InterruptedException {
+    String name = context.qualifyName("idle-" + context.allocateValueId());
+    probeProducers();
+    probeOffsets(name);
+    probeTransactionalIds(name);
+  }
+
+  private void probeProducers() throws InterruptedException {
+    Set<Long> currentIds = admin.listProducerIds(partitions.getFirst()).orElse(producerIds);
+    if (!currentIds.containsAll(producerIds)) {
+      context.reportLimit(Limit.PRODUCER_EXPIRY);
+    }
+    producerIds = currentIds;
+  }
+
+  private void probeOffsets(String newGroup) throws InterruptedException {
+    if (admin.commitOffset(newGroup, partitions, 0)) {
+      idleGroups.add(newGroup);
+    }
+    while (!idleGroups.isEmpty()
+        && admin.fetchCommittedOffsets(idleGroups.element(), partitions).stream()
+            .anyMatch(fetch -> fetch.offset() < 0)) {
+      idleGroups.remove();
+      context.reportLimit(Limit.OFFSET_EXPIRY);
+    }
+  }
+
+  private void probeTransactionalIds(String newId) throws InterruptedException {
+    long startNs = context.getTimeNs();
+    if (admin.createTransactionalIds(List.of(newId))) {
+      creationTimesNsByTransactionalId.put(newId, startNs);
+    }
+    if (startNs >= nextLargeIdTimeNs
+        && admin.createTransactionalIds(
+            IntStream.range(0, LARGE_ID_COUNT)
+                .mapToObj(index -> newId + "x".repeat(LARGE_ID_LENGTH) + index)
+                .toList())) {
+      nextLargeIdTimeNs = startNs + LARGE_ID_INTERVAL.toNanos();
+    }
+    for (var entries = creationTimesNsByTransactionalId.entrySet().iterator();
+        entries.hasNext(); ) {
+      Map.Entry<String, Long> entry = entries.next();
+      if (admin.isTransactionalIdAbsent(entry.getKey())) {
+        boolean expired =
+            context.getTimeNs() - entry.getValue()
+                >= AgedWorkload.TRANSACTIONAL_ID_EXPIRY.toNanos();
+        context.reportLimit(
+            expired ? Limit.TRANSACTIONAL_ID_EXPIRY : Limit.TRANSACTIONAL_ID_BUDGET);
+        entries.remove();
+      }
+    }
+  }
+}

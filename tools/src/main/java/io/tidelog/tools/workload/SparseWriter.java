@@ -1,0 +1,80 @@
+package io.tidelog.tools.workload;
+
+import io.tidelog.tools.client.ClientLibrary;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Random;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Sends a burst of records to one partition after another, so that most requests carry a producer's
+ * first batches for a partition. One more record follows each burst after {@link #FOLLOW_UP_DELAY}.
+ */
+final class SparseWriter implements Actor {
+  private static final int MAX_BURST_RECORD_COUNT = 6;
+
+  /** About the time until a takeover, so the follow-up can reach another leader than the burst. */
+  private static final Duration FOLLOW_UP_DELAY = Duration.ofMillis(1800);
+
+  private final WorkloadContext context;
+  private final ClientLibrary library;
+  private final List<TopicPartition> partitions;
+  private final Duration interval;
+  private final int burstsPerProducer;
+  private final Random random;
+  private RecordingProducer producer;
+  private int burstCount;
+
+  /** Replaces its producer, and so its producer id, after {@code burstsPerProducer}. */
+  SparseWriter(
+      WorkloadContext context,
+      ClientLibrary library,
+      List<TopicPartition> partitions,
+      Duration interval,
+      int burstsPerProducer,
+      Random random) {
+    this.context = context;
+    this.library = library;
+    this.partitions = new ArrayList<>(partitions);
+    this.interval = interval;
+    this.burstsPerProducer = burstsPerProducer;
+    this.random = random;
+    Collections.shuffle(this.partitions, random);
+    producer = createProducer(context, library);
+  }
+
+  @Override
+  public void runStep() throws InterruptedException {
+    if (burstCount == burstsPerProducer) {
+      producer.close();
+      producer = createProducer(context, library);
+      burstCount = 0;
+    }
+    for (int count = 1 + random.nextInt(MAX_BURST_RECORD_COUNT); count > 0; count--) {
+      producer.sendRecord(partitions.get(burstCount % partitions.size()));
+      Thread.sleep(1);
+    }
+    int earlierBurstNumber = burstCount++ - (int) FOLLOW_UP_DELAY.dividedBy(interval);
+    if (earlierBurstNumber >= 0) {
+      producer.sendRecord(partitions.get(earlierBurstNumber % partitions.size()));
+    }
+    for (long endNs = context.getTimeNs() + interval.toNanos(); context.getTimeNs() < endNs; ) {
+      producer.client().pollCallbacks(endNs - context.getTimeNs());
+    }
+  }
+
+  @Override
+  public void close() {
+    producer.close();
+  }
+
+  private static RecordingProducer createProducer(WorkloadContext context, ClientLibrary library) {
+    var config = new HashMap<>(ClientFactory.getFrequentRefreshConfig(library));
+    config.put("linger.ms", 0);
+    return context.createProducer(
+        library, "sparse-" + library + "-" + context.allocateValueId(), config);
+  }
+}
