@@ -4,23 +4,35 @@ import com.google.errorprone.annotations.FormatMethod;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The number of violations of each kind, with the first few as examples. Not thread-safe. */
+/**
+ * The number of violations of each kind. Of the descriptions that differ only in their numbers, the
+ * first few are kept as examples. Not thread-safe.
+ */
 public final class Violations {
-  private static final int MAX_EXAMPLE_COUNT = 10;
+  private static final int MAX_EXAMPLES_PER_PATTERN = 3;
+  private static final int MAX_EXAMPLE_COUNT = 300;
+  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
 
   private final Map<Anomaly, Integer> counts = new EnumMap<>(Anomaly.class);
+  private final Map<String, Integer> countsByPattern = new HashMap<>();
   private final List<String> examples = new ArrayList<>();
 
   @FormatMethod
   void addViolation(Anomaly anomaly, String format, @Nullable Object... arguments) {
-    if (counts.merge(anomaly, 1, Integer::sum) <= MAX_EXAMPLE_COUNT) {
-      examples.add(anomaly + ": " + String.format(Locale.ROOT, format, arguments));
+    if (counts.merge(anomaly, 1, Integer::sum) == 1 || examples.size() < MAX_EXAMPLE_COUNT) {
+      String example = anomaly + ": " + String.format(Locale.ROOT, format, arguments);
+      if (countsByPattern.merge(NUMBER.matcher(example).replaceAll(""), 1, Integer::sum)
+          <= MAX_EXAMPLES_PER_PATTERN) {
+        examples.add(example);
+      }
     }
   }
 

@@ -213,6 +213,7 @@ public final class AgedWorkload {
           admin.setTopicConfig(topic, "cleanup.policy", "compact");
         });
     for (TopicPartition partition : partitions) {
+      context.getHistory().addEvent(new Event.KeyCompaction(partition));
       var reader = new PartitionReader(context, admin, partition);
       actors.startPeriodicTask(
           "scan-" + partition,

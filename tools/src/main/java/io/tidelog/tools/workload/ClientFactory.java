@@ -39,6 +39,10 @@ record ClientFactory(String bootstrap, Duration maxOutage) {
       config.put("delivery.timeout.ms", extendTimeoutMs(120_000));
       config.put("max.block.ms", extendTimeoutMs(60_000));
     }
+    if (overrides.containsKey("transactional.id")) {
+      // The transaction's own timeout limits its sends.
+      config.remove("delivery.timeout.ms");
+    }
     config.putAll(overrides);
     return library.createProducer(config);
   }

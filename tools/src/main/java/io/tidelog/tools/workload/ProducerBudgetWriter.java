@@ -57,7 +57,7 @@ final class ProducerBudgetWriter implements Actor {
   private static final Duration MAX_RESEND_AGE = AgedWorkload.RETRY_WINDOW.dividedBy(2);
 
   /** A full budget delays every new producer, so it is filled only at the end of each period. */
-  private static final Duration PERIOD = Duration.ofSeconds(180);
+  private static final Duration PERIOD = Duration.ofMinutes(3);
 
   private static final Duration IDLE_DURATION = Duration.ofSeconds(60);
 
