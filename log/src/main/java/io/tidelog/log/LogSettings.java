@@ -46,6 +46,20 @@ public final class LogSettings {
           1_000,
           Integer.MAX_VALUE,
           "The idle time after which a partition forgets a producer's sequence numbers.");
+  public static final Setting<Integer> PRODUCER_RETRY_WINDOW_MS =
+      Setting.ofInt(
+          "producer.retry.window.ms",
+          900_000,
+          1_000,
+          Integer.MAX_VALUE,
+          "The idle time for which a producer is never evicted to make room for others. It must exceed the clients' delivery timeouts.");
+  public static final Setting<Long> PRODUCER_STATE_MAX_BYTES =
+      Setting.ofLong(
+          "producer.state.max.bytes",
+          1L << 30,
+          1 << 10,
+          1L << 40,
+          "The limit for a broker's producer state, at 64 bytes per producer and partition, and at most 1/16 of the WAL. Near it the longest idle producers are evicted; at it new ones get a retriable error.");
 
   private LogSettings() {}
 }

@@ -24,11 +24,10 @@ final class LostTails {
     var tail =
         new WalTail(
             new TailKey(partitionId, bounds.leaderEpoch()),
-            PartitionState.createEmpty(bounds.startOffset(), internal),
+            PartitionState.createEmpty(bounds.startOffset(), internal, Long.MAX_VALUE),
             WalTail.Phase.OPEN);
     tail.applyBatch(0, batches.getBuffer(), 0).batches = batches;
     tail.state.confirmOffsets(endOffset);
-    tail.state.acceptUnknownProducers();
     return tail;
   }
 }

@@ -14,6 +14,7 @@ import io.tidelog.metadata.model.AbortedTransaction;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,12 +106,13 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   @Override
-  public void appendBatch(ByteBuf source, int batchIndex, int batchSizeBytes, AppendResult result) {
+  public void appendBatch(
+      ByteBuf source, int batchIndex, int batchSizeBytes, boolean oldest, AppendResult result) {
     if (status != Status.ACTIVE) {
       throw new IllegalStateException(
           "Append to %s, whose status is %s".formatted(tail.key, status));
     }
-    appender.appendBatch(tail, source, batchIndex, batchSizeBytes, result);
+    appender.appendBatch(tail, source, batchIndex, batchSizeBytes, oldest, result);
   }
 
   @Override
@@ -165,8 +167,8 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   @Override
-  public List<KeyedRecord> getKeyedRecords() {
-    return state.getKeyedRecords();
+  public Supplier<List<KeyedRecord>> copyKeyedRecords() {
+    return state.copyKeyedRecords();
   }
 
   @Override

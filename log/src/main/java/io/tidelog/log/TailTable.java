@@ -25,6 +25,7 @@ final class TailTable {
 
   void removeTail(WalTail tail) {
     tail.phase = WalTail.Phase.RELEASED;
+    tail.state.releaseOwnerState();
     List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
     tails.remove(tail);
     tailsByPartitionId.compute(tail.key.partitionId(), (_, _) -> tails.isEmpty() ? null : tails);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.state.ProducerBudget;
 import io.tidelog.wal.Frames;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.Ring;
@@ -34,6 +35,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   private final GroupCommitter<CommitContents> committer;
   private final Checkpointer checkpointer;
   private final HotCache hotCache;
+  private final ProducerBudget producerBudget;
   private final List<WalTail> appendedTails = new ArrayList<>();
   private final List<OwnedPartition> advancedPartitions = new ArrayList<>();
 
@@ -52,6 +54,13 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
         TimeUnit.MICROSECONDS.toNanos(context.getSetting(LogSettings.COMMIT_INTERVAL_US));
     committer = new GroupCommitter<>(volume, context.scheduler, intervalNs, firstTicket, this);
     checkpointer = new Checkpointer(context, tails, volume, committer, this::releaseCapacity);
+    producerBudget =
+        new ProducerBudget(
+            Math.min(
+                checkpointer.getProducerBudgetBytes(),
+                context.getSetting(LogSettings.PRODUCER_STATE_MAX_BYTES)),
+            context.getSetting(LogSettings.PRODUCER_EXPIRATION_MS),
+            context.getSetting(LogSettings.PRODUCER_RETRY_WINDOW_MS));
     hotCache = new HotCache(context, ring.segmentSizeBytes());
   }
 
@@ -61,14 +70,22 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
 
   /** Implements {@link LeaderPartition#appendBatch}. */
   void appendBatch(
-      WalTail tail, ByteBuf source, int sourceIndex, int sizeBytes, AppendResult result) {
+      WalTail tail,
+      ByteBuf source,
+      int sourceIndex,
+      int sizeBytes,
+      boolean oldest,
+      AppendResult result) {
     if (sizeBytes > getMaxBatchSizeBytes(ring)) {
       throw new IllegalArgumentException(
           "Batch of sizeBytes=%d exceeds the WAL's limit of %d"
               .formatted(sizeBytes, getMaxBatchSizeBytes(ring)));
     }
-    tail.state.checkBatch(source, sourceIndex, result);
+    tail.state.checkBatch(source, sourceIndex, oldest, producerBudget, result);
     if (result.getStatus() != AppendResult.Status.APPENDED) {
+      if (result.getStatus() == AppendResult.Status.PRODUCER_STATE_FULL) {
+        context.countEvent(LogEvent.PRODUCER_STATE_FULL);
+      }
       result.setOutcome(result.getStatus(), result.getBaseOffset(), committer.requestTicket());
       return;
     }
@@ -99,6 +116,10 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
 
   GroupCommitter<CommitContents> getCommitter() {
     return committer;
+  }
+
+  ProducerBudget getProducerBudget() {
+    return producerBudget;
   }
 
   Checkpointer getCheckpointer() {

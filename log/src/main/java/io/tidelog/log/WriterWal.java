@@ -48,7 +48,6 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   private final TailTable tails = new TailTable();
   private final WalOpener opener;
   private final HandoffReceiver handoffReceiver;
-  private final ProducerExpiry producerExpiry;
   private final long stallTickCount;
 
   private @Nullable WalAppender appender;
@@ -65,7 +64,6 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
     this.owner = owner;
     opener = new WalOpener(context, wal, this);
     handoffReceiver = new HandoffReceiver(context, tails, owner::onTailsChanged);
-    producerExpiry = new ProducerExpiry(context);
     stallTickCount = context.getSetting(LogSettings.STALL_TIMEOUT_MS) / TICK_MS;
   }
 
@@ -158,7 +156,11 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
       getAppender().getCommitter().requestTicket();
       checkpointer.startRotationIfDue();
       List<WalTail> allTails = tails.getAllTails();
-      producerExpiry.advanceSecond(allTails, checkpointer.getProducerBudgetBytes());
+      if (getAppender()
+          .getProducerBudget()
+          .advanceSecond(allTails.stream().map(tail -> tail.state).toList())) {
+        context.countEvent(LogEvent.PRODUCERS_EVICTED);
+      }
       // An attempt can begin and end between two views, and then no update names its partition.
       owner.onTailsChanged(
           allTails.stream().filter(tail -> tail.phase == WalTail.Phase.INCOMING).toList());

@@ -274,6 +274,8 @@ final class SimulatedProducer {
         yield true;
       }
       case OUT_OF_ORDER_SEQUENCE,
+          UNKNOWN_SEQUENCE,
+          PRODUCER_STATE_FULL,
           INVALID_PRODUCER_EPOCH,
           COORDINATOR_FENCED,
           INVALID_TRANSACTION_STATE,

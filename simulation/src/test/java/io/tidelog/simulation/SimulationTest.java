@@ -21,7 +21,8 @@ class SimulationTest {
         .forEach(seed -> reachedPaths.addAll(runSeed(seed).getCounts().keySet()));
     Set<LogEvent> missedEvents = EnumSet.allOf(LogEvent.class);
     missedEvents.removeIf(event -> reachedPaths.contains("log." + event));
-    missedEvents.removeAll(Set.of(LogEvent.WAL_CORRUPT, LogEvent.PRODUCERS_EVICTED));
+    missedEvents.removeAll(
+        Set.of(LogEvent.WAL_CORRUPT, LogEvent.PRODUCERS_EVICTED, LogEvent.PRODUCER_STATE_FULL));
     assertEquals(Set.of(), missedEvents);
   }
 

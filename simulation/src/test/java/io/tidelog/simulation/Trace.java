@@ -20,7 +20,7 @@ final class Trace {
           "refused with status=(STALE_EPOCH|UNAVAILABLE)|writer epoch .* has ended|is below logStartOffset|volume has been deleted");
 
   private static final Pattern CORRUPTION_REPORT =
-      Pattern.compile("(Codec|CorruptWal|CorruptData|InvalidRecord)Exception");
+      Pattern.compile("(Codec|UnknownVariant|CorruptWal|CorruptData|InvalidRecord)Exception");
 
   private final ManualScheduler scheduler;
   private final Map<String, Long> countsByName = new TreeMap<>();

@@ -30,7 +30,13 @@ public record Marker(long producerId, short producerEpoch, int sequence, boolean
       case APPENDED -> {}
       case INVALID_PRODUCER_EPOCH -> throw Errors.INVALID_PRODUCER_EPOCH.exception();
       case COORDINATOR_FENCED -> throw Errors.TRANSACTION_COORDINATOR_FENCED.exception();
-      case DUPLICATE, OLD_DUPLICATE, OUT_OF_ORDER_SEQUENCE, INVALID_TRANSACTION_STATE, WAL_FULL ->
+      case DUPLICATE,
+          OLD_DUPLICATE,
+          OUT_OF_ORDER_SEQUENCE,
+          UNKNOWN_SEQUENCE,
+          PRODUCER_STATE_FULL,
+          INVALID_TRANSACTION_STATE,
+          WAL_FULL ->
           throw new InvalidTxnStateException(
               "A batch without a sequence was refused as " + result.getStatus());
     }

@@ -1,12 +1,12 @@
 package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
-import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.ServedPartition;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.state.RetryTracker;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -24,31 +24,51 @@ final class BatchAppender {
   }
 
   private final PartitionDirectory directory;
-  private final ClientState client;
-  private final RefusalHistory refusals;
+  private final RetryTracker retries = new RetryTracker();
   private final AppendResult result = new AppendResult();
   private long remainingPauseNs;
 
   @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
   private long prefetchResult;
 
-  BatchAppender(PartitionDirectory directory, ClientState client, RefusalHistory refusals) {
-    this.client = client;
+  BatchAppender(PartitionDirectory directory) {
     this.directory = directory;
-    this.refusals = refusals;
   }
 
   long getRemainingPauseNs() {
     return remainingPauseNs;
   }
 
-  void prefetchPartitions(ProduceRequest request) {
+  /** Records the arrival of a validated request's batches, and prefetches their state. */
+  void recordAttempts(ProduceRequest request) {
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       ServedPartition partition = directory.findPartition(entry.partitionId);
-      prefetchResult +=
-          partition == null ? 0 : partition.getLeader().prefetchState(entry.producerId);
+      if (partition != null) {
+        prefetchResult += partition.getLeader().prefetchState(entry.producerId);
+        entry.leaderEpoch = partition.getLeader().getLeaderEpoch();
+      }
+      entry.oldest =
+          retries.recordAttempt(
+              entry.partitionId,
+              entry.leaderEpoch,
+              entry.producerId,
+              entry.producerEpoch,
+              entry.baseSequence);
     }
+  }
+
+  /** Sets the error that the client receives. Call it in the order of the responses. */
+  void recordOutcome(ProduceEntry entry) {
+    entry.error =
+        retries.recordOutcome(
+            entry.partitionId,
+            entry.leaderEpoch,
+            entry.producerId,
+            entry.producerEpoch,
+            entry.baseSequence,
+            entry.oldest,
+            entry.error);
   }
 
   Outcome appendEntry(ProduceEntry entry, ByteBuf buffer, int batchIndex, int sizeBytes) {
@@ -63,44 +83,28 @@ final class BatchAppender {
           ? Outcome.PAUSED
           : refuseEntry(entry, Errors.NOT_LEADER_OR_FOLLOWER);
     }
-    Errors earlierError = refusals.findEarlierError(entry);
-    // The log may accept any sequence from a producer that it does not know.
-    if (earlierError != Errors.NONE
-        && leader.getProducerEpoch(entry.producerId) != entry.producerEpoch) {
-      return refuseEntry(entry, earlierError);
-    }
+    entry.oldest &= entry.leaderEpoch == leader.getLeaderEpoch();
+    entry.leaderEpoch = leader.getLeaderEpoch();
     if (RecordBatches.isTransactional(buffer, batchIndex) && !isVerified(entry, partition)) {
       entry.verifiedPartition = partition;
       entry.verifiedCoordinatorEpoch = leader.getCoordinatorEpoch(entry.producerId);
       return Outcome.UNVERIFIED;
     }
-    leader.appendBatch(buffer, batchIndex, sizeBytes, result);
-    switch (result.getStatus()) {
-      case WAL_FULL -> {
-        return Outcome.WAL_FULL;
+    leader.appendBatch(buffer, batchIndex, sizeBytes, entry.oldest, result);
+    if (result.getStatus() == AppendResult.Status.WAL_FULL) {
+      return Outcome.WAL_FULL;
+    }
+    if (result.getStatus() == AppendResult.Status.APPENDED) {
+      partition.recordAppend(sizeBytes);
+    }
+    if (result.getStatus().getError() == Errors.NONE) {
+      entry.decided = true;
+      entry.baseOffset = result.getBaseOffset();
+      if (entry.logAppendTimeMs >= 0) {
+        entry.logAppendTimeMs = RecordBatches.getMaxTimestamp(buffer, batchIndex);
       }
-      case APPENDED -> {
-        partition.recordAppend(sizeBytes);
-        acceptEntry(entry);
-      }
-      case DUPLICATE -> acceptEntry(entry);
-      case OLD_DUPLICATE -> entry.setError(Errors.DUPLICATE_SEQUENCE_NUMBER);
-      case OUT_OF_ORDER_SEQUENCE -> {
-        if (earlierError != Errors.NONE) {
-          return refuseEntry(entry, earlierError);
-        }
-        // After a leader change librdkafka can send a batch ahead of one that it is retrying, and
-        // before version 2.3 a sequence error is then fatal. It can do so repeatedly, and closes a
-        // real gap by a new epoch without being told. Other clients get the error for a repetition.
-        if (leader.getLeaderEpoch() > 0
-            && (client.isLibrdkafkaClient() || !refusals.hasRefusal(entry))) {
-          return refuseEntry(entry, Errors.NOT_ENOUGH_REPLICAS);
-        }
-        entry.setError(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
-      }
-      case INVALID_PRODUCER_EPOCH -> entry.setError(Errors.INVALID_PRODUCER_EPOCH);
-      case COORDINATOR_FENCED -> entry.setError(Errors.TRANSACTION_COORDINATOR_FENCED);
-      case INVALID_TRANSACTION_STATE -> entry.setError(Errors.INVALID_TXN_STATE);
+    } else {
+      entry.setError(result.getStatus().getError());
     }
     entry.ticket = result.getTicket();
     entry.logStartOffset = leader.getLogStartOffset();
@@ -118,14 +122,8 @@ final class BatchAppender {
             && entry.verifiedCoordinatorEpoch == leader.getCoordinatorEpoch(entry.producerId));
   }
 
-  private void acceptEntry(ProduceEntry entry) {
-    entry.decided = true;
-    entry.baseOffset = result.getBaseOffset();
-    refusals.removeRefusal(entry);
-  }
-
-  private Outcome refuseEntry(ProduceEntry entry, Errors error) {
-    refusals.refuseEntry(entry, error);
+  private static Outcome refuseEntry(ProduceEntry entry, Errors error) {
+    entry.setError(error);
     return Outcome.DECIDED;
   }
 }

@@ -3,6 +3,7 @@ package io.tidelog.broker.produce;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.partition.ServedPartition;
 import io.tidelog.broker.partition.WireTopic;
+import io.tidelog.log.state.RetryTracker;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ final class ProduceEntry {
   long producerId;
   short producerEpoch;
   int baseSequence;
+  int leaderEpoch;
+
+  /** The result of {@link RetryTracker#recordAttempt}. */
+  boolean oldest;
 
   /** The partition for which the transaction is being verified or has been. */
   @Nullable ServedPartition verifiedPartition;
@@ -57,6 +62,7 @@ final class ProduceEntry {
     validated = false;
     decided = false;
     producerId = -1;
+    leaderEpoch = RetryTracker.NO_LEADER_EPOCH;
     verifiedPartition = null;
     error = Errors.NONE;
     rejection = null;

@@ -52,7 +52,7 @@ final class ProduceOperation implements PendingResponse {
   private long startNs;
   private long deadlineNs;
   private long lastTicket;
-  private boolean ticketFailed;
+  private boolean attemptsRecorded;
 
   ProduceOperation(ProduceService service, ProduceProcessor processor) {
     this.service = service;
@@ -64,7 +64,7 @@ final class ProduceOperation implements PendingResponse {
     this.processor = processor;
     startNs = System.nanoTime();
     lastTicket = ProduceEntry.NO_TICKET;
-    ticketFailed = false;
+    attemptsRecorded = false;
     request.parseFields(version, correlationId, reader, service.directory.getTopics());
     deadlineNs =
         startNs + TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MS, request.timeoutMs));
@@ -139,9 +139,7 @@ final class ProduceOperation implements PendingResponse {
     }
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
-      if (ticketFailed && entry.error == Errors.REQUEST_TIMED_OUT) {
-        processor.refusals.refuseEntry(entry, entry.error);
-      }
+      processor.appender.recordOutcome(entry);
       if (entry.error != Errors.NONE) {
         service.metrics.recordError(entry.error);
         // Only a closed connection makes a client that expects no response refresh its metadata.
@@ -188,7 +186,6 @@ final class ProduceOperation implements PendingResponse {
       if (!confirmed) {
         // The batch may survive. Clients would take NOT_LEADER_OR_FOLLOWER to mean that it did not.
         entry.setError(Errors.REQUEST_TIMED_OUT);
-        ticketFailed = true;
       }
     }
     service.metrics.recordProduceLatency(System.nanoTime() - startNs);
@@ -242,14 +239,17 @@ final class ProduceOperation implements PendingResponse {
     boolean walFull = false;
     int batchCount = 0;
     int appendedBytes = 0;
-    processor.appender.prefetchPartitions(request);
+    if (!attemptsRecorded) {
+      attemptsRecorded = true;
+      processor.appender.recordAttempts(request);
+    }
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       if (entry.decided) {
         continue;
       }
       if (expired) {
-        processor.refusals.refuseEntry(entry, Errors.REQUEST_TIMED_OUT);
+        entry.setError(Errors.REQUEST_TIMED_OUT);
         continue;
       }
       // After a full WAL, a smaller batch must not overtake a larger one of the same partition.
@@ -291,7 +291,7 @@ final class ProduceOperation implements PendingResponse {
         && request.entryCount > 0
         && !request.entries[0].decided
         && processor.connection.getClient().takeRefreshNotice()) {
-      processor.refusals.refuseEntry(request.entries[0], Errors.NOT_LEADER_OR_FOLLOWER);
+      request.entries[0].setError(Errors.NOT_LEADER_OR_FOLLOWER);
     }
   }
 
@@ -325,7 +325,7 @@ final class ProduceOperation implements PendingResponse {
               ? Errors.NOT_ENOUGH_REPLICAS
               : result.join().getOrDefault(getTopicPartition(entry), Errors.NONE);
       if (error != Errors.NONE) {
-        processor.refusals.refuseEntry(entry, error);
+        entry.setError(error);
       }
     }
   }

@@ -4,7 +4,6 @@ import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.partition.LeaderHints;
-import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.TrafficGuard;
 import java.util.ArrayDeque;
@@ -18,7 +17,6 @@ final class ProduceProcessor implements RequestProcessor {
   final TrafficGuard guard;
   final Runnable wakeUpTask;
   final RequestValidator validator;
-  final RefusalHistory refusals = new RefusalHistory();
   final BatchAppender appender;
   final LeaderHints hints;
   private final ProduceService service;
@@ -37,16 +35,12 @@ final class ProduceProcessor implements RequestProcessor {
     this.validator = validator;
     this.operationPool = operationPool;
     wakeUpTask = connection::wakeUp;
-    appender = new BatchAppender(service.directory, connection.getClient(), refusals);
+    appender = new BatchAppender(service.directory);
     hints = new LeaderHints(service.directory);
   }
 
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
-    if (refusals.isFull()) {
-      throw new MalformedRequestException(
-          "More than " + RefusalHistory.MAX_PARTITION_COUNT + " partitions have refused batches");
-    }
     ProduceOperation operation =
         operationPool.isEmpty() ? new ProduceOperation(service, this) : operationPool.pop();
     operation.startRequest(this, version, correlationId, reader);

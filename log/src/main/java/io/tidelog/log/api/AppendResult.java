@@ -1,5 +1,7 @@
 package io.tidelog.log.api;
 
+import org.apache.kafka.common.protocol.Errors;
+
 /**
  * The outcome of {@link LeaderPartition#appendBatch}. Mutable, so that one instance serves a
  * thread.
@@ -7,19 +9,34 @@ package io.tidelog.log.api;
 public final class AppendResult {
   /** The class of an outcome. */
   public enum Status {
-    APPENDED,
-    /** One of the producer's last five batches; the offsets are the original ones. */
-    DUPLICATE,
-    /** Below the producer's last five batches: stored earlier, at an offset that is unknown. */
-    OLD_DUPLICATE,
-    OUT_OF_ORDER_SEQUENCE,
-    INVALID_PRODUCER_EPOCH,
+    APPENDED(Errors.NONE),
+    /** Stored earlier; the offsets are the original ones. */
+    DUPLICATE(Errors.NONE),
+    /** Stored earlier, at an offset that is no longer known. */
+    OLD_DUPLICATE(Errors.DUPLICATE_SEQUENCE_NUMBER),
+    OUT_OF_ORDER_SEQUENCE(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER),
+    /** The producer's state may have expired, and the batch is not known to be its oldest. */
+    UNKNOWN_SEQUENCE(Errors.UNKNOWN_PRODUCER_ID),
+    /** A new producer or transaction does not fit, and no producer can be evicted yet. */
+    PRODUCER_STATE_FULL(Errors.NOT_ENOUGH_REPLICAS),
+    INVALID_PRODUCER_EPOCH(Errors.INVALID_PRODUCER_EPOCH),
     /** A marker from a coordinator epoch below the latest one. */
-    COORDINATOR_FENCED,
+    COORDINATOR_FENCED(Errors.TRANSACTION_COORDINATOR_FENCED),
     /** A non-transactional batch from a producer that has an open transaction. */
-    INVALID_TRANSACTION_STATE,
+    INVALID_TRANSACTION_STATE(Errors.INVALID_TXN_STATE),
     /** Nothing was stored. Retry after {@link Log.Listener#onCapacityAvailable}. */
-    WAL_FULL
+    WAL_FULL(Errors.NOT_ENOUGH_REPLICAS);
+
+    private final Errors error;
+
+    Status(Errors error) {
+      this.error = error;
+    }
+
+    /** Returns the error to pass to the connection's {@code RetryTracker}. */
+    public Errors getError() {
+      return error;
+    }
   }
 
   private Status status = Status.WAL_FULL;

@@ -7,6 +7,7 @@ import io.tidelog.metadata.model.AbortedTransaction;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One partition during one leader epoch on this broker. Guarded by {@link Log#getLock}. */
@@ -52,9 +53,19 @@ public interface LeaderPartition {
   /**
    * Checks the producer's epoch and sequence, assigns offsets and copies one validated batch of
    * format 2, setting its base offset and leader epoch. The status must be ACTIVE. A control batch
-   * ends the producer's transaction. Overwrites {@code result} and allocates nothing.
+   * ends the producer's transaction. Overwrites {@code result} and allocates nothing. It may raise
+   * the LogAppendTime in {@code source}.
+   *
+   * @param oldest whether the batch is known to be its producer's oldest unacknowledged one
    */
-  void appendBatch(ByteBuf source, int batchIndex, int batchSizeBytes, AppendResult result);
+  void appendBatch(
+      ByteBuf source, int batchIndex, int batchSizeBytes, boolean oldest, AppendResult result);
+
+  /** Appends a batch that does not come from a client's connection. */
+  default void appendBatch(
+      ByteBuf source, int batchIndex, int batchSizeBytes, AppendResult result) {
+    appendBatch(source, batchIndex, batchSizeBytes, false, result);
+  }
 
   /**
    * Copies whole batches to {@code output} from the hot cache, starting with the one that contains
@@ -97,7 +108,12 @@ public interface LeaderPartition {
    * For an internal topic, returns in offset order the latest committed record of each key and the
    * records of open transactions, below the high watermark. Tombstoned keys are absent.
    */
-  List<KeyedRecord> getKeyedRecords();
+  default List<KeyedRecord> getKeyedRecords() {
+    return copyKeyedRecords().get();
+  }
+
+  /** Copies the bytes of {@link #getKeyedRecords}. The result decodes them, on any thread. */
+  Supplier<List<KeyedRecord>> copyKeyedRecords();
 
   /** Returns the size of {@link #getKeyedRecords}. */
   long getKeyedSizeBytes();

@@ -6,7 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.KeyedRecord;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,43 +22,71 @@ import org.jspecify.annotations.Nullable;
  * confirmed.
  */
 final class KeyedRecords {
-  /** The stored form. */
-  record Snapshot(List<KeyedRecord> records, List<byte[]> unconfirmedBatches) {}
+  /**
+   * The stored form.
+   *
+   * @param records those of open transactions; in format version 1, also the committed ones
+   */
+  record Snapshot(
+      List<KeyedRecord> records, List<byte[]> unconfirmedBatches, byte[] committedRecords) {
+    /** Returns the confirmed records in offset order. */
+    List<KeyedRecord> decodeRecords() {
+      List<KeyedRecord> decoded = CommittedRecords.decodeRecords(committedRecords);
+      decoded.addAll(records);
+      decoded.sort(Comparator.comparingLong(KeyedRecord::offset));
+      return decoded;
+    }
+  }
 
   private static final long COMMITTED = -1;
-  private static final int RECORD_OVERHEAD_BYTES = 16;
 
-  private final Map<Bytes, KeyedRecord> committedByKey = new HashMap<>();
+  /** The heap of a transaction's record, as a multiple of its size. */
+  private static final int PENDING_MEMORY_FACTOR = 3;
+
+  private final CommittedRecords committed;
   private final Map<Long, Map<Bytes, KeyedRecord>> transactionsByProducerId = new HashMap<>();
   private final ArrayDeque<byte[]> unconfirmedBatches = new ArrayDeque<>();
-  private long sizeBytes;
+  private long pendingBytes;
+
+  KeyedRecords() {
+    this(new byte[0]);
+  }
+
+  private KeyedRecords(byte[] committedRecords) {
+    committed = new CommittedRecords(committedRecords);
+  }
 
   static KeyedRecords fromSnapshot(Snapshot snapshot) {
-    var keyedRecords = new KeyedRecords();
+    var keyedRecords = new KeyedRecords(snapshot.committedRecords());
     snapshot.records().forEach(keyedRecords::putRecord);
     keyedRecords.unconfirmedBatches.addAll(snapshot.unconfirmedBatches());
     return keyedRecords;
   }
 
   Snapshot toSnapshot() {
-    return new Snapshot(getRecords(), List.copyOf(unconfirmedBatches));
+    return new Snapshot(
+        transactionsByProducerId.values().stream()
+            .flatMap(records -> records.values().stream())
+            .toList(),
+        List.copyOf(unconfirmedBatches),
+        committed.encodeRecords());
   }
 
   long getSizeBytes() {
-    return sizeBytes;
+    return committed.getSizeBytes() + pendingBytes;
+  }
+
+  long getMemoryBytes() {
+    return committed.getMemoryBytes() + PENDING_MEMORY_FACTOR * pendingBytes;
   }
 
   /** Returns the size of the key's latest committed value, or -1 if it has none. */
   int getValueSizeBytes(byte[] key) {
-    KeyedRecord record = committedByKey.get(Bytes.wrap(key));
-    return record == null || record.value() == null ? -1 : record.value().length;
+    return committed.findValueSizeBytes(key);
   }
 
-  /** Returns the confirmed records, in no particular order. */
-  List<KeyedRecord> getRecords() {
-    List<KeyedRecord> records = new ArrayList<>(committedByKey.values());
-    transactionsByProducerId.values().forEach(transaction -> records.addAll(transaction.values()));
-    return records;
+  void releaseRecords() {
+    committed.close();
   }
 
   void recordBatch(ByteBuf buffer, int index) {
@@ -114,10 +142,9 @@ final class KeyedRecords {
       return;
     }
     transaction.forEach(
-        (key, record) -> {
+        (_, record) -> {
           subtractSize(record);
-          KeyedRecord committed = committedByKey.get(key);
-          if (!aborted && (committed == null || committed.offset() < record.offset())) {
+          if (!aborted && committed.findOffset(record.key()) < record.offset()) {
             putRecord(
                 new KeyedRecord(
                     record.offset(), COMMITTED, (short) -1, record.key(), record.value()));
@@ -126,25 +153,23 @@ final class KeyedRecords {
   }
 
   private void putRecord(KeyedRecord record) {
-    Bytes key = Bytes.wrap(record.key());
-    if (record.producerId() == COMMITTED && record.value() == null) {
-      subtractSize(committedByKey.remove(key));
+    if (record.producerId() == COMMITTED) {
+      committed.putRecord(record.offset(), record.key(), record.value());
       return;
     }
-    Map<Bytes, KeyedRecord> records =
-        record.producerId() == COMMITTED
-            ? committedByKey
-            : transactionsByProducerId.computeIfAbsent(record.producerId(), _ -> new HashMap<>());
-    subtractSize(records.put(key, record));
-    sizeBytes += getRecordSizeBytes(record);
+    subtractSize(
+        transactionsByProducerId
+            .computeIfAbsent(record.producerId(), _ -> new HashMap<>())
+            .put(Bytes.wrap(record.key()), record));
+    pendingBytes += getRecordSizeBytes(record);
   }
 
   private void subtractSize(@Nullable KeyedRecord removed) {
-    sizeBytes -= removed == null ? 0 : getRecordSizeBytes(removed);
+    pendingBytes -= removed == null ? 0 : getRecordSizeBytes(removed);
   }
 
   private static int getRecordSizeBytes(KeyedRecord record) {
-    return RECORD_OVERHEAD_BYTES
+    return CommittedRecords.HEADER_SIZE_BYTES
         + record.key().length
         + (record.value() == null ? 0 : record.value().length);
   }

@@ -5,37 +5,44 @@ import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Stored;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.metadata.model.AbortedTransaction;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a new owner of a partition needs. Live appends and recovery both change it
- * through {@link #applyBatch}. Not thread-safe.
+ * through {@link #applyBatch}. Confined to one thread, except for reading aborted transactions.
  */
 public final class PartitionState {
-  /** The stored and transferred form. The WAL's frames and the RPC carry its version. */
+  /** The stored and transferred form. */
   @Stored("partition-state")
   record Snapshot(
       long endOffset,
       ProducerTable.Snapshot producers,
       TransactionIndex.Snapshot transactions,
-      KeyedRecords.@Nullable Snapshot keyedRecords) {}
+      KeyedRecords.@Nullable Snapshot keyedRecords,
+      int lastLeaderEpoch,
+      HandoffBatches handoffBatches) {}
 
   /** What undoes a marker in the producer table. */
-  private record UnconfirmedMarker(long offset, long producerId, int[] previousEntry) {}
+  private record UnconfirmedMarker(long offset, long producerId, byte[] previousEntry) {}
 
   private static final RecordCodec<Snapshot> CODEC = RecordCodec.of(Snapshot.class);
   private static final int FIXED_SIZE_BYTES = 64;
+  private static final int FIXED_MEMORY_BYTES = 512;
 
-  private final TransactionIndex transactions;
-  private ProducerTable producers;
+  private final ProducerTable producers;
+
+  /** Null until the first transaction. */
+  private volatile @Nullable TransactionIndex transactions;
+
   private @Nullable KeyedRecords keyedRecords;
 
   /** In offset order, and null instead of empty. */
@@ -44,37 +51,54 @@ public final class PartitionState {
   private long endOffset;
   private long highWatermark;
 
+  /** The leader epoch of the last batch. */
+  private int lastLeaderEpoch;
+
+  private HandoffBatches handoffBatches = HandoffBatches.EMPTY;
+
+  /** Not stored, so that an owner whose clock is ahead does not affect its successors. */
+  private long lastAppendTimeMs;
+
   private PartitionState(
-      long endOffset,
-      ProducerTable producers,
-      TransactionIndex transactions,
-      @Nullable KeyedRecords keyedRecords) {
+      long endOffset, ProducerTable producers, @Nullable KeyedRecords keyedRecords) {
     this.endOffset = endOffset;
     this.producers = producers;
-    this.transactions = transactions;
     this.keyedRecords = keyedRecords;
-    confirmOffsets(endOffset);
+    highWatermark = endOffset;
   }
 
   /** Creates the state of a partition without records. An internal one keeps its keyed records. */
   public static PartitionState createEmpty(long endOffset, boolean internal) {
-    return new PartitionState(
-        endOffset,
-        new ProducerTable(),
-        new TransactionIndex(),
-        internal ? new KeyedRecords() : null);
+    return createEmpty(endOffset, internal, 0);
   }
 
-  /** Decodes a state, all of whose batches are known to be durable. */
+  /** Creates a state in which producers below {@code firstNewProducerId} count as expired. */
+  public static PartitionState createEmpty(
+      long endOffset, boolean internal, long firstNewProducerId) {
+    return new PartitionState(
+        endOffset, new ProducerTable(firstNewProducerId - 1), internal ? new KeyedRecords() : null);
+  }
+
+  /**
+   * Decodes a state, all of whose batches are known to be durable. Indexes are built on first use.
+   */
   public static PartitionState decodeState(byte[] bytes) {
     Snapshot snapshot = CODEC.decodeValue(bytes);
-    return new PartitionState(
-        snapshot.endOffset(),
-        ProducerTable.fromSnapshot(snapshot.producers()),
-        TransactionIndex.fromSnapshot(snapshot.transactions()),
-        snapshot.keyedRecords() == null
-            ? null
-            : KeyedRecords.fromSnapshot(snapshot.keyedRecords()));
+    var state =
+        new PartitionState(
+            snapshot.endOffset(),
+            ProducerTable.fromSnapshot(snapshot.producers()),
+            snapshot.keyedRecords() == null
+                ? null
+                : KeyedRecords.fromSnapshot(snapshot.keyedRecords()));
+    if (!snapshot.transactions().unstable().isEmpty()
+        || !snapshot.transactions().aborted().isEmpty()) {
+      state.transactions = TransactionIndex.fromSnapshot(snapshot.transactions());
+    }
+    state.lastLeaderEpoch = snapshot.lastLeaderEpoch();
+    state.handoffBatches = snapshot.handoffBatches();
+    state.confirmOffsets(snapshot.endOffset());
+    return state;
   }
 
   /** Encodes the state as of {@link #getEndOffset}. */
@@ -83,20 +107,34 @@ public final class PartitionState {
         new Snapshot(
             endOffset,
             producers.toSnapshot(),
-            transactions.toSnapshot(),
-            keyedRecords == null ? null : keyedRecords.toSnapshot()));
+            transactions == null
+                ? new TransactionIndex.Snapshot(List.of(), List.of())
+                : transactions.toSnapshot(),
+            keyedRecords == null ? null : keyedRecords.toSnapshot(),
+            lastLeaderEpoch,
+            handoffBatches));
   }
 
   /** Returns an estimate of the encoded size. */
   public long getSizeBytes() {
     return FIXED_SIZE_BYTES
         + getProducerSizeBytes()
-        + transactions.getSizeBytes()
+        + handoffBatches.batches().length
         + getKeyedSizeBytes();
   }
 
+  /** Returns the part of {@link #getSizeBytes} that a {@link ProducerBudget} limits. */
   public long getProducerSizeBytes() {
-    return producers.getSizeBytes();
+    return producers.getSizeBytes() + getTransactionSizeBytes();
+  }
+
+  /** Returns the off-heap bytes, plus an estimate of the heap. */
+  public long getMemoryBytes() {
+    return FIXED_MEMORY_BYTES
+        + getTransactionSizeBytes() * ProducerBudget.MAX_MEMORY_FACTOR
+        + producers.getMemoryBytes()
+        + handoffBatches.batches().length
+        + (keyedRecords == null ? 0 : keyedRecords.getMemoryBytes());
   }
 
   public long getEndOffset() {
@@ -108,7 +146,7 @@ public final class PartitionState {
   }
 
   public long getLastStableOffset() {
-    return transactions.getLastStableOffset(highWatermark);
+    return transactions == null ? highWatermark : transactions.getLastStableOffset(highWatermark);
   }
 
   /** Returns whether {@link #applyBatch} reads more of this batch than its header. */
@@ -116,43 +154,37 @@ public final class PartitionState {
     return keyedRecords != null || RecordBatches.isControl(buffer, index);
   }
 
-  /** Sets {@code result} to APPENDED if the batch may be appended, and otherwise to the answer. */
-  public void checkBatch(ByteBuf buffer, int index, AppendResult result) {
-    long producerId = RecordBatches.getProducerId(buffer, index);
-    result.setOutcome(AppendResult.Status.APPENDED, -1, 0);
-    if (producerId < 0) {
-      return;
+  /**
+   * Sets {@code result} to APPENDED if the batch may be appended, and otherwise to the answer. If
+   * its LogAppendTime is below an earlier batch's, this raises it and updates the header's
+   * checksum.
+   *
+   * @param oldest whether {@link RetryTracker} found it to be its producer's oldest pending batch
+   */
+  public void checkBatch(
+      ByteBuf buffer, int index, boolean oldest, ProducerBudget budget, AppendResult result) {
+    result.setOutcome(Status.APPENDED, -1, 0);
+    if (RecordBatches.getProducerId(buffer, index) >= 0) {
+      checkProducer(buffer, index, oldest, budget, result);
     }
-    int entry = producers.findEntry(producerId);
-    short epoch = RecordBatches.getProducerEpoch(buffer, index);
-    if (epoch < producers.getEpoch(entry)) {
-      result.setOutcome(AppendResult.Status.INVALID_PRODUCER_EPOCH, -1, 0);
-    } else if (RecordBatches.isControl(buffer, index)) {
-      if (getCoordinatorEpoch(RecordBatches.wrapBatch(buffer, index))
-          < producers.getCoordinatorEpoch(entry)) {
-        result.setOutcome(AppendResult.Status.COORDINATOR_FENCED, -1, 0);
-      }
-    } else if (keyedRecords == null) { // A coordinator's batches carry no sequence of their own.
-      producers.checkSequence(
-          entry,
-          producerId,
-          epoch,
-          RecordBatches.getBaseSequence(buffer, index),
-          RecordBatches.getOffsetCount(buffer, index),
-          result);
-      if (result.getStatus() == AppendResult.Status.APPENDED
-          && transactions.getOpenStartOffset(producerId) >= 0
-          && !RecordBatches.isTransactional(buffer, index)) {
-        result.setOutcome(AppendResult.Status.INVALID_TRANSACTION_STATE, -1, 0);
-      }
+    if (BatchTimestamps.hasLogAppendTime(buffer, index)
+        && RecordBatches.getMaxTimestamp(buffer, index) < lastAppendTimeMs) {
+      BatchTimestamps.replaceMaxTimestamp(buffer, index, lastAppendTimeMs);
     }
   }
 
-  /** Applies the batch whose base offset is {@link #getEndOffset}. */
+  /** Applies the batch whose base offset is {@link #getEndOffset}. Its leader epoch must be set. */
   public void applyBatch(ByteBuf buffer, int index) {
     long baseOffset = endOffset;
     int offsetCount = RecordBatches.getOffsetCount(buffer, index);
     endOffset += offsetCount;
+    if (RecordBatches.getLeaderEpoch(buffer, index) > lastLeaderEpoch) {
+      lastLeaderEpoch = RecordBatches.getLeaderEpoch(buffer, index);
+      handoffBatches = handoffBatches.addNewestBatches(producers);
+    }
+    if (BatchTimestamps.hasLogAppendTime(buffer, index)) {
+      lastAppendTimeMs = RecordBatches.getMaxTimestamp(buffer, index);
+    }
     if (keyedRecords != null) {
       keyedRecords.recordBatch(buffer, index);
     }
@@ -160,20 +192,20 @@ public final class PartitionState {
     if (producerId < 0) {
       return;
     }
-    short epoch = RecordBatches.getProducerEpoch(buffer, index);
     if (RecordBatches.isControl(buffer, index)) {
-      RecordBatch marker = RecordBatches.wrapBatch(buffer, index);
-      int[] previousEntry = producers.recordMarker(producerId, epoch, getCoordinatorEpoch(marker));
-      if (unconfirmedMarkers == null) {
-        unconfirmedMarkers = new ArrayDeque<>(1);
-      }
-      unconfirmedMarkers.add(new UnconfirmedMarker(baseOffset, producerId, previousEntry));
-      transactions.recordMarker(producerId, baseOffset, RecordBatches.isAbortMarker(marker));
+      applyMarker(RecordBatches.wrapBatch(buffer, index), baseOffset);
       return;
     }
     producers.recordBatch(
-        producerId, epoch, RecordBatches.getBaseSequence(buffer, index), baseOffset, offsetCount);
+        producerId,
+        RecordBatches.getProducerEpoch(buffer, index),
+        RecordBatches.getBaseSequence(buffer, index),
+        baseOffset,
+        offsetCount);
     if (RecordBatches.isTransactional(buffer, index)) {
+      if (transactions == null) {
+        transactions = new TransactionIndex();
+      }
       transactions.recordBatch(producerId, baseOffset);
     }
   }
@@ -181,7 +213,9 @@ public final class PartitionState {
   /** Raises the high watermark. */
   public void confirmOffsets(long confirmedOffset) {
     highWatermark = confirmedOffset;
-    transactions.confirmOffsets(confirmedOffset);
+    if (transactions != null) {
+      transactions.confirmOffsets(confirmedOffset);
+    }
     while (unconfirmedMarkers != null && unconfirmedMarkers.getFirst().offset() < confirmedOffset) {
       unconfirmedMarkers.removeFirst();
       if (unconfirmedMarkers.isEmpty()) {
@@ -205,21 +239,30 @@ public final class PartitionState {
         unconfirmedMarkers = null;
       }
       producers.truncateBatches(highWatermark);
-      transactions.truncateBatches(highWatermark);
+      if (transactions != null) {
+        transactions.truncateBatches(highWatermark);
+      }
       if (keyedRecords != null) {
         keyedRecords.truncateUnconfirmed();
       }
     }
   }
 
-  /** Frees what only an owner needs. A sealed tail still uploads its aborted transactions. */
+  /**
+   * Frees the off-heap memory, which otherwise waits for a garbage collection. A sealed tail still
+   * uploads its aborted transactions.
+   */
   public void releaseOwnerState() {
-    producers = new ProducerTable();
-    keyedRecords = null;
+    producers.releaseEntries();
+    handoffBatches = HandoffBatches.EMPTY;
+    if (keyedRecords != null) {
+      keyedRecords.releaseRecords();
+      keyedRecords = null;
+    }
   }
 
   public boolean hasOpenTransaction(long producerId, short producerEpoch) {
-    return transactions.getOpenStartOffset(producerId) >= 0
+    return getTransactionStartOffset(producerId) >= 0
         && getProducerEpoch(producerId) == producerEpoch;
   }
 
@@ -232,7 +275,7 @@ public final class PartitionState {
   }
 
   public List<ProducerDescription> describeProducers(long wallTimeMs) {
-    return producers.describeProducers(wallTimeMs, transactions::getOpenStartOffset);
+    return producers.describeProducers(wallTimeMs, this::getTransactionStartOffset);
   }
 
   public long getKeyedSizeBytes() {
@@ -243,43 +286,121 @@ public final class PartitionState {
     return keyedRecords == null ? -1 : keyedRecords.getValueSizeBytes(key);
   }
 
-  /** Returns the confirmed keyed records in offset order. */
-  public List<KeyedRecord> getKeyedRecords() {
-    return keyedRecords == null
-        ? List.of()
-        : keyedRecords.getRecords().stream()
-            .sorted(Comparator.comparingLong(KeyedRecord::offset))
-            .toList();
+  /** Copies the confirmed keyed records. The result decodes them in offset order, on any thread. */
+  public Supplier<List<KeyedRecord>> copyKeyedRecords() {
+    return keyedRecords == null ? List::of : keyedRecords.toSnapshot()::decodeRecords;
   }
 
-  /** Returns the aborted transactions that overlap [startOffset, endOffset). */
+  /** Thread-safe. */
+  public boolean hasAbortedTransactions() {
+    return transactions != null && transactions.hasAborted();
+  }
+
+  /** Returns the aborted transactions that overlap [startOffset, rangeEndOffset). Thread-safe. */
   public List<AbortedTransaction> getAbortedTransactions(long startOffset, long rangeEndOffset) {
-    return transactions.getAborted(startOffset, rangeEndOffset);
+    return transactions == null ? List.of() : transactions.getAborted(startOffset, rangeEndOffset);
   }
 
-  /** Forgets the aborted transactions whose marker is below {@code offset}. */
+  /** Removes the aborted transactions whose marker is below {@code offset}. */
   public void removeAbortedTransactions(long offset) {
-    transactions.removeAborted(offset);
-  }
-
-  /** Accepts any first sequence from now on, because the producers' state has been lost. */
-  public void acceptUnknownProducers() {
-    producers.markAllExpired();
+    if (transactions != null) {
+      transactions.removeAborted(offset);
+    }
   }
 
   /** Adds to the idle time of every producer. */
-  public void advanceTime(int elapsedSeconds) {
+  void advanceTime(int elapsedSeconds, int retryWindowSeconds) {
     producers.advanceTime(elapsedSeconds);
+    if (producers.getTimeSeconds() - handoffBatches.timeSeconds() >= retryWindowSeconds) {
+      handoffBatches = HandoffBatches.EMPTY;
+    }
   }
 
-  public int getMedianProducerIdleSeconds() {
-    return producers.getMedianIdleSeconds();
+  /** Returns an upper bound for the idle time of the producers without an open transaction. */
+  int getMaxProducerIdleSeconds() {
+    return producers.getMaxIdleSeconds();
   }
 
-  /** Forgets the producers that have been idle for {@code idleSeconds} and have no transaction. */
-  public void expireProducers(int idleSeconds) {
+  /** Removes the producers that have been idle for {@code idleSeconds} and have no transaction. */
+  void expireProducers(int idleSeconds) {
     producers.expireProducers(
-        idleSeconds, producerId -> transactions.getOpenStartOffset(producerId) >= 0);
+        idleSeconds, producerId -> getTransactionStartOffset(producerId) >= 0);
+  }
+
+  private void checkProducer(
+      ByteBuf buffer, int index, boolean oldest, ProducerBudget budget, AppendResult result) {
+    long producerId = RecordBatches.getProducerId(buffer, index);
+    int entry = producers.findEntry(producerId);
+    if (RecordBatches.getProducerEpoch(buffer, index) < producers.getEpoch(entry)) {
+      result.setOutcome(Status.INVALID_PRODUCER_EPOCH, -1, 0);
+    } else if (RecordBatches.isControl(buffer, index)) {
+      if (getCoordinatorEpoch(RecordBatches.wrapBatch(buffer, index))
+          < producers.getCoordinatorEpoch(entry)) {
+        result.setOutcome(Status.COORDINATOR_FENCED, -1, 0);
+      }
+    } else if (keyedRecords == null) { // A coordinator's batches carry no sequence of their own.
+      checkSequence(buffer, index, entry, oldest, result);
+      if (result.getStatus() == Status.APPENDED) {
+        boolean transactional = RecordBatches.isTransactional(buffer, index);
+        result.setOutcome(admitBatch(producerId, entry, transactional, budget), -1, 0);
+      }
+    }
+  }
+
+  private void checkSequence(
+      ByteBuf buffer, int index, int entry, boolean oldest, AppendResult result) {
+    long producerId = RecordBatches.getProducerId(buffer, index);
+    short epoch = RecordBatches.getProducerEpoch(buffer, index);
+    int baseSequence = RecordBatches.getBaseSequence(buffer, index);
+    int offsetCount = RecordBatches.getOffsetCount(buffer, index);
+    producers.checkSequence(entry, producerId, epoch, baseSequence, offsetCount, result);
+    Status status = result.getStatus();
+    if (status == Status.UNKNOWN_SEQUENCE && oldest) {
+      result.setOutcome(Status.APPENDED, -1, 0);
+    } else if (status == Status.OLD_DUPLICATE || status == Status.OUT_OF_ORDER_SEQUENCE) {
+      long baseOffset = handoffBatches.findBaseOffset(producerId, epoch, baseSequence, offsetCount);
+      if (baseOffset >= 0) {
+        result.setOutcome(Status.DUPLICATE, baseOffset, 0);
+      }
+    }
+  }
+
+  /** Checks a batch that has the right sequence against the transaction and the budget. */
+  private Status admitBatch(
+      long producerId, int entry, boolean transactional, ProducerBudget budget) {
+    boolean inTransaction = getTransactionStartOffset(producerId) >= 0;
+    if (inTransaction && !transactional) {
+      return Status.INVALID_TRANSACTION_STATE;
+    }
+    boolean newProducer = entry == ProducerEntries.NO_ENTRY;
+    int addedBytes =
+        (newProducer ? ProducerEntries.ENTRY_SIZE_BYTES : 0)
+            + (transactional && !inTransaction ? TransactionIndex.TRANSACTION_SIZE_BYTES : 0);
+    return addedBytes == 0 || budget.tryReserve(getProducerSizeBytes(), addedBytes, newProducer)
+        ? Status.APPENDED
+        : Status.PRODUCER_STATE_FULL;
+  }
+
+  private void applyMarker(RecordBatch marker, long offset) {
+    byte[] previousEntry =
+        producers.recordMarker(
+            marker.producerId(), marker.producerEpoch(), getCoordinatorEpoch(marker));
+    if (unconfirmedMarkers == null) {
+      unconfirmedMarkers = new ArrayDeque<>(1);
+    }
+    unconfirmedMarkers.add(new UnconfirmedMarker(offset, marker.producerId(), previousEntry));
+    if (transactions != null) {
+      transactions.recordMarker(marker.producerId(), offset, RecordBatches.isAbortMarker(marker));
+    }
+  }
+
+  /** Returns the first offset of the producer's open transaction, or -1. */
+  private long getTransactionStartOffset(long producerId) {
+    return transactions == null ? -1 : transactions.getOpenStartOffset(producerId);
+  }
+
+  private long getTransactionSizeBytes() {
+    return transactions == null ? 0 : transactions.getSizeBytes();
   }
 
   private static int getCoordinatorEpoch(RecordBatch marker) {

@@ -1,114 +1,120 @@
 package io.tidelog.log.state;
 
+import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
+import static io.tidelog.log.state.ProducerEntries.NO_ENTRY;
+
 import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.ProducerDescription;
-import io.tidelog.metadata.history.VarintReader;
-import io.tidelog.metadata.history.VarintWriter;
-import io.tidelog.wal.CorruptWalException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
-import org.agrona.collections.Hashing;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The epoch and the last five batches of each producer of one partition, as fixed-size entries in
- * one int array: no object per producer.
- *
- * <p>Time is the seconds for which the partition has had an owner, so a wrong clock expires
- * nothing.
- */
+/// The epoch and the last five batches of each producer of one partition. An entry has the same
+/// little-endian layout in memory and in a snapshot:
+///
+///     offset  size  field
+///          0     8  producerId        complemented
+///          8     4  nextSequence      31 bits; the sign bit is RESUMED_FLAG
+///         12     4  updateTimeSeconds
+///         16     4  coordinatorEpoch
+///         20     2  producerEpoch
+///         22     2  offsetHighBits    bits 36 to 51 of the newest batch's base offset
+///         24  5 x 8 batches           newest first, 0 if absent: the offset count (28 bits)
+///                                     above the low 36 bits of the base offset
+///
+/// Time is the seconds for which the partition has had an owner, so a wrong clock expires nothing.
 final class ProducerTable {
-  /**
-   * The stored form. A takeover reads, sends and writes it for every partition, so each entry is
-   * varints: ids and offsets as differences, and only the batches that exist.
-   */
-  record Snapshot(int timeSeconds, long maxExpiredProducerId, int entryCount, byte[] entries) {}
+  /** The stored form. {@code entrySizeBytes} is 0 in format version 1. */
+  record Snapshot(
+      int timeSeconds,
+      long maxExpiredProducerId,
+      int entryCount,
+      byte[] entries,
+      int entrySizeBytes) {}
 
-  static final int NO_ENTRY = -1;
+  private static final int NEXT_SEQUENCE = 8;
+  private static final int UPDATE_TIME = 12;
+  private static final int COORDINATOR_EPOCH = 16;
+  private static final int EPOCH = 20;
+  private static final int OFFSET_HIGH_BITS = 22;
+  private static final int BATCHES = 24;
+  private static final int LAST_BATCH = ENTRY_SIZE_BYTES - Long.BYTES;
 
-  private static final int MAX_BATCH_COUNT = 5;
-  private static final int MIN_ENCODED_ENTRY_BYTES = 6;
+  private static final int OFFSET_BIT_COUNT = 36;
+  private static final long OFFSET_MASK = (1L << OFFSET_BIT_COUNT) - 1;
 
-  // The ints of an entry. A batch is a base offset (2 ints) and an offset count; the newest is
-  // first.
-  private static final int PRODUCER_ID = 0;
-  private static final int EPOCH_AND_FLAGS = 2;
-  private static final int LAST_SEQUENCE = 3;
-  private static final int UPDATE_TIME = 4;
-  private static final int COORDINATOR_EPOCH = 5;
-  private static final int BATCHES = 6;
-  private static final int BATCH_LENGTH = 3;
-  private static final int BATCH_OFFSET_COUNT = 2;
-  private static final int ENTRY_LENGTH = BATCHES + MAX_BATCH_COUNT * BATCH_LENGTH;
+  /** Set unless the partition has seen this epoch from sequence 0. */
+  private static final int RESUMED_FLAG = Integer.MIN_VALUE;
 
-  /** Set if the producer resumed after its state expired, so earlier sequences may be missing. */
-  private static final int RESUMED_FLAG = 1 << Short.SIZE;
-
-  private int[] entries = {};
-  private int entryCount;
-
-  /** Open addressing by producer id; a slot is an entry's start plus one. Built on first use. */
-  private int @Nullable [] slots;
-
+  private final ProducerEntries entries;
   private int timeSeconds;
-  private long maxExpiredProducerId = -1;
+
+  /** A producer with a higher id and no entry has never written to this partition's name. */
+  private long maxExpiredProducerId;
+
+  /** At most the update time of every entry without an open transaction. */
+  private int minUpdateTimeSeconds;
+
+  ProducerTable(long maxExpiredProducerId) {
+    this(new ProducerEntries(), 0, maxExpiredProducerId);
+  }
+
+  private ProducerTable(ProducerEntries entries, int timeSeconds, long maxExpiredProducerId) {
+    this.entries = entries;
+    this.timeSeconds = timeSeconds;
+    this.maxExpiredProducerId = maxExpiredProducerId;
+  }
 
   static ProducerTable fromSnapshot(Snapshot snapshot) {
-    if (snapshot.entryCount() > snapshot.entries().length / MIN_ENCODED_ENTRY_BYTES) {
-      throw new CorruptWalException(
-          "entryCount=%d does not fit into sizeBytes=%d",
-          snapshot.entryCount(), snapshot.entries().length);
-    }
-    var table = new ProducerTable();
-    table.timeSeconds = snapshot.timeSeconds();
-    table.maxExpiredProducerId = snapshot.maxExpiredProducerId();
-    table.entryCount = snapshot.entryCount();
-    table.entries = new int[table.entryCount * ENTRY_LENGTH];
-    var reader = new VarintReader(snapshot.entries());
-    for (int entry = 0; entry < table.entries.length; entry += ENTRY_LENGTH) {
-      table.decodeEntry(entry, reader);
-    }
-    return table;
+    byte[] bytes =
+        snapshot.entrySizeBytes() == 0
+            ? Version1ProducerEntries.convertEntries(
+                snapshot.entryCount(), snapshot.entries(), snapshot.timeSeconds())
+            : snapshot.entries();
+    return new ProducerTable(
+        ProducerEntries.decodeEntries(snapshot.entryCount(), bytes),
+        snapshot.timeSeconds(),
+        snapshot.maxExpiredProducerId());
   }
 
   Snapshot toSnapshot() {
-    var writer = new VarintWriter(getSizeBytes() / 3);
-    for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
-      encodeEntry(entry, writer);
-    }
-    return new Snapshot(timeSeconds, maxExpiredProducerId, entryCount, writer.toByteArray());
+    return new Snapshot(
+        timeSeconds,
+        maxExpiredProducerId,
+        entries.getEntryCount(),
+        entries.encodeEntries(),
+        ENTRY_SIZE_BYTES);
   }
 
-  /** Returns the size in memory. A snapshot usually takes an eighth to a third of it. */
-  int getSizeBytes() {
-    return entryCount * ENTRY_LENGTH * Integer.BYTES;
+  /** Returns the size of the entries in a snapshot. */
+  long getSizeBytes() {
+    return (long) entries.getEntryCount() * ENTRY_SIZE_BYTES;
   }
 
-  /** Returns the producer's entry, which is valid until the next expiry, or {@link #NO_ENTRY}. */
+  int getMemoryBytes() {
+    return entries.getBuffer().capacity();
+  }
+
+  /** See {@link ProducerEntries#findEntry}. */
   int findEntry(long producerId) {
-    int[] index = slots == null ? buildSlots() : slots;
-    for (int slot = Hashing.hash(producerId); ; slot++) {
-      int entry = index[slot & (index.length - 1)] - 1;
-      if (entry == NO_ENTRY || getLong(entry + PRODUCER_ID) == producerId) {
-        return entry;
-      }
-    }
+    return entries.findEntry(producerId);
   }
 
   short getEpoch(int entry) {
-    return entry == NO_ENTRY ? -1 : (short) entries[entry + EPOCH_AND_FLAGS];
+    return entry == NO_ENTRY ? -1 : entries.getBuffer().getShort(entry + EPOCH);
   }
 
   int getCoordinatorEpoch(int entry) {
-    return entry == NO_ENTRY ? -1 : entries[entry + COORDINATOR_EPOCH];
+    return entry == NO_ENTRY ? -1 : entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
   }
 
-  /** Decides whether a batch of the entry's epoch or a later one may be appended. */
+  /** Compares a batch of the entry's epoch, or of a later one, with the expected sequence. */
   void checkSequence(
       int entry,
       long producerId,
@@ -116,258 +122,247 @@ final class ProducerTable {
       int baseSequence,
       int offsetCount,
       AppendResult result) {
-    if (entry == NO_ENTRY || epoch > getEpoch(entry)) {
-      boolean accepted =
-          baseSequence == 0 || (entry == NO_ENTRY && producerId <= maxExpiredProducerId);
-      result.setOutcome(
-          accepted ? AppendResult.Status.APPENDED : AppendResult.Status.OUT_OF_ORDER_SEQUENCE,
-          -1,
-          0);
-      return;
-    }
-    int sequence = addToSequence(entries[entry + LAST_SEQUENCE], 1);
+    ByteBuffer buffer = entries.getBuffer();
+    boolean sameEpoch = epoch == getEpoch(entry) && entry != NO_ENTRY;
+    int sequenceField =
+        sameEpoch
+            ? buffer.getInt(entry + NEXT_SEQUENCE)
+            : getInitialSequenceField(entry, producerId);
+    int sequence = addToSequence(sequenceField, 0);
     if (baseSequence == sequence) {
-      result.setOutcome(AppendResult.Status.APPENDED, -1, 0);
+      result.setOutcome(Status.APPENDED, -1, 0);
       return;
     }
-    int batch = entry + BATCHES;
-    for (;
-        batch < entry + ENTRY_LENGTH && entries[batch + BATCH_OFFSET_COUNT] > 0;
-        batch += BATCH_LENGTH) {
-      sequence = addToSequence(sequence, -entries[batch + BATCH_OFFSET_COUNT]);
-      if (sequence == baseSequence && entries[batch + BATCH_OFFSET_COUNT] == offsetCount) {
-        result.setOutcome(AppendResult.Status.DUPLICATE, getLong(batch), 0);
+    result.setOutcome(
+        sequenceField == RESUMED_FLAG && (!sameEpoch || buffer.getLong(entry + BATCHES) == 0)
+            ? Status.UNKNOWN_SEQUENCE
+            : Status.OUT_OF_ORDER_SEQUENCE,
+        -1,
+        0);
+    if (!sameEpoch || buffer.getLong(entry + BATCHES) == 0) {
+      return;
+    }
+    // A producer that retries is not idle.
+    buffer.putInt(entry + UPDATE_TIME, timeSeconds);
+    long offset = getNewestOffset(entry);
+    for (int field = BATCHES; field <= LAST_BATCH; field += Long.BYTES) {
+      long batch = buffer.getLong(entry + field);
+      if (batch == 0) {
+        break;
+      }
+      offset = getBaseOffset(batch, offset);
+      sequence = addToSequence(sequence, -getOffsetCount(batch));
+      if (sequence == baseSequence && getOffsetCount(batch) == offsetCount) {
+        result.setOutcome(Status.DUPLICATE, offset, 0);
         return;
       }
     }
     // Sequences wrap, so the batch counts as earlier only if the partition has the offsets for it.
-    int distance = addToSequence(sequence, -baseSequence);
-    boolean storedEarlier =
-        batch > entry + BATCHES
-            && (entries[entry + EPOCH_AND_FLAGS] & RESUMED_FLAG) == 0
-            && baseSequence >= 0
-            && baseSequence < sequence
-            && distance >= offsetCount
-            && distance <= getLong(batch - BATCH_LENGTH);
-    result.setOutcome(
-        storedEarlier
-            ? AppendResult.Status.OLD_DUPLICATE
-            : AppendResult.Status.OUT_OF_ORDER_SEQUENCE,
-        -1,
-        0);
+    int distance = sequence - baseSequence;
+    if (sequenceField >= 0 && baseSequence >= 0 && distance >= offsetCount && distance <= offset) {
+      result.setOutcome(Status.OLD_DUPLICATE, -1, 0);
+    }
   }
 
   void recordBatch(
       long producerId, short epoch, int baseSequence, long baseOffset, int offsetCount) {
     int entry = updateEntry(producerId, epoch);
-    if (baseSequence != addToSequence(entries[entry + LAST_SEQUENCE], 1)) {
-      Arrays.fill(entries, entry + BATCHES, entry + ENTRY_LENGTH, 0);
-      entries[entry + EPOCH_AND_FLAGS] |= RESUMED_FLAG;
+    ByteBuffer buffer = entries.getBuffer();
+    int sequenceField = buffer.getInt(entry + NEXT_SEQUENCE);
+    boolean contiguous = baseSequence == addToSequence(sequenceField, 0);
+    boolean keepBatches = contiguous && baseOffset - getNewestOffset(entry) <= OFFSET_MASK;
+    for (int field = entry + LAST_BATCH; field > entry + BATCHES; field -= Long.BYTES) {
+      buffer.putLong(field, keepBatches ? buffer.getLong(field - Long.BYTES) : 0);
     }
-    int batch = entry + BATCHES;
-    System.arraycopy(
-        entries, batch, entries, batch + BATCH_LENGTH, (MAX_BATCH_COUNT - 1) * BATCH_LENGTH);
-    setLong(batch, baseOffset);
-    entries[batch + BATCH_OFFSET_COUNT] = offsetCount;
-    entries[entry + LAST_SEQUENCE] = addToSequence(baseSequence, offsetCount - 1);
+    int flag = baseSequence == 0 || (contiguous && sequenceField >= 0) ? 0 : RESUMED_FLAG;
+    buffer
+        .putLong(
+            entry + BATCHES, ((long) offsetCount << OFFSET_BIT_COUNT) | (baseOffset & OFFSET_MASK))
+        .putChar(entry + OFFSET_HIGH_BITS, (char) (baseOffset >>> OFFSET_BIT_COUNT))
+        .putInt(entry + NEXT_SEQUENCE, addToSequence(baseSequence, offsetCount) | flag);
   }
 
   /** Returns the producer's previous entry, with which {@link #undoMarker} reverts the change. */
-  int[] recordMarker(long producerId, short epoch, int coordinatorEpoch) {
+  byte[] recordMarker(long producerId, short epoch, int coordinatorEpoch) {
     int existing = findEntry(producerId);
     int entry = existing == NO_ENTRY ? updateEntry(producerId, epoch) : existing;
-    int[] previous = Arrays.copyOfRange(entries, entry, entry + ENTRY_LENGTH);
-    entries[updateEntry(producerId, epoch) + COORDINATOR_EPOCH] = coordinatorEpoch;
+    var previous = new byte[ENTRY_SIZE_BYTES];
+    entries.getBuffer().get(entry, previous);
+    entries
+        .getBuffer()
+        .putInt(updateEntry(producerId, epoch) + COORDINATOR_EPOCH, coordinatorEpoch);
     return previous;
   }
 
-  /** Also forgets the producer's batches after the marker. */
-  void undoMarker(long producerId, int[] previousEntry) {
+  /** Also removes the producer's batches after the marker. */
+  void undoMarker(long producerId, byte[] previousEntry) {
     int entry = findEntry(producerId);
     if (entry != NO_ENTRY) {
-      System.arraycopy(previousEntry, 0, entries, entry, ENTRY_LENGTH);
+      entries.getBuffer().put(entry, previousEntry).putInt(entry + UPDATE_TIME, timeSeconds);
     }
   }
 
-  /** Forgets the batches from {@code endOffset}, so that their retries are appended. */
+  /** Removes the batches from {@code endOffset}, so that their retries are appended. */
   void truncateBatches(long endOffset) {
-    for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
-      int batch = entry + BATCHES;
-      while (entries[batch + BATCH_OFFSET_COUNT] > 0 && getLong(batch) >= endOffset) {
-        entries[entry + LAST_SEQUENCE] =
-            addToSequence(entries[entry + LAST_SEQUENCE], -entries[batch + BATCH_OFFSET_COUNT]);
-        System.arraycopy(
-            entries, batch + BATCH_LENGTH, entries, batch, (MAX_BATCH_COUNT - 1) * BATCH_LENGTH);
-        entries[entry + ENTRY_LENGTH - BATCH_LENGTH + BATCH_OFFSET_COUNT] = 0;
-      }
-    }
+    ByteBuffer buffer = entries.getBuffer();
+    entries.forEachEntry(
+        entry -> {
+          while (buffer.getLong(entry + BATCHES) != 0 && getNewestOffset(entry) >= endOffset) {
+            removeNewestBatch(entry);
+          }
+        });
   }
 
-  void markAllExpired() {
-    maxExpiredProducerId = Long.MAX_VALUE;
+  /** Returns the {@code maxCount} batches with the highest offsets from {@code minOffset}. */
+  List<HandoffBatches.Batch> findNewestBatches(long minOffset, int maxCount) {
+    var newest = new PriorityQueue<>(HandoffBatches.OFFSET_ORDER);
+    ByteBuffer buffer = entries.getBuffer();
+    entries.forEachEntry(
+        entry -> {
+          long offset = getNewestOffset(entry);
+          int sequence = buffer.getInt(entry + NEXT_SEQUENCE);
+          for (int field = BATCHES; field <= LAST_BATCH; field += Long.BYTES) {
+            long batch = buffer.getLong(entry + field);
+            offset = getBaseOffset(batch, offset);
+            boolean full = newest.size() == maxCount;
+            if (batch == 0 || offset < (full ? newest.element().baseOffset() : minOffset)) {
+              return;
+            }
+            if (full) {
+              newest.remove();
+            }
+            sequence = addToSequence(sequence, -getOffsetCount(batch));
+            newest.add(
+                new HandoffBatches.Batch(
+                    entries.getProducerId(entry),
+                    getEpoch(entry),
+                    sequence,
+                    getOffsetCount(batch),
+                    offset));
+          }
+        });
+    return newest.stream().sorted(HandoffBatches.OFFSET_ORDER).toList();
+  }
+
+  int getTimeSeconds() {
+    return timeSeconds;
   }
 
   void advanceTime(int elapsedSeconds) {
     timeSeconds += elapsedSeconds;
   }
 
-  /** Returns the median idle time of the producers, in seconds. */
-  int getMedianIdleSeconds() {
-    int[] idleSeconds =
-        IntStream.range(0, entryCount)
-            .map(index -> getIdleSeconds(index * ENTRY_LENGTH))
-            .sorted()
-            .toArray();
-    return entryCount == 0 ? 0 : idleSeconds[entryCount / 2];
+  /** Returns an upper bound for the idle time of the producers without an open transaction. */
+  int getMaxIdleSeconds() {
+    return entries.getEntryCount() == 0 ? 0 : timeSeconds - minUpdateTimeSeconds;
   }
 
-  /** Removes the producers that have been idle for {@code idleSeconds}, unless retained. */
-  void expireProducers(int idleSeconds, LongPredicate isRetained) {
-    int retainedLength = 0;
-    for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
-      long producerId = getLong(entry + PRODUCER_ID);
-      if (getIdleSeconds(entry) >= idleSeconds && !isRetained.test(producerId)) {
-        maxExpiredProducerId = Math.max(maxExpiredProducerId, producerId);
-        continue;
-      }
-      if (retainedLength != entry) {
-        System.arraycopy(entries, entry, entries, retainedLength, ENTRY_LENGTH);
-      }
-      retainedLength += ENTRY_LENGTH;
-    }
-    if (retainedLength < entryCount * ENTRY_LENGTH) {
-      entries = Arrays.copyOf(entries, retainedLength);
-      entryCount = retainedLength / ENTRY_LENGTH;
-      slots = null;
-    }
+  /**
+   * Removes the producers that have been idle for {@code idleSeconds}, and makes {@link
+   * #getMaxIdleSeconds} exact.
+   */
+  void expireProducers(int idleSeconds, LongPredicate hasOpenTransaction) {
+    minUpdateTimeSeconds = timeSeconds;
+    entries.removeEntries(
+        entry -> {
+          long producerId = entries.getProducerId(entry);
+          if (hasOpenTransaction.test(producerId)) {
+            return false;
+          }
+          if (timeSeconds - getUpdateTimeSeconds(entry) < idleSeconds) {
+            minUpdateTimeSeconds = Math.min(minUpdateTimeSeconds, getUpdateTimeSeconds(entry));
+            return false;
+          }
+          maxExpiredProducerId = Math.max(maxExpiredProducerId, producerId);
+          return true;
+        });
   }
 
+  /** Returns the producers in the order of their ids. */
   List<ProducerDescription> describeProducers(
       long wallTimeMs, LongUnaryOperator getTransactionStartOffset) {
-    List<ProducerDescription> descriptions = new ArrayList<>(entryCount);
-    for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
-      long producerId = getLong(entry + PRODUCER_ID);
-      // Truncation can empty the batch list; if it undid sequence 0, the last sequence wrapped.
-      boolean hasBatch =
-          entries[entry + BATCHES + BATCH_OFFSET_COUNT] > 0
-              || entries[entry + LAST_SEQUENCE] != Integer.MAX_VALUE;
-      descriptions.add(
-          new ProducerDescription(
-              producerId,
-              getEpoch(entry),
-              hasBatch ? entries[entry + LAST_SEQUENCE] : -1,
-              wallTimeMs - TimeUnit.SECONDS.toMillis(getIdleSeconds(entry)),
-              getCoordinatorEpoch(entry),
-              getTransactionStartOffset.applyAsLong(producerId)));
-    }
+    List<ProducerDescription> descriptions = new ArrayList<>(entries.getEntryCount());
+    ByteBuffer buffer = entries.getBuffer();
+    entries.forEachEntry(
+        entry -> {
+          int nextSequence = addToSequence(buffer.getInt(entry + NEXT_SEQUENCE), 0);
+          boolean hasSequence = nextSequence > 0 || buffer.getLong(entry + BATCHES) != 0;
+          descriptions.add(
+              new ProducerDescription(
+                  entries.getProducerId(entry),
+                  getEpoch(entry),
+                  hasSequence ? addToSequence(nextSequence, -1) : -1,
+                  wallTimeMs - TimeUnit.SECONDS.toMillis(timeSeconds - getUpdateTimeSeconds(entry)),
+                  getCoordinatorEpoch(entry),
+                  getTransactionStartOffset.applyAsLong(entries.getProducerId(entry))));
+        });
+    descriptions.sort(Comparator.comparingLong(ProducerDescription::producerId));
     return descriptions;
   }
 
-  private void encodeEntry(int entry, VarintWriter writer) {
-    writer.writeSigned(getLong(entry + PRODUCER_ID) - getPreviousValue(entry, PRODUCER_ID));
-    writer.writeSigned(entries[entry + EPOCH_AND_FLAGS]);
-    writer.writeSigned(entries[entry + LAST_SEQUENCE]);
-    writer.writeSigned(getIdleSeconds(entry));
-    writer.writeSigned(entries[entry + COORDINATOR_EPOCH]);
-    long previousOffset = getPreviousValue(entry, BATCHES);
-    for (int batch = entry + BATCHES; batch < entry + ENTRY_LENGTH; batch += BATCH_LENGTH) {
-      int offsetCount = entries[batch + BATCH_OFFSET_COUNT];
-      writer.writeSigned(offsetCount);
-      if (offsetCount == 0) {
-        return;
-      }
-      writer.writeSigned(getLong(batch) - previousOffset);
-      previousOffset = getLong(batch);
-    }
+  void releaseEntries() {
+    entries.close();
   }
 
-  private void decodeEntry(int entry, VarintReader reader) {
-    setLong(entry + PRODUCER_ID, reader.readSigned() + getPreviousValue(entry, PRODUCER_ID));
-    entries[entry + EPOCH_AND_FLAGS] = (int) reader.readSigned();
-    entries[entry + LAST_SEQUENCE] = (int) reader.readSigned();
-    entries[entry + UPDATE_TIME] = timeSeconds - (int) reader.readSigned();
-    entries[entry + COORDINATOR_EPOCH] = (int) reader.readSigned();
-    long offset = getPreviousValue(entry, BATCHES);
-    for (int batch = entry + BATCHES; batch < entry + ENTRY_LENGTH; batch += BATCH_LENGTH) {
-      int offsetCount = (int) reader.readSigned();
-      if (offsetCount == 0) {
-        return;
-      }
-      offset += reader.readSigned();
-      setLong(batch, offset);
-      entries[batch + BATCH_OFFSET_COUNT] = offsetCount;
-    }
-  }
-
-  /** Returns a long field of the preceding entry, or 0 unless that entry has a batch. */
-  private long getPreviousValue(int entry, int field) {
-    int previous = entry - ENTRY_LENGTH;
-    return previous < 0 || entries[previous + BATCHES + BATCH_OFFSET_COUNT] == 0
-        ? 0
-        : getLong(previous + field);
+  /** Returns the sequence field of an epoch that the partition has not seen. */
+  private int getInitialSequenceField(int entry, long producerId) {
+    return entry == NO_ENTRY && producerId <= maxExpiredProducerId ? RESUMED_FLAG : 0;
   }
 
   private int updateEntry(long producerId, short epoch) {
-    int entry = findEntry(producerId);
-    boolean created = entry == NO_ENTRY;
-    if (created) {
-      entry = createEntry(producerId);
+    int existing = findEntry(producerId);
+    int entry = existing == NO_ENTRY ? entries.addEntry(producerId) : existing;
+    ByteBuffer buffer = entries.getBuffer();
+    if (existing == NO_ENTRY) {
+      buffer.putInt(entry + COORDINATOR_EPOCH, -1);
     }
-    if (created || epoch > getEpoch(entry)) {
-      entries[entry + EPOCH_AND_FLAGS] = Short.toUnsignedInt(epoch);
-      entries[entry + LAST_SEQUENCE] = -1;
-      Arrays.fill(entries, entry + BATCHES, entry + ENTRY_LENGTH, 0);
+    if (existing == NO_ENTRY || epoch > getEpoch(entry)) {
+      buffer
+          .putShort(entry + EPOCH, epoch)
+          .putInt(entry + NEXT_SEQUENCE, getInitialSequenceField(existing, producerId));
+      for (int field = BATCHES; field <= LAST_BATCH; field += Long.BYTES) {
+        buffer.putLong(entry + field, 0);
+      }
     }
-    entries[entry + UPDATE_TIME] = timeSeconds;
+    buffer.putInt(entry + UPDATE_TIME, timeSeconds);
     return entry;
   }
 
-  private int createEntry(long producerId) {
-    int entry = entryCount++ * ENTRY_LENGTH;
-    if (entry == entries.length) {
-      entries = Arrays.copyOf(entries, (entryCount + entryCount / 4 + 3) * ENTRY_LENGTH);
+  private void removeNewestBatch(int entry) {
+    ByteBuffer buffer = entries.getBuffer();
+    int sequenceField = buffer.getInt(entry + NEXT_SEQUENCE);
+    int sequence = addToSequence(sequenceField, -getOffsetCount(buffer.getLong(entry + BATCHES)));
+    long offset =
+        getBaseOffset(buffer.getLong(entry + BATCHES + Long.BYTES), getNewestOffset(entry));
+    for (int field = entry + BATCHES; field < entry + LAST_BATCH; field += Long.BYTES) {
+      buffer.putLong(field, buffer.getLong(field + Long.BYTES));
     }
-    setLong(entry + PRODUCER_ID, producerId);
-    entries[entry + COORDINATOR_EPOCH] = -1;
-    if (slots != null && entryCount * 2 <= slots.length) {
-      insertSlot(slots, entry);
-    } else {
-      slots = null;
-    }
-    return entry;
+    buffer
+        .putLong(entry + LAST_BATCH, 0)
+        .putChar(entry + OFFSET_HIGH_BITS, (char) (offset >>> OFFSET_BIT_COUNT))
+        .putInt(entry + NEXT_SEQUENCE, sequence | (sequenceField & RESUMED_FLAG));
   }
 
-  private int[] buildSlots() {
-    var index = new int[Integer.highestOneBit(entryCount + 1) * 4];
-    for (int entry = 0; entry < entryCount * ENTRY_LENGTH; entry += ENTRY_LENGTH) {
-      insertSlot(index, entry);
-    }
-    slots = index;
-    return index;
+  private int getUpdateTimeSeconds(int entry) {
+    return entries.getBuffer().getInt(entry + UPDATE_TIME);
   }
 
-  private void insertSlot(int[] index, int entry) {
-    int slot = Hashing.hash(getLong(entry + PRODUCER_ID));
-    while (index[slot & (index.length - 1)] != 0) {
-      slot++;
-    }
-    index[slot & (index.length - 1)] = entry + 1;
+  private long getNewestOffset(int entry) {
+    ByteBuffer buffer = entries.getBuffer();
+    return ((long) buffer.getChar(entry + OFFSET_HIGH_BITS) << OFFSET_BIT_COUNT)
+        | (buffer.getLong(entry + BATCHES) & OFFSET_MASK);
   }
 
-  private int getIdleSeconds(int entry) {
-    return timeSeconds - entries[entry + UPDATE_TIME];
+  /** Restores the high bits from an offset that is at most OFFSET_MASK above the batch. */
+  private static long getBaseOffset(long batch, long laterOffset) {
+    return laterOffset - ((laterOffset - batch) & OFFSET_MASK);
   }
 
-  private long getLong(int index) {
-    return (long) entries[index] << Integer.SIZE | Integer.toUnsignedLong(entries[index + 1]);
+  private static int getOffsetCount(long batch) {
+    return (int) (batch >>> OFFSET_BIT_COUNT);
   }
 
-  private void setLong(int index, long value) {
-    entries[index] = (int) (value >>> Integer.SIZE);
-    entries[index + 1] = (int) value;
-  }
-
-  /** Sequences wrap from 2^31 - 1 to 0. */
+  /** Sequences wrap from 2^31 - 1 to 0. The result has no RESUMED_FLAG. */
   private static int addToSequence(int sequence, int delta) {
     return (sequence + delta) & Integer.MAX_VALUE;
   }

@@ -2,7 +2,9 @@ package io.tidelog.log.state;
 
 import io.tidelog.metadata.model.AbortedTransaction;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The transactions of one partition that are not yet stable, and the recently aborted ones. */
@@ -13,12 +15,18 @@ final class TransactionIndex {
   /** The stored form. */
   record Snapshot(List<Unstable> unstable, List<AbortedTransaction> aborted) {}
 
+  /** An upper bound for the encoded size of a transaction. */
+  static final int TRANSACTION_SIZE_BYTES = 64;
+
   private static final long OPEN = Long.MAX_VALUE;
 
   private final TreeMap<Long, Unstable> unstableByFirstOffset = new TreeMap<>();
   private final Long2ObjectHashMap<Unstable> openByProducerId = new Long2ObjectHashMap<>();
   private final TreeMap<Long, Unstable> endedByMarkerOffset = new TreeMap<>();
-  private final TreeMap<Long, AbortedTransaction> abortedByMarkerOffset = new TreeMap<>();
+
+  /** Also read by network threads. */
+  private final NavigableMap<Long, AbortedTransaction> abortedByMarkerOffset =
+      new ConcurrentSkipListMap<>();
 
   /** Spares a partition without transactions the cache misses of reading the maps. */
   private boolean hasUnstable;
@@ -37,8 +45,13 @@ final class TransactionIndex {
         List.copyOf(unstableByFirstOffset.values()), List.copyOf(abortedByMarkerOffset.values()));
   }
 
-  int getSizeBytes() {
-    return (unstableByFirstOffset.size() + abortedByMarkerOffset.size()) * 3 * Long.BYTES;
+  long getSizeBytes() {
+    return (long) (unstableByFirstOffset.size() + abortedByMarkerOffset.size())
+        * TRANSACTION_SIZE_BYTES;
+  }
+
+  boolean hasAborted() {
+    return !abortedByMarkerOffset.isEmpty();
   }
 
   /** Returns the first offset of the producer's open transaction, or -1. */

@@ -33,7 +33,12 @@ class MarkerTruncationTest {
     assertEquals(-1, transferred.getCoordinatorEpoch(PRODUCER_ID));
     assertTrue(transferred.hasOpenTransaction(PRODUCER_ID, (short) 1));
     var result = new AppendResult();
-    transferred.checkBatch(Unpooled.wrappedBuffer(createData(1).buffer()), 0, result);
+    transferred.checkBatch(
+        Unpooled.wrappedBuffer(createData(1).buffer()),
+        0,
+        false,
+        StateFixture.createLargeBudget(),
+        result);
     assertEquals(AppendResult.Status.DUPLICATE, result.getStatus());
   }
 

@@ -5,9 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.tidelog.system.compatibility.KafkaFixture;
 import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.protocol.Batches;
-import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -27,38 +25,13 @@ class SequenceGapTest {
       try (WireClient client = fixture.connectTo(1)) {
         assertEquals(Errors.NONE, sendBatch(client, 0));
         assertEquals(Errors.NOT_ENOUGH_REPLICAS, sendBatch(client, 2));
+        assertEquals(Errors.NOT_ENOUGH_REPLICAS, sendBatch(client, 2));
         assertEquals(Errors.NONE, sendBatch(client, 1));
         assertEquals(Errors.NONE, sendBatch(client, 2));
 
         assertEquals(Errors.NOT_ENOUGH_REPLICAS, sendBatch(client, 4));
+        assertEquals(Errors.NOT_ENOUGH_REPLICAS, sendBatch(client, 4));
         assertEquals(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, sendBatch(client, 4));
-      }
-    }
-  }
-
-  @Test
-  void refusesEveryGapOfLibrdkafkaWithRetriableError() {
-    try (var fixture = new KafkaFixture()) {
-      fixture.createTopic(TOPIC, 1);
-      fixture.moveTopics(0, TOPIC);
-      fixture.moveTopics(1, TOPIC);
-      Map<String, String> versionsByName =
-          Map.of("librdkafka", "2.0.2", "confluent-kafka-python", "2.0.2-rdkafka-2.0.2");
-      int sequence = 0;
-      for (Map.Entry<String, String> software : versionsByName.entrySet()) {
-        try (WireClient client = fixture.connectTo(1)) {
-          client.sendRequest(
-              new ApiVersionsRequestData()
-                  .setClientSoftwareName(software.getKey())
-                  .setClientSoftwareVersion(software.getValue()),
-              3);
-          client.receiveResponse();
-
-          assertEquals(Errors.NOT_ENOUGH_REPLICAS, sendBatch(client, sequence + 1));
-          assertEquals(Errors.NOT_ENOUGH_REPLICAS, sendBatch(client, sequence + 1));
-          assertEquals(Errors.NONE, sendBatch(client, sequence++));
-          assertEquals(Errors.NONE, sendBatch(client, sequence++));
-        }
       }
     }
   }

@@ -159,7 +159,7 @@ class ProduceProtocolTest {
 
       FIXTURE.moveTopic("opening", 1).close();
       assertError(
-          Errors.NOT_LEADER_OR_FOLLOWER,
+          Errors.NOT_ENOUGH_REPLICAS,
           produceBatch(client, "opening", createIdempotentBatch(1, 0, 1, "second")).errorCode());
       assertAppended(0, produceBatch(client, "opening", createIdempotentBatch(1, 0, 0, "first")));
       assertAppended(1, produceBatch(client, "opening", createIdempotentBatch(1, 0, 1, "second")));
@@ -222,6 +222,10 @@ class ProduceProtocolTest {
                   .activeProducers()
                   .isEmpty());
       MemoryRecords wrapping = createIdempotentBatch(1, 0, Integer.MAX_VALUE - 1, "a", "b", "c");
+      for (int round = 0; round < 2; round++) {
+        assertError(
+            Errors.NOT_ENOUGH_REPLICAS, produceBatch(client, "expiring", wrapping).errorCode());
+      }
       for (MemoryRecords batch : List.of(wrapping, createIdempotentBatch(1, 0, 1, "d"), wrapping)) {
         client.sendRequest(createProduceRequest("expiring", batch), PRODUCE_VERSION);
       }

@@ -1,0 +1,114 @@
+package io.tidelog.log.state;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/**
+ * Bounds the producer and transaction state of one WAL's partitions in age and in bytes. Near a
+ * limit it evicts the producers that have been idle longest, but none within the retry window. At
+ * the limit, {@link PartitionState#checkBatch} refuses new producers and transactions.
+ *
+ * <p>Sizes are those of {@link PartitionState#getProducerSizeBytes}. Not thread-safe.
+ */
+public final class ProducerBudget {
+  /** A partition's limit, which a handoff transfers and stores well within its timeout. */
+  public static final long MAX_PARTITION_BYTES = 16 << 20;
+
+  /** The memory of producer and transaction state is at most this multiple of its size. */
+  public static final int MAX_MEMORY_FACTOR = 2;
+
+  /** Limits the scans of one second to a few milliseconds. The rest waits for the next second. */
+  private static final long MAX_SCAN_BYTES = 16 << 20;
+
+  private static final int MAX_EXPIRY_DELAY_SECONDS = 600;
+
+  private final long limitBytes;
+  private final int expirationSeconds;
+  private final int retryWindowSeconds;
+  private long usedBytes;
+  private long remainingScanBytes;
+
+  public ProducerBudget(long limitBytes, int expirationMs, int retryWindowMs) {
+    this.limitBytes = limitBytes;
+    // An entry's first second may be almost over when it is written.
+    expirationSeconds = Math.ceilDiv(expirationMs, 1000) + 1;
+    retryWindowSeconds = Math.ceilDiv(retryWindowMs, 1000) + 1;
+  }
+
+  /** Counts one second on all of the WAL's partitions. Returns whether producers were evicted. */
+  public boolean advanceSecond(Collection<PartitionState> states) {
+    remainingScanBytes = MAX_SCAN_BYTES;
+    usedBytes = 0;
+    boolean evicted = false;
+    // The delay lets one scan remove many producers.
+    int scanSeconds = expirationSeconds + Math.min(MAX_EXPIRY_DELAY_SECONDS, expirationSeconds / 8);
+    for (PartitionState state : states) {
+      state.advanceTime(1, retryWindowSeconds);
+      if (state.getMaxProducerIdleSeconds() >= scanSeconds && remainingScanBytes > 0) {
+        var _ = removeProducers(state, expirationSeconds);
+      }
+      while (isNearLimit(state.getProducerSizeBytes(), MAX_PARTITION_BYTES) && canEvict(state)) {
+        evicted |= evictOldestProducers(state) > 0;
+      }
+      usedBytes += state.getProducerSizeBytes();
+    }
+    long previousBytes = usedBytes;
+    if (isNearLimit(usedBytes, limitBytes)) {
+      evictAcrossPartitions(states);
+    }
+    return evicted || usedBytes < previousBytes;
+  }
+
+  /**
+   * Charges {@code addedBytes} to a partition that has {@code partitionBytes}, if they fit. The
+   * last 1/32 of each limit is reserved for the transactions of known producers.
+   */
+  boolean tryReserve(long partitionBytes, int addedBytes, boolean newProducer) {
+    int usableCount = newProducer ? 31 : 32;
+    if (usedBytes + addedBytes > limitBytes / 32 * usableCount
+        || partitionBytes + addedBytes > MAX_PARTITION_BYTES / 32 * usableCount) {
+      return false;
+    }
+    usedBytes += addedBytes;
+    return true;
+  }
+
+  private void evictAcrossPartitions(Collection<PartitionState> states) {
+    var oldestFirst =
+        new PriorityQueue<>(
+            Comparator.comparingInt(PartitionState::getMaxProducerIdleSeconds).reversed());
+    states.stream().filter(this::canEvict).forEach(oldestFirst::add);
+    while (isNearLimit(usedBytes, limitBytes)
+        && !oldestFirst.isEmpty()
+        && canEvict(oldestFirst.element())) {
+      PartitionState state = oldestFirst.remove();
+      usedBytes -= evictOldestProducers(state);
+      oldestFirst.add(state);
+    }
+  }
+
+  private boolean canEvict(PartitionState state) {
+    return remainingScanBytes > 0 && state.getMaxProducerIdleSeconds() >= retryWindowSeconds;
+  }
+
+  /** Evicts the producers whose idle time is within an eighth of the longest. */
+  private long evictOldestProducers(PartitionState state) {
+    int maxIdleSeconds = state.getMaxProducerIdleSeconds();
+    return removeProducers(
+        state, Math.max(retryWindowSeconds, maxIdleSeconds - maxIdleSeconds / 8));
+  }
+
+  /** Returns the freed bytes. */
+  private long removeProducers(PartitionState state, int idleSeconds) {
+    long previousBytes = state.getProducerSizeBytes();
+    remainingScanBytes -= previousBytes;
+    state.expireProducers(idleSeconds);
+    return previousBytes - state.getProducerSizeBytes();
+  }
+
+  /** The last eighth admits the producers that arrive before the next eviction. */
+  private static boolean isNearLimit(long sizeBytes, long maxBytes) {
+    return sizeBytes > maxBytes - maxBytes / 8;
+  }
+}

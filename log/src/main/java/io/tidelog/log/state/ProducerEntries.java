@@ -1,0 +1,169 @@
+package io.tidelog.log.state;
+
+import io.tidelog.wal.CorruptWalException;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+
+/**
+ * An off-heap hash table by producer id with linear probing. Each slot is one entry and one cache
+ * line, so a lookup that finds its first slot costs one cache miss. An entry is named by its byte
+ * position in {@link #getBuffer}; both are valid until an entry is added or removed.
+ *
+ * <p>Entries that were loaded from a snapshot stay contiguous until the first lookup, so that a
+ * table which is only forwarded is never hashed.
+ */
+final class ProducerEntries implements AutoCloseable {
+  static final int NO_ENTRY = -1;
+
+  /** The first 8 bytes are the complement of the producer id, or 0 in an empty slot. */
+  static final int ENTRY_SIZE_BYTES = OffHeapBlock.CACHE_LINE_BYTES;
+
+  /** Ids that were not chosen to collide reach this with a probability below 1e-8. */
+  private static final int MAX_PROBE_COUNT = 512;
+
+  private OffHeapBlock block = OffHeapBlock.EMPTY;
+  private ByteBuffer buffer = block.getBuffer();
+  private int entryCount;
+  private boolean hashed;
+  private long hashMultiplier = 0x9E37_79B9_7F4A_7C15L;
+
+  static ProducerEntries decodeEntries(int entryCount, byte[] bytes) {
+    if ((long) entryCount * ENTRY_SIZE_BYTES != bytes.length) {
+      throw new CorruptWalException(
+          "entryCount=%d does not match sizeBytes=%d", entryCount, bytes.length);
+    }
+    var entries = new ProducerEntries();
+    if (entryCount > 0) {
+      entries.block = new OffHeapBlock(bytes.length);
+      entries.buffer = entries.block.getBuffer().put(0, bytes);
+      entries.entryCount = entryCount;
+    }
+    return entries;
+  }
+
+  /** Returns a copy of the entries without the empty slots. */
+  byte[] encodeEntries() {
+    var output = ByteBuffer.allocate(entryCount * ENTRY_SIZE_BYTES);
+    forEachEntry(
+        entry -> {
+          buffer.get(entry, output.array(), output.position(), ENTRY_SIZE_BYTES);
+          output.position(output.position() + ENTRY_SIZE_BYTES);
+        });
+    return output.array();
+  }
+
+  ByteBuffer getBuffer() {
+    return buffer;
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  long getProducerId(int entry) {
+    return ~buffer.getLong(entry);
+  }
+
+  /** Returns the producer's entry, or {@link #NO_ENTRY}. The first call may move the entries. */
+  int findEntry(long producerId) {
+    if (entryCount == 0) {
+      return NO_ENTRY;
+    }
+    if (!hashed) {
+      rebuildTable(entryCount);
+    }
+    int slot = findSlot(producerId);
+    return buffer.getLong(slot) == 0 ? NO_ENTRY : slot;
+  }
+
+  /** Adds a zeroed entry for a producer that {@link #findEntry} has not found. */
+  int addEntry(long producerId) {
+    if ((entryCount + 1L) * ENTRY_SIZE_BYTES * 4 > buffer.capacity() * 3L) {
+      rebuildTable(entryCount + entryCount / 6 + 1);
+    }
+    int slot = findSlot(producerId);
+    if (Math.floorMod(slot - getFirstSlot(producerId), buffer.capacity())
+        > MAX_PROBE_COUNT * ENTRY_SIZE_BYTES) {
+      hashMultiplier = ThreadLocalRandom.current().nextLong() | 1;
+      rebuildTable(entryCount + 1);
+      slot = findSlot(producerId);
+    }
+    buffer.putLong(slot, ~producerId);
+    entryCount++;
+    return slot;
+  }
+
+  /** Removes the entries that match, and shrinks the table to the others. */
+  void removeEntries(IntPredicate condition) {
+    int previousCount = entryCount;
+    forEachEntry(
+        entry -> {
+          if (condition.test(entry)) {
+            buffer.putLong(entry, 0);
+            entryCount--;
+          }
+        });
+    if (entryCount == 0) {
+      close();
+    } else if (entryCount < previousCount) {
+      rebuildTable(entryCount);
+    }
+  }
+
+  void forEachEntry(IntConsumer action) {
+    try {
+      for (int slot = 0; slot < buffer.capacity(); slot += ENTRY_SIZE_BYTES) {
+        if (buffer.getLong(slot) != 0) {
+          action.accept(slot);
+        }
+      }
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  /** Removes every entry. */
+  @Override
+  public void close() {
+    block.close();
+    block = OffHeapBlock.EMPTY;
+    buffer = block.getBuffer();
+    entryCount = 0;
+  }
+
+  /** Moves the entries to a table that holds {@code minEntryCount} at a load factor of 3/4. */
+  private void rebuildTable(int minEntryCount) {
+    var newBlock =
+        new OffHeapBlock(
+            OffHeapBlock.roundUpSize(Math.ceilDiv(minEntryCount * 4, 3) * ENTRY_SIZE_BYTES));
+    try (OffHeapBlock previous = block) {
+      ByteBuffer source = previous.getBuffer();
+      block = newBlock;
+      buffer = newBlock.getBuffer();
+      for (int slot = 0; slot < source.capacity(); slot += ENTRY_SIZE_BYTES) {
+        if (source.getLong(slot) != 0) {
+          buffer.put(findSlot(~source.getLong(slot)), source, slot, ENTRY_SIZE_BYTES);
+        }
+      }
+    }
+    hashed = true;
+  }
+
+  /** Returns the producer's slot, or the empty slot that ends its probe sequence. */
+  private int findSlot(long producerId) {
+    int slot = getFirstSlot(producerId);
+    for (long key; (key = buffer.getLong(slot)) != ~producerId && key != 0; ) {
+      slot = slot + ENTRY_SIZE_BYTES == buffer.capacity() ? 0 : slot + ENTRY_SIZE_BYTES;
+    }
+    return slot;
+  }
+
+  private int getFirstSlot(long producerId) {
+    int slotCount = buffer.capacity() / ENTRY_SIZE_BYTES;
+    return (int) Math.unsignedMultiplyHigh(producerId * hashMultiplier, slotCount)
+        * ENTRY_SIZE_BYTES;
+  }
+}
