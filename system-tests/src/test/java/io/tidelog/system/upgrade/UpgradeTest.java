@@ -1,0 +1,180 @@
+package io.tidelog.system.upgrade;
+
+import java.time.Duration;
+import static io.tidelog.system.CommandRun.runCommand;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.cli.local.ClusterDefinition;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.protocol.HistoryQuery;
+import io.tidelog.system.CommandRun;
+import io.tidelog.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Starts the current code on the data directories of a cluster that an earlier release ran. */
+class UpgradeTest {
+  enum StopMethod {
+    KILL,
+    DOWN
+  }
+
+  private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");
+  private static final String DATA_FILE_NAME = "data.zip.gz";
+  private static final String CONTENT_FILE_NAME = "content.txt";
+  private static final int BROKER_COUNT = 2;
+  private static final int CONTROLLER_COUNT = 3;
+
+  /** Nothing expires as the fixture ages, and a short run has snapshots and index pages. */
+  private static final Map<String, String> SETTINGS =
+      Map.ofEntries(
+          Map.entry("kafka.sasl.mechanisms", "SCRAM-SHA-256"),
+          Map.entry("offsets.retention.minutes", "2147483647"),
+          
+          Map.entry("wal.capacity.bytes", "67108864"),
+          Map.entry("controller.snapshot.interval.entries", "32"),
+          Map.entry("controller.backup.interval.ms", "1000"),
+          Map.entry("flush.interval.ms", "200"),
+ Map.entry("balancer.enabled", "false"),
+          Map.entry("history.compaction.interval.ms", "200"),
+          Map.entry("history.index.fold.extent.count", "1"),
+          Map.entry("history.index.interval.ms", "200"),
+          Map.entry("history.poll.interval.ms", "100"));
+
+  @AutoClose private final TestCluster cluster = TestCluster.reserveCluster();
+
+  static List<Path> listFixtures() throws IOException {
+    try (Stream<Path> directories = Files.list(FIXTURE_DIRECTORY)) {
+      return directories.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void opensWhatAReleaseStored(Path fixture) throws IOException {
+    LocalCluster.createCluster(
+        cluster.getDirectory(),
+        ClusterDefinition.of(
+                cluster.getBasePort(), BROKER_COUNT, CONTROLLER_COUNT, TestCluster.FAST_SETTINGS)
+            .withSettings(SETTINGS)
+            .withSettings(Map.of("kafka.admin.password", UpgradeWorkload.PASSWORD)));
+    ClusterArchive.extractArchive(fixture.resolve(DATA_FILE_NAME), cluster.getDirectory());
+    verifyUpgrade(Files.readString(fixture.resolve(CONTENT_FILE_NAME)));
+  }
+
+  /** Also adds the fixture that the system property {@code fixture.name} names. */
+  @ParameterizedTest
+  @EnumSource
+  @EnabledIfSystemProperty(named = "release.launcher", matches = ".+")
+  void upgradesAnInstalledRelease(StopMethod stopMethod) throws IOException {
+    String content = runReleaseWorkload();
+    switch (stopMethod) {
+      case KILL -> cluster.getCluster().getNodes().forEach(LocalNode::killProcess);
+      case DOWN -> runRelease("down", "--dir", cluster.getDirectory());
+    }
+    String fixtureName = System.getProperty("fixture.name");
+    if (fixtureName != null && stopMethod == StopMethod.KILL) {
+      Path fixture = Files.createDirectory(FIXTURE_DIRECTORY.resolve(fixtureName));
+      ClusterArchive.writeArchive(cluster.getDirectory(), fixture.resolve(DATA_FILE_NAME));
+      Files.writeString(fixture.resolve(CONTENT_FILE_NAME), content);
+    }
+    verifyUpgrade(content);
+  }
+
+  /** Leaves every kind of state both in objects and in WALs, and returns its description. */
+  private String runReleaseWorkload() {
+    List<Object> options = new ArrayList<>(List.of("--detach", "--brokers", BROKER_COUNT));
+    SETTINGS.forEach((key, value) -> options.addAll(List.of("--set", key + "=" + value)));
+    runRelease(cluster.createUpArguments(options.toArray()));
+    try (var workload = new UpgradeWorkload(cluster.getBootstrap())) {
+      workload.createResources();
+      workload.writePhase("objects");
+      TestCluster.waitUntil("everything is uploaded", () -> !hasReleaseUnuploadedBytes());
+      runRelease("down", "--dir", cluster.getDirectory());
+      runRelease(
+          "up", "--detach", "--dir", cluster.getDirectory(), "--set", "flush.interval.ms=600000");
+      workload.writePhase("sealed-tail");
+      for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
+        runRelease("move", "events", 0, brokerId, "--dir", cluster.getDirectory());
+        workload.writePhase("tail-" + brokerId);
+      }
+      workload.finishWrites();
+      TestCluster.waitUntil("the WALs hold records", this::hasReleaseUnuploadedBytes);
+      return workload.describeContent();
+    }
+  }
+
+  private void verifyUpgrade(String expectedContent) {
+    Path directory = cluster.getDirectory();
+    runCommand(0, "up", "--detach", "--dir", directory, "--set", "flush.interval.ms=200", "--set", "transactional.id.expiration.ms=" + Duration.ofDays(24).toMillis());
+    try (var workload = new UpgradeWorkload(cluster.getBootstrap());
+        var admin = cluster.createClusterAdmin()) {
+      waitUntilAvailable();
+      assertEquals(expectedContent, workload.describeContent());
+      workload.verifyStoredStateApplies();
+      int storedRecordCount = workload.countCommittedRecords();
+      workload.writePhase("upgraded");
+      assertTrue(workload.countCommittedRecords() > storedRecordCount);
+      String mixedContent = workload.describeContent();
+      TestCluster.waitUntil(
+          "the release's WALs are uploaded",
+          () ->
+              admin.describeCluster().wals().size() == BROKER_COUNT
+                  && admin.describeCluster().brokers().stream()
+                          .mapToLong(BrokerStatus::unuploadedBytes)
+                          .sum()
+                      == 0
+                  );
+      cluster.getCluster().stopCluster();
+      cluster.getCluster().startCluster();
+      waitUntilAvailable();
+      assertEquals(mixedContent, workload.describeContent());
+      runCommand(0, "history", "verify", "--read-data", "--dir", directory);
+    }
+  }
+
+  /** Listing groups and transactions is complete only once every coordinator has an owner. */
+  private void waitUntilAvailable() {
+    try (var admin = cluster.createClusterAdmin()) {
+      TestCluster.waitUntil(
+          "every partition is available",
+          () -> {
+            var status = admin.describeCluster();
+            return status.unavailablePartitionCount() + status.movingPartitionCount() == 0;
+          });
+    }
+  }
+
+  private boolean hasReleaseUnuploadedBytes() {
+    return startRelease("status", "--json", "--dir", cluster.getDirectory())
+        .assertExitCode(0)
+        .getOutput()
+        .matches("(?s).*\"unuploadedBytes\" : [1-9].*");
+  }
+
+  private static void runRelease(Object... arguments) {
+    startRelease(arguments).assertExitCode(0);
+  }
+
+  private static CommandRun startRelease(Object... arguments) {
+    List<String> command = new ArrayList<>(List.of(System.getProperty("release.launcher")));
+    Arrays.stream(arguments).map(Object::toString).forEach(command::add);
+    var builder = new ProcessBuilder(command);
+    builder.environment().put("TIDELOG_KAFKA_ADMIN_PASSWORD", UpgradeWorkload.PASSWORD);
+    return CommandRun.startCommand(builder);
+  }
+}
