@@ -92,7 +92,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof Handshake.Event && phase == Phase.CONNECTING) {
+    if (event instanceof Handshake.Completion && phase == Phase.CONNECTING) {
       phase = Phase.AUTHENTICATED;
       callsById.values().stream()
           .map(PendingCall::takeFrame)
@@ -128,7 +128,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on when the socket closes.
-  private void closeWithError(Kind kind, String reason) {
+  void closeWithError(Kind kind, String reason) {
     if (phase == Phase.CLOSED) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.tidelog.rpc;
 
+import io.tidelog.common.settings.ConfigurationException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -33,23 +34,30 @@ public final class RpcClient implements AutoCloseable {
   public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
   private static final int CONNECT_TIMEOUT_MS = 2000;
+private static final long MAX_SUBMITTED_BYTES = 2L * Frame.MAX_SIZE_BYTES;
 
   /** Keeps blocking name lookups off the event loop. */
   private static final Executor RESOLVER =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("rpc-resolver").daemon().factory());
 
   private final EventLoop eventLoop;
-  private final String secret;
-  private final @Nullable SslContext tlsContext;
+  private final Settings settings;
+private final List<String> secrets;
+  private final @Nullable ReloadingTlsContext tlsContext;
   private final AtomicLong nextCallId = new AtomicLong();
   private final Map<Address, ClientConnection> connections = new HashMap<>();
-  private volatile boolean closed;
+  
+/** The size of the calls from other threads that the event loop has not started yet. */
+private final AtomicLong submittedBytes = new AtomicLong();
+
+private volatile boolean closed;
 
   /** {@code eventLoop} belongs to a group from {@link Transport#createGroup}. */
   public RpcClient(EventLoop eventLoop, Settings settings) {
     this.eventLoop = eventLoop;
-    secret = settings.getValue(RpcSettings.CLUSTER_SECRET);
-    tlsContext = RpcSecurity.createClientContext(settings);
+    this.settings = settings;
+secrets = RpcSecurity.listSecrets(settings);
+    tlsContext = TlsContexts.loadClientContext(settings, RpcSettings.TLS_TRUST_FILE);
   }
 
   /** Sends {@code request}, which is encoded before this method returns. */
@@ -65,8 +73,7 @@ public final class RpcClient implements AutoCloseable {
     var call = new PendingCall<>(callId, address, method, frame);
     if (eventLoop.inEventLoop()) {
       startCall(address, call, timeoutMs);
-    } else if (!tryExecute(() -> startCall(address, call, timeoutMs))) {
-      call.failCall(RpcException.Kind.UNREACHABLE, "the event loop has stopped");
+    } else { submitCall(address, call, timeoutMs);
     }
     return call.getResult();
   }
@@ -94,6 +101,22 @@ public final class RpcClient implements AutoCloseable {
     }
   }
 
+  private void submitCall(Address address, PendingCall<?> call, long timeoutMs) {
+    if (submittedBytes.get() > MAX_SUBMITTED_BYTES) {
+      call.failCall(RpcException.Kind.LIMIT_EXCEEDED, "the event loop's queue is full");
+      return;
+    }
+    long chargedBytes = call.getUnsentBytes() + RpcChannels.CALL_OVERHEAD_BYTES;
+    submittedBytes.addAndGet(chargedBytes);
+    if (!tryExecute(() -> {
+      submittedBytes.addAndGet(-chargedBytes);
+      startCall(address, call, timeoutMs);
+    })) {
+      submittedBytes.addAndGet(-chargedBytes);
+      call.failCall(RpcException.Kind.UNREACHABLE, "the event loop has stopped");
+    }
+  }
+
   private void startCall(Address address, PendingCall<?> call, long timeoutMs) {
     if (closed) {
       call.failCall(RpcException.Kind.UNREACHABLE, "the client is closed");
@@ -111,9 +134,9 @@ public final class RpcClient implements AutoCloseable {
             if (tlsContext != null) {
               channel
                   .pipeline()
-                  .addLast(tlsContext.newHandler(channel.alloc(), address.host(), address.port()));
+                  .addLast(tlsContext.getContext().newHandler(channel.alloc(), address.host(), address.port()));
             }
-            RpcChannels.configureChannel(channel, new Handshake(Handshake.Role.CLIENT, secret));
+            RpcChannels.configureChannel(channel, new Handshake(Handshake.Role.CLIENT, secrets));
             channel.pipeline().addLast(connection);
           }
         };
@@ -127,7 +150,12 @@ public final class RpcClient implements AutoCloseable {
     RESOLVER.execute(
         () -> {
           var socketAddress = new InetSocketAddress(address.host(), address.port());
-          tryExecute(() -> connection.connectSocket(bootstrap, socketAddress));
+          try {
+ RpcSecurity.verifyConnectionIsProtected(settings, socketAddress);
+ tryExecute(() -> connection.connectSocket(bootstrap, socketAddress));
+} catch (ConfigurationException e) {
+ tryExecute(() -> connection.closeWithError(RpcException.Kind.HANDSHAKE_FAILED, String.valueOf(e.getMessage())));
+}
         });
     return connection;
   }

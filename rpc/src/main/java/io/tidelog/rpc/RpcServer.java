@@ -1,5 +1,9 @@
 package io.tidelog.rpc;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.List;
 import static io.tidelog.common.Invariants.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -25,6 +29,19 @@ import java.util.function.Function;
  * order of the requests, and must not block; its future may complete on any thread.
  */
 public final class RpcServer implements AutoCloseable {
+  /** Served by every node: returns the highest {@link FeatureLevel} of its release. */
+  public static final RpcMethod<Void, Integer> GET_SUPPORTED_FEATURE_LEVEL =
+      new RpcMethod<>("node.getSupportedFeatureLevel.v1", Void.class, Integer.class);
+
+  /** Above the connections that a fleet opens at once to a restarted node. */
+  static final int MAX_UNAUTHENTICATED_CONNECTION_COUNT = 1024;
+
+  private static final int MAX_AUTHENTICATED_CONNECTION_COUNT = 16_384;
+
+  private final ConnectionLimiter unauthenticatedConnections =
+      new ConnectionLimiter(MAX_UNAUTHENTICATED_CONNECTION_COUNT);
+  private final ConnectionLimiter authenticatedConnections =
+      new ConnectionLimiter(MAX_AUTHENTICATED_CONNECTION_COUNT);
   private final EventLoopGroup group;
   private final Settings settings;
   private final ChannelGroup channels;
@@ -36,6 +53,7 @@ public final class RpcServer implements AutoCloseable {
     this.group = group;
     this.settings = settings;
     channels = new DefaultChannelGroup(group.iterator().next(), true);
+addHandler(GET_SUPPORTED_FEATURE_LEVEL, _ -> CompletableFuture.completedFuture(FeatureLevel.getSupportedLevel()));
   }
 
   public <Q, R> void addHandler(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
@@ -60,18 +78,19 @@ public final class RpcServer implements AutoCloseable {
   @CanIgnoreReturnValue
   public Address startListening(int port) {
     RpcSecurity.verifyListenerIsProtected(settings);
-    SslContext tlsContext = RpcSecurity.createServerContext(settings);
-    String secret = settings.getValue(RpcSettings.CLUSTER_SECRET);
+    ReloadingTlsContext tlsContext = RpcSecurity.createServerContext(settings);
+    List<String> secrets = RpcSecurity.listSecrets(settings);
     var initializer =
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
             if (tlsContext != null) {
-              channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+              channel.pipeline().addLast(tlsContext.getContext().newHandler(channel.alloc()));
             }
-            RpcChannels.configureChannel(channel, new Handshake(Handshake.Role.SERVER, secret));
-            channel.pipeline().addLast(new ServerConnection(channel, endpointsById));
+            RpcChannels.configureChannel(channel, new Handshake(Handshake.Role.SERVER, secrets));
+            channel.pipeline().addLast(new AuthenticationListener(), new ServerConnection(channel, endpointsById));
             channels.add(channel);
+unauthenticatedConnections.addChannel(channel);
           }
         };
     String host = settings.getValue(NodeSettings.BIND_HOST);
@@ -90,6 +109,17 @@ public final class RpcServer implements AutoCloseable {
   public void close() {
     if (!channels.isEmpty()) {
       channels.close().awaitUninterruptibly();
+    }
+  }
+
+  private final class AuthenticationListener extends ChannelInboundHandlerAdapter {
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof Handshake.Completion) {
+        unauthenticatedConnections.removeChannel(context.channel());
+        authenticatedConnections.addChannel(context.channel());
+        context.pipeline().remove(this);
+      }
     }
   }
 }

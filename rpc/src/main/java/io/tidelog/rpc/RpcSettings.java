@@ -8,6 +8,10 @@ public final class RpcSettings {
       Setting.ofSecret(
           "cluster.secret",
           "The secret with which nodes and administrative commands authenticate each other. Use at least 32 random characters.");
+  public static final Setting<String> PREVIOUS_CLUSTER_SECRET =
+      Setting.ofSecret(
+          "cluster.previous.secret",
+          "A second secret that is accepted and offered while cluster.secret is being replaced.");
   public static final Setting<Boolean> ALLOW_UNAUTHENTICATED =
       Setting.ofBoolean(
           "rpc.allow.unauthenticated",

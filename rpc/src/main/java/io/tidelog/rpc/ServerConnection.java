@@ -1,5 +1,7 @@
 package io.tidelog.rpc;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,9 +25,9 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
       RpcMethod<Q, R> method, BiFunction<Q, RpcConnection, CompletableFuture<R>> handler) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
+private static final AtomicLong LAST_WARNING_SECOND = new AtomicLong();
 
-  /** The memory that is charged to each unanswered request in addition to its frame. */
-  private static final int REQUEST_OVERHEAD_BYTES = 1024;
+  
 
   private final Channel channel;
   private final Map<Integer, Endpoint<?, ?>> endpointsById;
@@ -48,7 +50,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    int chargedBytes = frame.readableBytes() + REQUEST_OVERHEAD_BYTES;
+    int chargedBytes = frame.readableBytes() + RpcChannels.CALL_OVERHEAD_BYTES;
     var request = Frame.Received.parseFrame(frame);
     Endpoint<?, ?> endpoint = endpointsById.get(request.code());
     unansweredBytes += chargedBytes;
@@ -103,6 +105,12 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
     }
   }
 
+  /** Keeps peers without credentials from filling the log. */
+  private static boolean tryAcquireWarning() {
+    long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+    return LAST_WARNING_SECOND.getAndSet(second) != second;
+  }
+
   private void updateAutoRead() {
     channel
         .config()
@@ -116,7 +124,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-    if (error instanceof IOException) {
+    if (error instanceof IOException || !tryAcquireWarning()) {
       LOG.debug("The RPC connection from {} failed", channel.remoteAddress(), error);
     } else {
       LOG.warn("Closing the RPC connection from {}: {}", channel.remoteAddress(), error.toString());

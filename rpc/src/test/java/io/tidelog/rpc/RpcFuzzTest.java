@@ -128,7 +128,7 @@ class RpcFuzzTest {
   private static byte[] serveInput(byte[] input, int chunkSizeBytes, boolean authenticated) {
     var channel = new EmbeddedChannel(new FrameDecoder(MAX_FRAME_SIZE_BYTES));
     if (!authenticated) {
-      channel.pipeline().addLast(new Handshake(Handshake.Role.SERVER, "secret"));
+      channel.pipeline().addLast(new Handshake(Handshake.Role.SERVER, List.of("secret")));
     }
     var handlerCalled = new AtomicBoolean();
     channel

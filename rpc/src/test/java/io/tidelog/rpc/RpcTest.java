@@ -1,5 +1,9 @@
 package io.tidelog.rpc;
 
+import io.tidelog.common.settings.EncryptionPolicy;
+import io.tidelog.common.settings.NodeSettings;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -168,7 +172,7 @@ class RpcTest {
   void closesConnectionOnLargeFrameBeforeAuthentication() throws IOException {
     try (var socket = new Socket(address.host(), address.port())) {
       socket.getOutputStream().write(new byte[] {1, 0, 0, 0, 0});
-      int greetingSizeBytes = 44;
+      int greetingSizeBytes = 48;
       assertEquals(greetingSizeBytes, socket.getInputStream().readAllBytes().length);
     }
   }
@@ -180,6 +184,61 @@ class RpcTest {
         assertThrows(ConfigurationException.class, () -> exposedServer.startListening(0))
             .getMessage()
             .contains("cluster.secret"));
+  }
+
+  @Test
+  void refusesUnencryptedTrafficBeyondLoopbackUnlessAllowed() {
+    Settings exposed = SETTINGS.withValue(NodeSettings.BIND_HOST, "0.0.0.0");
+    var remoteAddress = new InetSocketAddress("192.0.2.1", 9093);
+    assertTrue(
+        assertThrows(ConfigurationException.class, () -> RpcSecurity.verifyListenerIsProtected(exposed))
+            .getMessage().contains("cluster.allow.unencrypted"));
+    assertThrows(ConfigurationException.class, () -> RpcSecurity.verifyConnectionIsProtected(SETTINGS, remoteAddress));
+    for (Settings accepted : List.of(
+        exposed.withValue(EncryptionPolicy.ALLOW_UNENCRYPTED, "true"),
+        exposed.withValue(RpcSettings.TLS_TRUST_FILE, "trust.pem"))) {
+      RpcSecurity.verifyListenerIsProtected(accepted);
+      RpcSecurity.verifyConnectionIsProtected(accepted, remoteAddress);
+    }
+  }
+
+  @Test
+  void idleUnauthenticatedConnectionsAreEvictedAndLockNobodyOut() throws IOException {
+    var establishedCall = client.callMethod(address, BLOCK, "", TIMEOUT_MS);
+    blockedConnection.join();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() <= RpcServer.MAX_UNAUTHENTICATED_CONNECTION_COUNT) {
+        sockets.add(new Socket(address.host(), address.port()));
+        sockets.getLast().getInputStream().skipNBytes(48);
+      }
+      sockets.getFirst().setSoTimeout(2000);
+      assertEquals(-1, sockets.getFirst().getInputStream().read());
+      assertEquals("hello", new RpcClient(group.next(), SETTINGS).callMethod(address, GREET, null, TIMEOUT_MS).join());
+      assertFalse(establishedCall.isDone());
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void refusesCallsWhileTheEventLoopsQueueIsFull() {
+    var eventLoop = group.next();
+    var blockedClient = new RpcClient(eventLoop, SETTINGS);
+    var resumed = new CompletableFuture<Void>();
+    eventLoop.execute(resumed::join);
+    byte[] content = new byte[32 << 20];
+    List<CompletableFuture<Payload>> calls = new ArrayList<>();
+    for (int index = 0; index < 9; index++) {
+      calls.add(blockedClient.callMethod(address, ECHO, new Payload(index, Unpooled.wrappedBuffer(content)), TIMEOUT_MS));
+    }
+    long failedCount = calls.stream().filter(CompletableFuture::isDone).count();
+    blockedClient.close();
+    resumed.complete(null);
+    assertEquals(1, failedCount);
+    assertFails(Kind.LIMIT_EXCEEDED, calls.getLast());
   }
 
   @Test

@@ -95,6 +95,30 @@ class RpcTlsTest {
   }
 
   @Test
+  void reloadsTheCertificateOnceItsKeyMatchesAndTheTrustFile() throws Exception {
+    createCertificate("rotated", "ip:127.0.0.1");
+    var server = new RpcServer(GROUP, createSettings("rotated"));
+    server.addHandler(ECHO, request -> CompletableFuture.completedFuture(request));
+    var address = server.startListening(0);
+    copyFile("rotated.crt", "trusted.crt");
+    var client = new RpcClient(GROUP.next(), createSettings("trusted"));
+
+    copyFile("local.crt", "rotated.crt");
+    assertEquals("text", client.callMethod(address, ECHO, "text", 30_000).join());
+
+    copyFile("local.key", "rotated.key");
+    client.closeConnection(address);
+    RpcTest.assertFails(RpcException.Kind.HANDSHAKE_FAILED, client.callMethod(address, ECHO, "text", 30_000));
+
+    copyFile("local.crt", "trusted.crt");
+    assertEquals("text", client.callMethod(address, ECHO, "text", 30_000).join());
+  }
+
+  private static void copyFile(String sourceName, String targetName) throws IOException {
+    Files.write(directory.resolve(targetName), Files.readAllBytes(directory.resolve(sourceName)));
+  }
+
+  @Test
   void rejectsUntrustedCertificate() {
     RpcTest.assertFails(
         RpcException.Kind.HANDSHAKE_FAILED,

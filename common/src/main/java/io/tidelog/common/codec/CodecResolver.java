@@ -18,7 +18,7 @@ final class CodecResolver {
       return resolveRecord(type);
     }
     if (type.isEnum()) {
-      return new EnumCodec(type, List.of(type.getEnumConstants()));
+      return new EnumCodec(type);
     }
     if (type.isSealed()) {
       return new VariantCodec(type, this::resolveClass);

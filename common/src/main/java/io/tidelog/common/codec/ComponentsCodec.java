@@ -19,11 +19,13 @@ final class ComponentsCodec implements ValueCodec {
   private record Component(Field field, FieldType type, @Nullable Object omittedValue) {}
 
   private final Class<?> type;
-  private final Constructor<?> constructor;
+  private final int requiredLevel;
+private final Constructor<?> constructor;
   private final List<Component> components = new ArrayList<>();
 
   ComponentsCodec(Class<?> type) throws ReflectiveOperationException {
     this.type = type;
+requiredLevel = FeatureLevel.getRequiredLevel(type);
     constructor =
         type.getDeclaredConstructor(
             Arrays.stream(type.getRecordComponents())
@@ -49,6 +51,7 @@ final class ComponentsCodec implements ValueCodec {
 
   @Override
   public void writeValue(Encoder encoder, Object value) throws IOException {
+encoder.requireLevel(requiredLevel);
     for (int index = 0; index < components.size(); index++) {
       Component component = components.get(index);
       try {

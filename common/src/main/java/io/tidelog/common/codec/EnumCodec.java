@@ -1,10 +1,25 @@
 package io.tidelog.common.codec;
 
+import java.lang.reflect.Field;
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.util.List;
 
 /** Encodes an enum constant as its ordinal. */
-record EnumCodec(Class<?> type, List<?> constants) implements ValueCodec {
+final class EnumCodec implements ValueCodec {
+  private final Class<?> type;
+  private final List<?> constants;
+  private final Map<String, Integer> requiredLevelsByName = new HashMap<>();
+
+  EnumCodec(Class<?> type) {
+    this.type = type;
+    constants = List.of(type.getEnumConstants());
+    for (Field field : type.getFields()) {
+      requiredLevelsByName.put(field.getName(), FeatureLevel.getRequiredLevel(field));
+    }
+  }
+
   @Override
   public int getWireType() {
     return ScalarCodec.INT.getWireType();
@@ -12,7 +27,9 @@ record EnumCodec(Class<?> type, List<?> constants) implements ValueCodec {
 
   @Override
   public void writeValue(Encoder encoder, Object value) throws IOException {
-    encoder.getOutput().writeSInt64NoTag(((Enum<?>) value).ordinal());
+    var constant = (Enum<?>) value;
+encoder.requireLevel(requiredLevelsByName.getOrDefault(constant.name(), FeatureLevel.INITIAL));
+encoder.getOutput().writeSInt64NoTag(constant.ordinal());
   }
 
   @Override

@@ -55,7 +55,7 @@ public final class RecordCodec<T> {
   public byte[] encodeValue(T value) {
     var output = new ByteArrayOutputStream();
     var attachments = new ArrayList<ByteBuf>();
-    writeRoot(value, output, attachments);
+    writeRoot(value, new Encoder(output, attachments));
     if (!attachments.isEmpty()) {
       throw new CodecException("A ByteBuf component can be encoded only in an RPC message");
     }
@@ -64,7 +64,14 @@ public final class RecordCodec<T> {
 
   /** Appends {@code value} to {@code output}, and its ByteBuf components to {@code attachments}. */
   public void encodeValue(T value, ByteBuf output, List<ByteBuf> attachments) {
-    writeRoot(value, new ByteBufOutputStream(output), attachments);
+    writeRoot(value, new Encoder(new ByteBufOutputStream(output), attachments));
+  }
+
+  /** Returns the highest {@link Since} level of the records and enum constants in {@code value}. */
+  public int getRequiredLevel(T value) {
+    var encoder = new Encoder(OutputStream.nullOutputStream(), new ArrayList<>());
+    writeRoot(value, encoder);
+    return encoder.getRequiredLevel();
   }
 
   /** Decodes all of {@code bytes}. A {@link Stored} type may also have format version 1. */
@@ -82,8 +89,7 @@ public final class RecordCodec<T> {
     return readRoot(CodedInputStream.newInstance(input.nioBuffer()), attachmentBytes);
   }
 
-  private void writeRoot(T value, OutputStream output, List<ByteBuf> attachments) {
-    var encoder = new Encoder(output, attachments);
+  private void writeRoot(T value, Encoder encoder) {
     try {
       rootType.writeElement(encoder, value);
       encoder.getOutput().flush();

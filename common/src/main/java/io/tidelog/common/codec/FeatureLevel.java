@@ -1,0 +1,24 @@
+package io.tidelog.common.codec;
+
+import java.lang.reflect.AnnotatedElement;
+
+/**
+ * Numbers the additions that an earlier release cannot skip. A cluster uses them only after an
+ * operator has activated their level, which every node must support.
+ */
+public final class FeatureLevel {
+  /** The level that is active until the first activation. */
+  public static final int INITIAL = 0;
+
+  private FeatureLevel() {}
+
+  /** Returns the highest level that this release understands. */
+  public static int getSupportedLevel() {
+    return 0;
+  }
+
+  static int getRequiredLevel(AnnotatedElement element) {
+    Since since = element.getAnnotation(Since.class);
+    return since == null ? INITIAL : since.value();
+  }
+}
