@@ -1,5 +1,10 @@
 package io.tidelog.rpc;
 
+import java.security.Signature;
+import java.security.PublicKey;
+import java.security.PrivateKey;
+import java.security.GeneralSecurityException;
+import java.io.IOException;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
@@ -33,9 +38,9 @@ public final class TlsContexts {
         () -> {
           try {
             SslContext context = SslContextBuilder.forServer(certificateFile, keyFile).build();
-            verifyKeyPair(context);
+            verifyKeyPair(certificateFile, keyFile);
             return context;
-          } catch (SSLException | IllegalArgumentException e) {
+          } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new ConfigurationException(
                 "Cannot load %s and %s: %s"
                     .formatted(certificateSetting.key(), keySetting.key(), e.getMessage()));
@@ -65,33 +70,33 @@ public final class TlsContexts {
         });
   }
 
-  /** Runs a handshake in memory, which is where a key that does not match is first detected. */
-  private static void verifyKeyPair(SslContext serverContext) throws SSLException {
-    SslContext clientContext =
-        SslContextBuilder.forClient()
-            .trustManager(InsecureTrustManagerFactory.INSTANCE)
-            .endpointIdentificationAlgorithm(null)
-            .build();
-    var server = new EmbeddedChannel();
-    var client = new EmbeddedChannel();
-    server.pipeline().addLast(serverContext.newHandler(server.alloc()));
-    client.pipeline().addLast(clientContext.newHandler(client.alloc()));
-    try {
-      transferMessages(client, server);
-      transferMessages(server, client);
-    } catch (DecoderException e) {
-      throw new SSLException("the key does not belong to the certificate", e);
-    } finally {
-      for (EmbeddedChannel channel : List.of(client, server)) {
-        channel.pipeline().removeFirst();
-        channel.releaseOutbound();
-      }
+  /** A context would accept a foreign key, and then fail every handshake. */
+  private static void verifyKeyPair(File certificateFile, File keyFile)
+      throws GeneralSecurityException, IOException {
+    PrivateKey key = PemKeyReader.readKey(keyFile);
+    var signature =
+        Signature.getInstance(
+            switch (key.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA", "DSA" -> "SHA256with" + key.getAlgorithm();
+              default -> key.getAlgorithm();
+            });
+    signature.initSign(key);
+    byte[] signatureBytes = signature.sign();
+signature.initVerify(PemKeyReader.readPublicKey(certificateFile));
+    if (!signature.verify(signatureBytes)) {
+      throw new GeneralSecurityException("the key does not belong to the certificate");
     }
   }
 
-  private static void transferMessages(EmbeddedChannel source, EmbeddedChannel target) {
-    while (!source.outboundMessages().isEmpty()) {
-      target.writeInbound(source.outboundMessages().remove());
+  /** Netty offers its PEM parser only to subclasses. */
+  private abstract static class PemKeyReader extends SslContext {
+    static PrivateKey readKey(File file) throws GeneralSecurityException, IOException {
+      return toPrivateKey(file, null);
+    }
+
+    static PublicKey readPublicKey(File certificateFile) throws GeneralSecurityException {
+      return toX509Certificates(certificateFile)[0].getPublicKey();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.broker.security;
 
+import java.util.Locale;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.util.Arrays;
@@ -48,17 +49,8 @@ public final class SecuritySettings {
           "kafka.admin.password",
           "The SASL password of the super user admin, who creates the other users. If it is empty, that user does not exist.");
   public static final Setting<AclMode> ACL_MODE =
-      Setting.of(
-          "kafka.acl.mode",
-          "auto",
-          "Whether ACLs are enforced: on, off, or auto for whenever clients authenticate.",
-          text ->
-              switch (text) {
-                case "auto" -> AclMode.AUTO;
-                case "on" -> AclMode.ON;
-                case "off" -> AclMode.OFF;
-                default -> throw new IllegalArgumentException("expected auto, on or off");
-              });
+      Setting.ofEnum("kafka.acl.mode", AclMode.AUTO,
+          "Whether ACLs are enforced: on, off, or auto for whenever clients authenticate.");
   public static final Setting<List<KafkaPrincipal>> SUPER_USERS =
       Setting.of(
           "kafka.acl.super.users",
@@ -92,7 +84,8 @@ public final class SecuritySettings {
     return !settings.getValue(ADMIN_PASSWORD).isEmpty();
   }
 
-  private static String parseMechanism(String name) {
+  private static String parseMechanism(String text) {
+String name = text.toUpperCase(Locale.ROOT);
     if (!name.equals(PlainSaslServer.PLAIN_MECHANISM)
         && !org.apache.kafka.common.security.scram.internals.ScramMechanism.isScram(name)) {
       throw new IllegalArgumentException("expected PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512");

@@ -1,5 +1,6 @@
 package io.tidelog.cli.config;
 
+import java.util.regex.Pattern;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
@@ -23,7 +24,9 @@ import picocli.CommandLine.Option;
 /** The options that supply settings. A flag overrides the environment, which overrides the file. */
 public final class SettingsOptions {
   public static final String ENVIRONMENT_PREFIX = "TIDELOG_";
-  private static final int MAX_FILE_SIZE_BYTES = 1 << 20;
+  private static final String FILE_SUFFIX = ".file";
+private static final Pattern QUOTED_VALUE = Pattern.compile("[\"'`\\p{Pi}].*[\"'`\\p{Pi}\\p{Pf}]");
+private static final Pattern URL_WITH_CREDENTIALS = Pattern.compile("://[^\\s,]*@");
 
   @Option(
       names = "--config",
@@ -56,11 +59,8 @@ public final class SettingsOptions {
       Map<String, String> environment, Function<String, String> toSettingKey) {
     Map<String, String> entries = new TreeMap<>();
     if (file != null) {
-      String source = file.toString();
-      entries.putAll(readFile(file));
-      entries.forEach(
-          (key, value) -> SettingsCatalog.validateEntry(toSettingKey.apply(key), value, source));
-    }
+      entries.putAll(resolveEntries(SettingsFiles.readEntries(file), toSettingKey, file.toString())); }
+Map<String, String> environmentEntries = new TreeMap<>();
     environment.forEach(
         (name, value) -> {
           if (!name.startsWith(ENVIRONMENT_PREFIX)) {
@@ -72,11 +72,8 @@ public final class SettingsOptions {
                   .replace('_', '.');
           // Orchestrators define other variables with this prefix, so only a misspelled key is an
           // error.
-          if (SettingsCatalog.suggestKey(key).isPresent()) {
-            SettingsCatalog.validateEntry(key, value, "Environment variable " + name);
-            entries.put(key, value);
-          }
-        });
+          if (namesSecretFile(key) || SettingsCatalog.suggestKey(key).isPresent()) { resolveEntries(Map.of(key, value), toSettingKey, "Environment variable " + name).forEach((resolvedKey, text) -> addUniqueEntry(environmentEntries, resolvedKey, text)); } });
+entries.putAll(environmentEntries);
     flags.forEach(
         (key, value) -> {
           Setting<?> setting = SettingsCatalog.findSetting(toSettingKey.apply(key));
@@ -89,25 +86,55 @@ public final class SettingsOptions {
                     + setting.key().toUpperCase(Locale.ROOT).replace('.', '_')
                     + ".");
           }
-          SettingsCatalog.validateEntry(toSettingKey.apply(key), value, "--set");
-          entries.put(key, value);
-        });
+          });
+entries.putAll(resolveEntries(flags, toSettingKey, "--set"));
     return entries;
   }
 
-  private static Map<String, String> readFile(Path file) {
-    var properties = new Properties();
-    try (InputStream input = Files.newInputStream(file)) {
-      byte[] content = input.readNBytes(MAX_FILE_SIZE_BYTES + 1);
-      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(content)).toString();
-      if (content.length > MAX_FILE_SIZE_BYTES) {
-        throw new IOException("its size exceeds " + MAX_FILE_SIZE_BYTES + " bytes");
-      }
-      properties.load(new StringReader(text.replace("\uFEFF", "")));
-    } catch (IOException | IllegalArgumentException e) {
-      throw new ConfigurationException("Cannot read " + file + " as a UTF-8 properties file: " + e);
+  /** Returns the validated entries of one source, with the content of each secret's file. */
+  private static Map<String, String> resolveEntries(
+      Map<String, String> entries, Function<String, String> toSettingKey, String source) {
+    Map<String, String> resolved = new TreeMap<>();
+    entries.forEach(
+        (key, value) -> {
+          if (namesSecretFile(toSettingKey.apply(key))) {
+            String secretKey = key.substring(0, key.length() - FILE_SUFFIX.length());
+            addUniqueEntry(resolved, secretKey, SettingsFiles.readSecret(key, value));
+          } else {
+            addUniqueEntry(resolved, key, value);
+          }
+        });
+    resolved.forEach((key, value) -> validateEntry(toSettingKey.apply(key), value.strip(), source));
+    return resolved;
+  }
+
+  private static void addUniqueEntry(Map<String, String> entries, String key, String value) {
+    if (entries.put(key, value) != null) {
+      throw new ConfigurationException("Set only one of " + key + " and " + key + FILE_SUFFIX + ".");
     }
-    return properties.stringPropertyNames().stream()
-        .collect(Collectors.toMap(key -> key, properties::getProperty));
+  }
+
+  private static void validateEntry(String key, String value, String source) {
+    if (QUOTED_VALUE.matcher(value).matches()) {
+      throw new ConfigurationException(
+          "%s: The value of %s is in quotes, which would be part of it. Remove them.".formatted(source, key));
+    }
+    if (URL_WITH_CREDENTIALS.matcher(value).find()) {
+      throw new ConfigurationException(
+          "%s: Setting %s has credentials in a URL, which logs would show. Use object.access.key and object.secret.key.".formatted(source, key));
+    }
+    if (isSecret(key)) {
+      Secrets.validateSecret(key, value);
+    }
+    SettingsCatalog.validateEntry(key, value, source);
+  }
+
+  private static boolean namesSecretFile(String key) {
+    return key.endsWith(FILE_SUFFIX) && isSecret(key.substring(0, key.length() - FILE_SUFFIX.length()));
+  }
+
+  private static boolean isSecret(String key) {
+    Setting<?> setting = SettingsCatalog.findSetting(key);
+    return setting != null && setting.secret();
   }
 }

@@ -24,6 +24,16 @@ public final class SettingsReference implements Runnable {
       all nodes can share one file. A secret is refused as a flag, because flags appear in the process list.
       A node reads its settings when it starts.
 
+      | Value | Forms |
+      |---|---|
+      | A size, whose key contains `bytes` | A number of bytes, or a unit: `512MiB`, `1.5 GiB`, `25MB` |
+      | A duration, whose key ends in a unit | A number in that unit, or its own: `500us`, `250ms`, `30s`, `5min`, `12h`, `7d` |
+      | A choice, `true` or `false` | Any letter case |
+      | A secret | The value, or `KEY.file` with the name of a file that holds it: `cluster.secret.file=/run/secrets/cluster` |
+
+      A value in quotes is refused, and so is a secret that is a placeholder. `cluster.secret` needs 32 characters;
+      tokens, passwords and the object service's secret key need 16.
+
       `tidelog up` reads the same sources, stores the settings with the cluster and gives them to every node.
       There, a key can be limited to a role or to one node: `--set 'broker/jvm.options=-Xmx2g'`,
       `--set 'broker-2/launch.prefix=taskset -c 4-5'`.

@@ -1,5 +1,6 @@
 package io.tidelog.cli.local;
 
+import io.tidelog.common.PrivateDirectories;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsOptions;
@@ -30,7 +31,8 @@ final class NodeLauncher {
     var text = new StringWriter();
     properties.store(
         text, "Written at each start from cluster.json. Change settings with `tidelog up --set`.");
-    Path settingsFile = Files.createDirectories(directory).resolve("node.properties");
+    PrivateDirectories.createDirectory(directory);
+Path settingsFile = directory.resolve("node.properties");
     ClusterDirectory.writePrivateFile(settingsFile, text.toString());
 
     // A session of its own keeps the terminal's SIGINT and SIGHUP from the node.

@@ -31,8 +31,8 @@ public final class NodeCommand implements Runnable {
       JvmOptions.listOptions(role, settings).forEach(System.out::println);
       return;
     }
-    System.setProperty(
-        TidelogCommand.LOG_LEVEL_PROPERTY, settings.getValue(ProcessSettings.LOG_LEVEL));
+    System.setErr(new EscapingLogStream(System.err));
+System.setProperty(TidelogCommand.LOG_LEVEL_PROPERTY, settings.getValue(ProcessSettings.LOG_LEVEL));
     new NodeProcess(role, settings).runUntilRetired();
   }
 }

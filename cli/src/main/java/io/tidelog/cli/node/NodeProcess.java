@@ -1,5 +1,9 @@
 package io.tidelog.cli.node;
 
+import io.tidelog.cloud.object.ObjectStoreSettings;
+import io.tidelog.cli.config.Secrets;
+import io.tidelog.common.PrivateDirectories;
+import java.nio.file.Path;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -48,7 +52,9 @@ final class NodeProcess {
   /** Starts the node and its HTTP endpoints. */
   Node startNode() {
     int nodeId = settings.getValue(NodeSettings.NODE_ID);
-    var registry = new PrometheusRegistry();
+    if (role != Role.BROKER) { PrivateDirectories.createDirectory(Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY))); }
+if (role == Role.OBJECT_SERVICE) { Secrets.validateLength(ObjectStoreSettings.SECRET_KEY.key(), settings.getValue(ObjectStoreSettings.SECRET_KEY), Secrets.MIN_LENGTH); }
+var registry = new PrometheusRegistry();
     var endpoint = new HttpEndpoint(settings);
     Node node = startRole(registry);
     ProcessMetrics.builder().register(registry);

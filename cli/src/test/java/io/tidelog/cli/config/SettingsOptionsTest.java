@@ -1,5 +1,9 @@
 package io.tidelog.cli.config;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidelog.broker.security.SecuritySettings;
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -20,7 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 class SettingsOptionsTest {
-  @TempDir Path directory;
+  private static final String SECRET = "8c1f04e7b29a65d3f0c47e1ba8925d36";
+
+@TempDir Path directory;
 
   @Test
   void flagsOverrideTheEnvironmentWhichOverridesTheFile() throws IOException {
@@ -90,6 +96,42 @@ class SettingsOptionsTest {
     assertFalse(
         assertRejected("Did you mean cluster.secret?", Map.of(), "--set", "cluster.secrt=hunter2")
             .contains("hunter2"));
+  }
+
+  @Test
+  void readsASecretFromItsFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("secret"), "\uFEFF" + SECRET + "\r\n");
+    assertEquals(Map.of("broker/cluster.secret", SECRET), loadEntries(Map.of(), "--set", "broker/cluster.secret.file=" + file));
+    assertEquals(Map.of("cluster.secret", SECRET), loadEntries(Map.of("TIDELOG_CLUSTER_SECRET_FILE", file.toString())));
+    assertRejected("only one", Map.of("TIDELOG_CLUSTER_SECRET_FILE", file.toString(), "TIDELOG_CLUSTER_SECRET", SECRET));
+    assertRejected("is empty", Map.of("TIDELOG_CLUSTER_SECRET_FILE", Files.writeString(file, "\n").toString()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cluster.secret=..., placeholder",
+    "object.secret.key=<your key>, placeholder",
+    "http.read.token=${TOKEN_FROM_THE_ENVIRONMENT}, placeholder",
+    "kafka.admin.password=please-change-me-soon, placeholder",
+    "cluster.secret=0123456789abcdef, at least 32",
+    "http.operator.token=xxxxxxxxxxxxxxxxxxxx, at least 16",
+    "cluster.secret=\"SECRET\", in quotes",
+    "cluster.secret=SECRET # generated, comment",
+    "'cluster.secret=\nSECRET', Line 2",
+    "'cluster.secret=\nSECRET/SECRET==', Line 2",
+    "cluster.secret.file=SECRET, Cannot read",
+    "object.endpoints=https://user:SECRET@127.0.0.1, credentials in a URL"
+  })
+  void refusesAWeakOrMalformedSecretWithoutPrintingIt(String content, String expectedText) throws IOException {
+    Path file = Files.writeString(directory.resolve("node.properties"), content.replace("SECRET", SECRET));
+    assertFalse(assertRejected(expectedText, Map.of(), "--config", file.toString()).contains(SECRET));
+  }
+
+  @Test
+  void acceptsChoicesInAnyLetterCase() {
+    var settings = new Settings(loadEntries(Map.of("TIDELOG_KAFKA_ACL_MODE", "On", "TIDELOG_KAFKA_SASL_MECHANISMS", "plain")));
+    assertEquals(SecuritySettings.AclMode.ON, settings.getValue(SecuritySettings.ACL_MODE));
+    assertEquals(List.of("PLAIN"), settings.getValue(SecuritySettings.SASL_MECHANISMS));
   }
 
   @Test

@@ -56,12 +56,12 @@ public record Setting<T>(
         key,
         Objects.toString(defaultValue, null),
         description,
-        text -> (int) parseLong(text, min, max));
+        text -> (int) Quantities.parseQuantity(key, text, min, max));
   }
 
   public static Setting<Long> ofLong(
       String key, long defaultValue, long min, long max, String description) {
-    return of(key, String.valueOf(defaultValue), description, text -> parseLong(text, min, max));
+    return of(key, String.valueOf(defaultValue), description, text -> Quantities.parseQuantity(key, text, min, max));
   }
 
   public static Setting<Address> ofAddress(
@@ -87,17 +87,12 @@ public record Setting<T>(
                 .toList());
   }
 
-  private static long parseLong(String text, long min, long max) {
-    String expectation = "expected an integer from " + min + " to " + max;
-    long value;
-    try {
-      value = Long.parseLong(text);
-    } catch (NumberFormatException e) {
-      throw new IllegalArgumentException(expectation, e);
-    }
-    if (value < min || value > max) {
-      throw new IllegalArgumentException(expectation);
-    }
-    return value;
+  /** Defines a choice among the constants of an enum, in any letter case. */
+  public static <E extends Enum<E>> Setting<E> ofEnum(String key, E defaultValue, String description) {
+    List<E> constants = List.of(defaultValue.getDeclaringClass().getEnumConstants());
+    String expectation = "expected one of " + constants.stream().map(Enum::name).toList().toString().toLowerCase(Locale.ROOT);
+    return of(key, defaultValue.name().toLowerCase(Locale.ROOT), description,
+        text -> constants.stream().filter(constant -> constant.name().equalsIgnoreCase(text)).findFirst()
+            .orElseThrow(() -> new IllegalArgumentException(expectation)));
   }
 }

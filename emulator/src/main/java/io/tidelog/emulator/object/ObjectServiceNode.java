@@ -1,5 +1,6 @@
 package io.tidelog.emulator.object;
 
+import io.tidelog.rpc.ReloadingTlsContext;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -79,7 +80,7 @@ public final class ObjectServiceNode {
       EventLoopGroup eventLoops,
       Executor connectionThreads,
       S3Endpoint endpoint) {
-    SslContext tlsContext =
+    ReloadingTlsContext tlsContext =
         TlsContexts.loadServerContext(
             settings,
             ObjectServiceSettings.TLS_CERTIFICATE_FILE,
@@ -96,7 +97,7 @@ public final class ObjectServiceNode {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (tlsContext != null) {
-                      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+                      channel.pipeline().addLast(tlsContext.getContext().newHandler(channel.alloc()));
                     }
                     var connection = new HttpConnection(channel);
                     channel

@@ -27,7 +27,7 @@ class RemoteClusterTest {
     var topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 6);
     try (CommandRun unauthenticated =
             CommandRun.startCommand(
-                Map.of("TIDELOG_CLUSTER_SECRET", "incorrect"),
+                Map.of("TIDELOG_CLUSTER_SECRET", "the-secret-of-some-other-cluster-0123"),
                 "status",
                 "--controllers",
                 entries.get("controller.addresses"));
