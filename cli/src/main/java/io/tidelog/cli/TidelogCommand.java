@@ -23,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import picocli.CommandLine;
@@ -146,7 +147,7 @@ public final class TidelogCommand {
 
   private static Role convertRole(String text) {
     try {
-      return Role.parseRole(text);
+      return Role.parseRole(text.toLowerCase(Locale.ROOT));
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException(e.getMessage());
     }

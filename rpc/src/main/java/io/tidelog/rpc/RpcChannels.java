@@ -12,8 +12,8 @@ final class RpcChannels {
   /** The bound on the bytes that one connection queues in either direction, plus one frame. */
   static final int MAX_QUEUED_BYTES = 64 << 20;
 
-/** The memory that is charged to a queued call in addition to its frame. */
-static final int CALL_OVERHEAD_BYTES = 1024;
+  /** The memory that is charged to a queued call in addition to its frame. */
+  static final int CALL_OVERHEAD_BYTES = 1024;
 
   private static final int KEEPALIVE_PERIOD_SECONDS = 2;
 

@@ -1,6 +1,5 @@
 package io.tidelog.rpc;
 
-import io.tidelog.common.settings.ConfigurationException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -8,8 +7,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.ssl.SslContext;
 import io.tidelog.common.Address;
+import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -34,7 +33,7 @@ public final class RpcClient implements AutoCloseable {
   public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
   private static final int CONNECT_TIMEOUT_MS = 2000;
-private static final long MAX_SUBMITTED_BYTES = 2L * Frame.MAX_SIZE_BYTES;
+  private static final long MAX_SUBMITTED_BYTES = 2L * Frame.MAX_SIZE_BYTES;
 
   /** Keeps blocking name lookups off the event loop. */
   private static final Executor RESOLVER =
@@ -42,21 +41,21 @@ private static final long MAX_SUBMITTED_BYTES = 2L * Frame.MAX_SIZE_BYTES;
 
   private final EventLoop eventLoop;
   private final Settings settings;
-private final List<String> secrets;
+  private final List<String> secrets;
   private final @Nullable ReloadingTlsContext tlsContext;
   private final AtomicLong nextCallId = new AtomicLong();
   private final Map<Address, ClientConnection> connections = new HashMap<>();
-  
-/** The size of the calls from other threads that the event loop has not started yet. */
-private final AtomicLong submittedBytes = new AtomicLong();
 
-private volatile boolean closed;
+  /** The size of the calls from other threads that the event loop has not started yet. */
+  private final AtomicLong submittedBytes = new AtomicLong();
+
+  private volatile boolean closed;
 
   /** {@code eventLoop} belongs to a group from {@link Transport#createGroup}. */
   public RpcClient(EventLoop eventLoop, Settings settings) {
     this.eventLoop = eventLoop;
     this.settings = settings;
-secrets = RpcSecurity.listSecrets(settings);
+    secrets = RpcSecurity.listSecrets(settings);
     tlsContext = TlsContexts.loadClientContext(settings, RpcSettings.TLS_TRUST_FILE);
   }
 
@@ -73,7 +72,8 @@ secrets = RpcSecurity.listSecrets(settings);
     var call = new PendingCall<>(callId, address, method, frame);
     if (eventLoop.inEventLoop()) {
       startCall(address, call, timeoutMs);
-    } else { submitCall(address, call, timeoutMs);
+    } else {
+      submitCall(address, call, timeoutMs);
     }
     return call.getResult();
   }
@@ -108,10 +108,11 @@ secrets = RpcSecurity.listSecrets(settings);
     }
     long chargedBytes = call.getUnsentBytes() + RpcChannels.CALL_OVERHEAD_BYTES;
     submittedBytes.addAndGet(chargedBytes);
-    if (!tryExecute(() -> {
-      submittedBytes.addAndGet(-chargedBytes);
-      startCall(address, call, timeoutMs);
-    })) {
+    if (!tryExecute(
+        () -> {
+          submittedBytes.addAndGet(-chargedBytes);
+          startCall(address, call, timeoutMs);
+        })) {
       submittedBytes.addAndGet(-chargedBytes);
       call.failCall(RpcException.Kind.UNREACHABLE, "the event loop has stopped");
     }
@@ -134,7 +135,10 @@ secrets = RpcSecurity.listSecrets(settings);
             if (tlsContext != null) {
               channel
                   .pipeline()
-                  .addLast(tlsContext.getContext().newHandler(channel.alloc(), address.host(), address.port()));
+                  .addLast(
+                      tlsContext
+                          .getContext()
+                          .newHandler(channel.alloc(), address.host(), address.port()));
             }
             RpcChannels.configureChannel(channel, new Handshake(Handshake.Role.CLIENT, secrets));
             channel.pipeline().addLast(connection);
@@ -151,11 +155,14 @@ secrets = RpcSecurity.listSecrets(settings);
         () -> {
           var socketAddress = new InetSocketAddress(address.host(), address.port());
           try {
- RpcSecurity.verifyConnectionIsProtected(settings, socketAddress);
- tryExecute(() -> connection.connectSocket(bootstrap, socketAddress));
-} catch (ConfigurationException e) {
- tryExecute(() -> connection.closeWithError(RpcException.Kind.HANDSHAKE_FAILED, String.valueOf(e.getMessage())));
-}
+            RpcSecurity.verifyConnectionIsProtected(settings, socketAddress);
+            tryExecute(() -> connection.connectSocket(bootstrap, socketAddress));
+          } catch (ConfigurationException e) {
+            tryExecute(
+                () ->
+                    connection.closeWithError(
+                        RpcException.Kind.HANDSHAKE_FAILED, String.valueOf(e.getMessage())));
+          }
         });
     return connection;
   }

@@ -1,7 +1,6 @@
 package io.tidelog.rpc;
 
 import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.common.settings.EncryptionPolicy;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import java.net.InetSocketAddress;

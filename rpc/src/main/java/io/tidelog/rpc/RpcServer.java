@@ -1,23 +1,22 @@
 package io.tidelog.rpc;
 
-import io.tidelog.common.codec.FeatureLevel;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelHandlerContext;
-import java.util.List;
 import static io.tidelog.common.Invariants.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.ssl.SslContext;
 import io.tidelog.common.Address;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,7 +52,9 @@ public final class RpcServer implements AutoCloseable {
     this.group = group;
     this.settings = settings;
     channels = new DefaultChannelGroup(group.iterator().next(), true);
-addHandler(GET_SUPPORTED_FEATURE_LEVEL, _ -> CompletableFuture.completedFuture(FeatureLevel.getSupportedLevel()));
+    addHandler(
+        GET_SUPPORTED_FEATURE_LEVEL,
+        _ -> CompletableFuture.completedFuture(FeatureLevel.getSupportedLevel()));
   }
 
   public <Q, R> void addHandler(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
@@ -88,9 +89,12 @@ addHandler(GET_SUPPORTED_FEATURE_LEVEL, _ -> CompletableFuture.completedFuture(F
               channel.pipeline().addLast(tlsContext.getContext().newHandler(channel.alloc()));
             }
             RpcChannels.configureChannel(channel, new Handshake(Handshake.Role.SERVER, secrets));
-            channel.pipeline().addLast(new AuthenticationListener(), new ServerConnection(channel, endpointsById));
+            channel
+                .pipeline()
+                .addLast(
+                    new AuthenticationListener(), new ServerConnection(channel, endpointsById));
             channels.add(channel);
-unauthenticatedConnections.addChannel(channel);
+            unauthenticatedConnections.addChannel(channel);
           }
         };
     String host = settings.getValue(NodeSettings.BIND_HOST);

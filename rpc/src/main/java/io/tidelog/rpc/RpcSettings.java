@@ -17,6 +17,11 @@ public final class RpcSettings {
           "rpc.allow.unauthenticated",
           false,
           "Whether RPC may listen beyond the loopback interface without cluster.secret.");
+  public static final Setting<Boolean> ALLOW_UNENCRYPTED =
+      Setting.ofBoolean(
+          "cluster.allow.unencrypted",
+          false,
+          "Whether RPC, object requests and HTTP tokens may travel without TLS beyond the loopback interface. They carry records and credentials.");
   public static final Setting<String> TLS_CERTIFICATE_FILE =
       Setting.ofString(
           "rpc.tls.certificate.file",

@@ -1,7 +1,5 @@
 package io.tidelog.rpc;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,6 +8,8 @@ import io.tidelog.common.codec.CodecException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +25,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
       RpcMethod<Q, R> method, BiFunction<Q, RpcConnection, CompletableFuture<R>> handler) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
-private static final AtomicLong LAST_WARNING_SECOND = new AtomicLong();
-
-  
+  private static final AtomicLong LAST_WARNING_SECOND = new AtomicLong();
 
   private final Channel channel;
   private final Map<Integer, Endpoint<?, ?>> endpointsById;

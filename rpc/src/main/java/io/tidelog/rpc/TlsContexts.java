@@ -1,19 +1,16 @@
 package io.tidelog.rpc;
 
-import java.security.Signature;
-import java.security.PublicKey;
-import java.security.PrivateKey;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.io.File;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +80,7 @@ public final class TlsContexts {
             });
     signature.initSign(key);
     byte[] signatureBytes = signature.sign();
-signature.initVerify(PemKeyReader.readPublicKey(certificateFile));
+    signature.initVerify(PemKeyReader.readPublicKey(certificateFile));
     if (!signature.verify(signatureBytes)) {
       throw new GeneralSecurityException("the key does not belong to the certificate");
     }

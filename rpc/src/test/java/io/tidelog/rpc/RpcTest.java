@@ -1,9 +1,5 @@
 package io.tidelog.rpc;
 
-import io.tidelog.common.settings.EncryptionPolicy;
-import io.tidelog.common.settings.NodeSettings;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -18,10 +14,13 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcException.Kind;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -191,12 +190,17 @@ class RpcTest {
     Settings exposed = SETTINGS.withValue(NodeSettings.BIND_HOST, "0.0.0.0");
     var remoteAddress = new InetSocketAddress("192.0.2.1", 9093);
     assertTrue(
-        assertThrows(ConfigurationException.class, () -> RpcSecurity.verifyListenerIsProtected(exposed))
-            .getMessage().contains("cluster.allow.unencrypted"));
-    assertThrows(ConfigurationException.class, () -> RpcSecurity.verifyConnectionIsProtected(SETTINGS, remoteAddress));
-    for (Settings accepted : List.of(
-        exposed.withValue(EncryptionPolicy.ALLOW_UNENCRYPTED, "true"),
-        exposed.withValue(RpcSettings.TLS_TRUST_FILE, "trust.pem"))) {
+        assertThrows(
+                ConfigurationException.class, () -> RpcSecurity.verifyListenerIsProtected(exposed))
+            .getMessage()
+            .contains("cluster.allow.unencrypted"));
+    assertThrows(
+        ConfigurationException.class,
+        () -> RpcSecurity.verifyConnectionIsProtected(SETTINGS, remoteAddress));
+    for (Settings accepted :
+        List.of(
+            exposed.withValue(RpcSettings.ALLOW_UNENCRYPTED, "true"),
+            exposed.withValue(RpcSettings.TLS_TRUST_FILE, "trust.pem"))) {
       RpcSecurity.verifyListenerIsProtected(accepted);
       RpcSecurity.verifyConnectionIsProtected(accepted, remoteAddress);
     }
@@ -214,7 +218,11 @@ class RpcTest {
       }
       sockets.getFirst().setSoTimeout(2000);
       assertEquals(-1, sockets.getFirst().getInputStream().read());
-      assertEquals("hello", new RpcClient(group.next(), SETTINGS).callMethod(address, GREET, null, TIMEOUT_MS).join());
+      assertEquals(
+          "hello",
+          new RpcClient(group.next(), SETTINGS)
+              .callMethod(address, GREET, null, TIMEOUT_MS)
+              .join());
       assertFalse(establishedCall.isDone());
     } finally {
       for (Socket socket : sockets) {
@@ -232,7 +240,9 @@ class RpcTest {
     byte[] content = new byte[32 << 20];
     List<CompletableFuture<Payload>> calls = new ArrayList<>();
     for (int index = 0; index < 9; index++) {
-      calls.add(blockedClient.callMethod(address, ECHO, new Payload(index, Unpooled.wrappedBuffer(content)), TIMEOUT_MS));
+      calls.add(
+          blockedClient.callMethod(
+              address, ECHO, new Payload(index, Unpooled.wrappedBuffer(content)), TIMEOUT_MS));
     }
     long failedCount = calls.stream().filter(CompletableFuture::isDone).count();
     blockedClient.close();

@@ -108,7 +108,8 @@ class RpcTlsTest {
 
     copyFile("local.key", "rotated.key");
     client.closeConnection(address);
-    RpcTest.assertFails(RpcException.Kind.HANDSHAKE_FAILED, client.callMethod(address, ECHO, "text", 30_000));
+    RpcTest.assertFails(
+        RpcException.Kind.HANDSHAKE_FAILED, client.callMethod(address, ECHO, "text", 30_000));
 
     copyFile("local.crt", "trusted.crt");
     assertEquals("text", client.callMethod(address, ECHO, "text", 30_000).join());

@@ -1,10 +1,10 @@
 package io.tidelog.broker.security;
 
-import java.util.Locale;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
@@ -49,7 +49,9 @@ public final class SecuritySettings {
           "kafka.admin.password",
           "The SASL password of the super user admin, who creates the other users. If it is empty, that user does not exist.");
   public static final Setting<AclMode> ACL_MODE =
-      Setting.ofEnum("kafka.acl.mode", AclMode.AUTO,
+      Setting.ofEnum(
+          "kafka.acl.mode",
+          AclMode.AUTO,
           "Whether ACLs are enforced: on, off, or auto for whenever clients authenticate.");
   public static final Setting<List<KafkaPrincipal>> SUPER_USERS =
       Setting.of(
@@ -85,7 +87,7 @@ public final class SecuritySettings {
   }
 
   private static String parseMechanism(String text) {
-String name = text.toUpperCase(Locale.ROOT);
+    String name = text.toUpperCase(Locale.ROOT);
     if (!name.equals(PlainSaslServer.PLAIN_MECHANISM)
         && !org.apache.kafka.common.security.scram.internals.ScramMechanism.isScram(name)) {
       throw new IllegalArgumentException("expected PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512");

@@ -45,7 +45,7 @@ public final class TargetOptions {
       // The environment or the file may hold a remote cluster's addresses and secrets.
       entries.putAll(cluster.getClientEntries());
     }
-    return new Settings(entries);
+    return SettingsOptions.createSettings(entries);
   }
 
   /** Like {@link #loadSettings}, but throws if the selected cluster is local and stopped. */

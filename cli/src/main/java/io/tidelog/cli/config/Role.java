@@ -13,7 +13,7 @@ public enum Role {
   /** Parses the name that {@link #toString} returns. */
   public static Role parseRole(String text) {
     for (Role role : values()) {
-      if (role.toString().equalsIgnoreCase(text)) {
+      if (role.toString().equals(text)) {
         return role;
       }
     }

@@ -1,23 +1,19 @@
 package io.tidelog.cli.config;
 
-import java.util.regex.Pattern;
+import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.StringReader;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import io.tidelog.rpc.EncryptionPolicy;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -25,8 +21,9 @@ import picocli.CommandLine.Option;
 public final class SettingsOptions {
   public static final String ENVIRONMENT_PREFIX = "TIDELOG_";
   private static final String FILE_SUFFIX = ".file";
-private static final Pattern QUOTED_VALUE = Pattern.compile("[\"'`\\p{Pi}].*[\"'`\\p{Pi}\\p{Pf}]");
-private static final Pattern URL_WITH_CREDENTIALS = Pattern.compile("://[^\\s,]*@");
+  private static final Pattern QUOTED_VALUE =
+      Pattern.compile("[\"'`\\p{Pi}].*[\"'`\\p{Pi}\\p{Pf}]");
+  private static final Pattern URL_WITH_CREDENTIALS = Pattern.compile("://[^\\s,]*@");
 
   @Option(
       names = "--config",
@@ -47,7 +44,26 @@ private static final Pattern URL_WITH_CREDENTIALS = Pattern.compile("://[^\\s,]*
 
   /** Returns the validated settings of a node or of a client of a remote cluster. */
   public Settings loadSettings() {
-    return new Settings(loadEntries(System.getenv(), key -> key));
+    return createSettings(loadEntries(System.getenv(), key -> key));
+  }
+
+  /** Returns the settings of a process, unless they would send its object requests unencrypted. */
+  public static Settings createSettings(Map<String, String> entries) {
+    var settings = new Settings(entries);
+    if (entries.containsKey(ObjectStoreSettings.ENDPOINTS.key())) {
+      for (URI endpoint : settings.getValue(ObjectStoreSettings.ENDPOINTS)) {
+        if (endpoint.getScheme().equals("http") && !isLoopback(endpoint.getHost())) {
+          EncryptionPolicy.requireUnencryptedAllowed(
+              settings, "Requests to " + endpoint, "Use https in object.endpoints");
+        }
+      }
+    }
+    return settings;
+  }
+
+  private static boolean isLoopback(String host) {
+    var address = new InetSocketAddress(host, 0);
+    return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
   }
 
   /**
@@ -59,8 +75,10 @@ private static final Pattern URL_WITH_CREDENTIALS = Pattern.compile("://[^\\s,]*
       Map<String, String> environment, Function<String, String> toSettingKey) {
     Map<String, String> entries = new TreeMap<>();
     if (file != null) {
-      entries.putAll(resolveEntries(SettingsFiles.readEntries(file), toSettingKey, file.toString())); }
-Map<String, String> environmentEntries = new TreeMap<>();
+      entries.putAll(
+          resolveEntries(SettingsFiles.readEntries(file), toSettingKey, file.toString()));
+    }
+    Map<String, String> environmentEntries = new TreeMap<>();
     environment.forEach(
         (name, value) -> {
           if (!name.startsWith(ENVIRONMENT_PREFIX)) {
@@ -72,8 +90,13 @@ Map<String, String> environmentEntries = new TreeMap<>();
                   .replace('_', '.');
           // Orchestrators define other variables with this prefix, so only a misspelled key is an
           // error.
-          if (namesSecretFile(key) || SettingsCatalog.suggestKey(key).isPresent()) { resolveEntries(Map.of(key, value), toSettingKey, "Environment variable " + name).forEach((resolvedKey, text) -> addUniqueEntry(environmentEntries, resolvedKey, text)); } });
-entries.putAll(environmentEntries);
+          if (namesSecretFile(key) || SettingsCatalog.suggestKey(key).isPresent()) {
+            resolveEntries(Map.of(key, value), toSettingKey, "Environment variable " + name)
+                .forEach(
+                    (resolvedKey, text) -> addUniqueEntry(environmentEntries, resolvedKey, text));
+          }
+        });
+    entries.putAll(environmentEntries);
     flags.forEach(
         (key, value) -> {
           Setting<?> setting = SettingsCatalog.findSetting(toSettingKey.apply(key));
@@ -86,8 +109,8 @@ entries.putAll(environmentEntries);
                     + setting.key().toUpperCase(Locale.ROOT).replace('.', '_')
                     + ".");
           }
-          });
-entries.putAll(resolveEntries(flags, toSettingKey, "--set"));
+        });
+    entries.putAll(resolveEntries(flags, toSettingKey, "--set"));
     return entries;
   }
 
@@ -110,18 +133,21 @@ entries.putAll(resolveEntries(flags, toSettingKey, "--set"));
 
   private static void addUniqueEntry(Map<String, String> entries, String key, String value) {
     if (entries.put(key, value) != null) {
-      throw new ConfigurationException("Set only one of " + key + " and " + key + FILE_SUFFIX + ".");
+      throw new ConfigurationException(
+          "Set only one of " + key + " and " + key + FILE_SUFFIX + ".");
     }
   }
 
   private static void validateEntry(String key, String value, String source) {
     if (QUOTED_VALUE.matcher(value).matches()) {
       throw new ConfigurationException(
-          "%s: The value of %s is in quotes, which would be part of it. Remove them.".formatted(source, key));
+          "%s: The value of %s is in quotes, which would be part of it. Remove them."
+              .formatted(source, key));
     }
     if (URL_WITH_CREDENTIALS.matcher(value).find()) {
       throw new ConfigurationException(
-          "%s: Setting %s has credentials in a URL, which logs would show. Use object.access.key and object.secret.key.".formatted(source, key));
+          "%s: Setting %s has credentials in a URL, which logs would show. Use object.access.key and object.secret.key."
+              .formatted(source, key));
     }
     if (isSecret(key)) {
       Secrets.validateSecret(key, value);
@@ -130,7 +156,8 @@ entries.putAll(resolveEntries(flags, toSettingKey, "--set"));
   }
 
   private static boolean namesSecretFile(String key) {
-    return key.endsWith(FILE_SUFFIX) && isSecret(key.substring(0, key.length() - FILE_SUFFIX.length()));
+    return key.endsWith(FILE_SUFFIX)
+        && isSecret(key.substring(0, key.length() - FILE_SUFFIX.length()));
   }
 
   private static boolean isSecret(String key) {

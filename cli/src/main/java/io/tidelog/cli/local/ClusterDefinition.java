@@ -89,8 +89,8 @@ public record ClusterDefinition(
     int separatorIndex = scopedKey.indexOf('/');
     if (separatorIndex >= 0) {
       try {
-        String roleName = scopedKey.substring(0, separatorIndex).replaceFirst("-(0|[1-9]\\d{0,2})$", "");
-if (!Role.parseRole(roleName).toString().equals(roleName)) { throw new IllegalArgumentException("expected lowercase letters, as in every key"); }
+        Role.parseRole(
+            scopedKey.substring(0, separatorIndex).replaceFirst("-(0|[1-9]\\d{0,2})$", ""));
       } catch (IllegalArgumentException e) {
         throw new ConfigurationException(
             "Invalid scope in " + scopedKey + ": " + e.getMessage() + ".");

@@ -1,8 +1,8 @@
 package io.tidelog.cli.local;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.common.settings.ConfigurationException;
@@ -87,10 +87,17 @@ public record ClusterDirectory(Path path) {
               + ". `tidelog up` creates one, and --dir names another directory.");
     }
     try {
-      return JSON.readValue(getDefinitionFile().toFile(), ClusterDefinition.class); } catch (JsonProcessingException e) {
-// The parser's own message quotes the text at the error, which may be a secret.
-throw e.getCause() instanceof ConfigurationException cause ? cause : new ConfigurationException("Cannot read %s: it is invalid at %s".formatted(getDefinitionFile(), e.getLocation() == null ? "its end" : e.getLocation().offsetDescription()));
-} catch (IOException e) {
+      return JSON.readValue(getDefinitionFile().toFile(), ClusterDefinition.class);
+    } catch (JsonProcessingException e) {
+      // The parser's own message quotes the text at the error, which may be a secret.
+      throw e.getCause() instanceof ConfigurationException cause
+          ? cause
+          : new ConfigurationException(
+              "Cannot read %s: it is invalid at %s"
+                  .formatted(
+                      getDefinitionFile(),
+                      e.getLocation() == null ? "its end" : e.getLocation().offsetDescription()));
+    } catch (IOException e) {
       throw new ConfigurationException(
           "Cannot read " + getDefinitionFile() + ": " + e.getMessage());
     }

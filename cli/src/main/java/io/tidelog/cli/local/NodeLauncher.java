@@ -1,16 +1,15 @@
 package io.tidelog.cli.local;
 
-import io.tidelog.common.PrivateDirectories;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsOptions;
 import io.tidelog.cli.node.JvmOptions;
+import io.tidelog.common.PrivateDirectories;
 import io.tidelog.common.settings.Settings;
 import java.io.File;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +31,7 @@ final class NodeLauncher {
     properties.store(
         text, "Written at each start from cluster.json. Change settings with `tidelog up --set`.");
     PrivateDirectories.createDirectory(directory);
-Path settingsFile = directory.resolve("node.properties");
+    Path settingsFile = directory.resolve("node.properties");
     ClusterDirectory.writePrivateFile(settingsFile, text.toString());
 
     // A session of its own keeps the terminal's SIGINT and SIGHUP from the node.

@@ -32,7 +32,8 @@ public final class NodeCommand implements Runnable {
       return;
     }
     System.setErr(new EscapingLogStream(System.err));
-System.setProperty(TidelogCommand.LOG_LEVEL_PROPERTY, settings.getValue(ProcessSettings.LOG_LEVEL));
+    System.setProperty(
+        TidelogCommand.LOG_LEVEL_PROPERTY, settings.getValue(ProcessSettings.LOG_LEVEL));
     new NodeProcess(role, settings).runUntilRetired();
   }
 }

@@ -1,9 +1,5 @@
 package io.tidelog.cli.node;
 
-import io.tidelog.cloud.object.ObjectStoreSettings;
-import io.tidelog.cli.config.Secrets;
-import io.tidelog.common.PrivateDirectories;
-import java.nio.file.Path;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -12,14 +8,18 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.BrokerNode;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.config.Secrets;
 import io.tidelog.cli.console.LazyConsole;
 import io.tidelog.cli.http.HttpEndpoint;
+import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.common.Node;
+import io.tidelog.common.PrivateDirectories;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.ControllerNode;
 import io.tidelog.emulator.object.ObjectServiceNode;
 import io.tidelog.emulator.volume.VolumeServiceNode;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -52,9 +52,16 @@ final class NodeProcess {
   /** Starts the node and its HTTP endpoints. */
   Node startNode() {
     int nodeId = settings.getValue(NodeSettings.NODE_ID);
-    if (role != Role.BROKER) { PrivateDirectories.createDirectory(Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY))); }
-if (role == Role.OBJECT_SERVICE) { Secrets.validateLength(ObjectStoreSettings.SECRET_KEY.key(), settings.getValue(ObjectStoreSettings.SECRET_KEY), Secrets.MIN_LENGTH); }
-var registry = new PrometheusRegistry();
+    if (role != Role.BROKER) {
+      PrivateDirectories.createDirectory(Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY)));
+    }
+    if (role == Role.OBJECT_SERVICE) {
+      Secrets.validateLength(
+          ObjectStoreSettings.SECRET_KEY.key(),
+          settings.getValue(ObjectStoreSettings.SECRET_KEY),
+          Secrets.MIN_LENGTH);
+    }
+    var registry = new PrometheusRegistry();
     var endpoint = new HttpEndpoint(settings);
     Node node = startRole(registry);
     ProcessMetrics.builder().register(registry);

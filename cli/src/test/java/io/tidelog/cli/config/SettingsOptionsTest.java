@@ -1,15 +1,13 @@
 package io.tidelog.cli.config;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidelog.broker.security.SecuritySettings;
-import java.util.List;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
@@ -18,15 +16,18 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class SettingsOptionsTest {
   private static final String SECRET = "8c1f04e7b29a65d3f0c47e1ba8925d36";
 
-@TempDir Path directory;
+  @TempDir Path directory;
 
   @Test
   void flagsOverrideTheEnvironmentWhichOverridesTheFile() throws IOException {
@@ -101,10 +102,18 @@ class SettingsOptionsTest {
   @Test
   void readsASecretFromItsFile() throws IOException {
     Path file = Files.writeString(directory.resolve("secret"), "\uFEFF" + SECRET + "\r\n");
-    assertEquals(Map.of("broker/cluster.secret", SECRET), loadEntries(Map.of(), "--set", "broker/cluster.secret.file=" + file));
-    assertEquals(Map.of("cluster.secret", SECRET), loadEntries(Map.of("TIDELOG_CLUSTER_SECRET_FILE", file.toString())));
-    assertRejected("only one", Map.of("TIDELOG_CLUSTER_SECRET_FILE", file.toString(), "TIDELOG_CLUSTER_SECRET", SECRET));
-    assertRejected("is empty", Map.of("TIDELOG_CLUSTER_SECRET_FILE", Files.writeString(file, "\n").toString()));
+    assertEquals(
+        Map.of("broker/cluster.secret", SECRET),
+        loadEntries(Map.of(), "--set", "broker/cluster.secret.file=" + file));
+    assertEquals(
+        Map.of("cluster.secret", SECRET),
+        loadEntries(Map.of("TIDELOG_CLUSTER_SECRET_FILE", file.toString())));
+    assertRejected(
+        "only one",
+        Map.of("TIDELOG_CLUSTER_SECRET_FILE", file.toString(), "TIDELOG_CLUSTER_SECRET", SECRET));
+    assertRejected(
+        "is empty",
+        Map.of("TIDELOG_CLUSTER_SECRET_FILE", Files.writeString(file, "\n").toString()));
   }
 
   @ParameterizedTest
@@ -122,16 +131,38 @@ class SettingsOptionsTest {
     "cluster.secret.file=SECRET, Cannot read",
     "object.endpoints=https://user:SECRET@127.0.0.1, credentials in a URL"
   })
-  void refusesAWeakOrMalformedSecretWithoutPrintingIt(String content, String expectedText) throws IOException {
-    Path file = Files.writeString(directory.resolve("node.properties"), content.replace("SECRET", SECRET));
-    assertFalse(assertRejected(expectedText, Map.of(), "--config", file.toString()).contains(SECRET));
+  void refusesAWeakOrMalformedSecretWithoutPrintingIt(String content, String expectedText)
+      throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("node.properties"), content.replace("SECRET", SECRET));
+    assertFalse(
+        assertRejected(expectedText, Map.of(), "--config", file.toString()).contains(SECRET));
   }
 
   @Test
   void acceptsChoicesInAnyLetterCase() {
-    var settings = new Settings(loadEntries(Map.of("TIDELOG_KAFKA_ACL_MODE", "On", "TIDELOG_KAFKA_SASL_MECHANISMS", "plain")));
+    var settings =
+        new Settings(
+            loadEntries(
+                Map.of("TIDELOG_KAFKA_ACL_MODE", "On", "TIDELOG_KAFKA_SASL_MECHANISMS", "plain")));
     assertEquals(SecuritySettings.AclMode.ON, settings.getValue(SecuritySettings.ACL_MODE));
     assertEquals(List.of("PLAIN"), settings.getValue(SecuritySettings.SASL_MECHANISMS));
+  }
+
+  @Test
+  void refusesAnUnencryptedRemoteObjectStoreUnlessAllowed() {
+    assertThrows(
+        ConfigurationException.class,
+        () -> SettingsOptions.createSettings(Map.of("object.endpoints", "http://192.0.2.1")));
+    assertDoesNotThrow(
+        () ->
+            SettingsOptions.createSettings(
+                Map.of(
+                    "object.endpoints", "http://192.0.2.1", "cluster.allow.unencrypted", "true")));
+    assertDoesNotThrow(
+        () ->
+            SettingsOptions.createSettings(
+                Map.of("object.endpoints", "https://192.0.2.1,http://127.0.0.2")));
   }
 
   @Test

@@ -32,7 +32,7 @@ class LocalSettingsTest {
     Path file =
         Files.writeString(
             directory.resolve("remote.properties"),
-            "controller.addresses=127.0.0.1:1\ncluster.secret=remote\nlog.level=debug\n");
+            "controller.addresses=127.0.0.1:1\ncluster.secret=the-secret-of-the-remote-cluster-0123\nlog.level=debug\n");
     Settings settings =
         CommandLine.populateCommand(
                 new TargetOptions(), "--dir", directory.toString(), "--config", file.toString())

@@ -20,12 +20,12 @@ final class ComponentsCodec implements ValueCodec {
 
   private final Class<?> type;
   private final int requiredLevel;
-private final Constructor<?> constructor;
+  private final Constructor<?> constructor;
   private final List<Component> components = new ArrayList<>();
 
   ComponentsCodec(Class<?> type) throws ReflectiveOperationException {
     this.type = type;
-requiredLevel = FeatureLevel.getRequiredLevel(type);
+    requiredLevel = FeatureLevel.getRequiredLevel(type);
     constructor =
         type.getDeclaredConstructor(
             Arrays.stream(type.getRecordComponents())
@@ -51,7 +51,7 @@ requiredLevel = FeatureLevel.getRequiredLevel(type);
 
   @Override
   public void writeValue(Encoder encoder, Object value) throws IOException {
-encoder.requireLevel(requiredLevel);
+    encoder.requireLevel(requiredLevel);
     for (int index = 0; index < components.size(); index++) {
       Component component = components.get(index);
       try {

@@ -15,7 +15,7 @@ final class Encoder {
   private final CodedOutputStream output;
   private final List<ByteBuf> attachments;
   private long attachmentPosition;
- private int requiredLevel = FeatureLevel.INITIAL;
+  private int requiredLevel = FeatureLevel.INITIAL;
 
   Encoder(OutputStream stream, List<ByteBuf> attachments) {
     output = CodedOutputStream.newInstance(stream, BUFFER_SIZE_BYTES);
@@ -26,11 +26,15 @@ final class Encoder {
     return output;
   }
 
-  int getRequiredLevel() { return requiredLevel; }
+  int getRequiredLevel() {
+    return requiredLevel;
+  }
 
-void requireLevel(int level) { requiredLevel = Math.max(requiredLevel, level); }
+  void requireLevel(int level) {
+    requiredLevel = Math.max(requiredLevel, level);
+  }
 
-void writeField(int fieldNumber, ValueCodec codec, Object value) throws IOException {
+  void writeField(int fieldNumber, ValueCodec codec, Object value) throws IOException {
     int wireType = codec.getWireType();
     output.writeTag(fieldNumber, wireType);
     codec.writeValue(this, value);

@@ -1,10 +1,10 @@
 package io.tidelog.common.codec;
 
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.HashMap;
-import java.util.Map;
-import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** Encodes an enum constant as its ordinal. */
 final class EnumCodec implements ValueCodec {
@@ -28,8 +28,8 @@ final class EnumCodec implements ValueCodec {
   @Override
   public void writeValue(Encoder encoder, Object value) throws IOException {
     var constant = (Enum<?>) value;
-encoder.requireLevel(requiredLevelsByName.getOrDefault(constant.name(), FeatureLevel.INITIAL));
-encoder.getOutput().writeSInt64NoTag(constant.ordinal());
+    encoder.requireLevel(requiredLevelsByName.getOrDefault(constant.name(), FeatureLevel.INITIAL));
+    encoder.getOutput().writeSInt64NoTag(constant.ordinal());
   }
 
   @Override

@@ -61,7 +61,11 @@ public record Setting<T>(
 
   public static Setting<Long> ofLong(
       String key, long defaultValue, long min, long max, String description) {
-    return of(key, String.valueOf(defaultValue), description, text -> Quantities.parseQuantity(key, text, min, max));
+    return of(
+        key,
+        String.valueOf(defaultValue),
+        description,
+        text -> Quantities.parseQuantity(key, text, min, max));
   }
 
   public static Setting<Address> ofAddress(
@@ -88,11 +92,20 @@ public record Setting<T>(
   }
 
   /** Defines a choice among the constants of an enum, in any letter case. */
-  public static <E extends Enum<E>> Setting<E> ofEnum(String key, E defaultValue, String description) {
+  public static <E extends Enum<E>> Setting<E> ofEnum(
+      String key, E defaultValue, String description) {
     List<E> constants = List.of(defaultValue.getDeclaringClass().getEnumConstants());
-    String expectation = "expected one of " + constants.stream().map(Enum::name).toList().toString().toLowerCase(Locale.ROOT);
-    return of(key, defaultValue.name().toLowerCase(Locale.ROOT), description,
-        text -> constants.stream().filter(constant -> constant.name().equalsIgnoreCase(text)).findFirst()
-            .orElseThrow(() -> new IllegalArgumentException(expectation)));
+    String expectation =
+        "expected one of "
+            + constants.stream().map(Enum::name).toList().toString().toLowerCase(Locale.ROOT);
+    return of(
+        key,
+        defaultValue.name().toLowerCase(Locale.ROOT),
+        description,
+        text ->
+            constants.stream()
+                .filter(constant -> constant.name().equalsIgnoreCase(text))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(expectation)));
   }
 }

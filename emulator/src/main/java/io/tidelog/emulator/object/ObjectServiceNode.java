@@ -1,6 +1,5 @@
 package io.tidelog.emulator.object;
 
-import io.tidelog.rpc.ReloadingTlsContext;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -8,7 +7,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.s3.S3Clients;
 import io.tidelog.common.Node;
@@ -17,6 +15,7 @@ import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.ServiceNode;
+import io.tidelog.rpc.ReloadingTlsContext;
 import io.tidelog.rpc.TlsContexts;
 import io.tidelog.rpc.Transport;
 import java.util.concurrent.Executor;
@@ -97,7 +96,9 @@ public final class ObjectServiceNode {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (tlsContext != null) {
-                      channel.pipeline().addLast(tlsContext.getContext().newHandler(channel.alloc()));
+                      channel
+                          .pipeline()
+                          .addLast(tlsContext.getContext().newHandler(channel.alloc()));
                     }
                     var connection = new HttpConnection(channel);
                     channel

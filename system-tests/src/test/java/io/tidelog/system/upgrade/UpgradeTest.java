@@ -1,6 +1,5 @@
 package io.tidelog.system.upgrade;
 
-import java.time.Duration;
 import static io.tidelog.system.CommandRun.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,12 +8,12 @@ import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
-import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,12 +43,11 @@ class UpgradeTest {
       Map.ofEntries(
           Map.entry("kafka.sasl.mechanisms", "SCRAM-SHA-256"),
           Map.entry("offsets.retention.minutes", "2147483647"),
-          
           Map.entry("wal.capacity.bytes", "67108864"),
           Map.entry("controller.snapshot.interval.entries", "32"),
           Map.entry("controller.backup.interval.ms", "1000"),
           Map.entry("flush.interval.ms", "200"),
- Map.entry("balancer.enabled", "false"),
+          Map.entry("balancer.enabled", "false"),
           Map.entry("history.compaction.interval.ms", "200"),
           Map.entry("history.index.fold.extent.count", "1"),
           Map.entry("history.index.interval.ms", "200"),
@@ -120,7 +118,16 @@ class UpgradeTest {
 
   private void verifyUpgrade(String expectedContent) {
     Path directory = cluster.getDirectory();
-    runCommand(0, "up", "--detach", "--dir", directory, "--set", "flush.interval.ms=200", "--set", "transactional.id.expiration.ms=" + Duration.ofDays(24).toMillis());
+    runCommand(
+        0,
+        "up",
+        "--detach",
+        "--dir",
+        directory,
+        "--set",
+        "flush.interval.ms=200",
+        "--set",
+        "transactional.id.expiration.ms=" + Duration.ofDays(24).toMillis());
     try (var workload = new UpgradeWorkload(cluster.getBootstrap());
         var admin = cluster.createClusterAdmin()) {
       waitUntilAvailable();
@@ -137,8 +144,7 @@ class UpgradeTest {
                   && admin.describeCluster().brokers().stream()
                           .mapToLong(BrokerStatus::unuploadedBytes)
                           .sum()
-                      == 0
-                  );
+                      == 0);
       cluster.getCluster().stopCluster();
       cluster.getCluster().startCluster();
       waitUntilAvailable();

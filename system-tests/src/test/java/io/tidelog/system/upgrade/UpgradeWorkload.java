@@ -157,7 +157,8 @@ final class UpgradeWorkload implements AutoCloseable {
     }
     lines.add("acls=" + getResult(admin.describeAcls(AclBindingFilter.ANY).values()));
     lines.add("users=" + getResult(admin.describeUserScramCredentials().users()));
-    lines.add("quotas=" + getResult(admin.describeClientQuotas(ClientQuotaFilter.all()).entities()));
+    lines.add(
+        "quotas=" + getResult(admin.describeClientQuotas(ClientQuotaFilter.all()).entities()));
     return String.join("\n", lines) + "\n";
   }
 
@@ -224,9 +225,12 @@ final class UpgradeWorkload implements AutoCloseable {
       TopicPartition partition, String isolationLevel) {
     Map<String, Object> properties =
         Map.of(
-            "isolation.level", isolationLevel,
-            "auto.offset.reset", "earliest",
-            "fetch.max.wait.ms", 10);
+            "isolation.level",
+            isolationLevel,
+            "auto.offset.reset",
+            "earliest",
+            "fetch.max.wait.ms",
+            10);
     try (var consumer =
         KafkaClients.createConsumer(bootstrap, createProperties("admin", properties))) {
       consumer.assign(List.of(partition));
@@ -266,7 +270,8 @@ final class UpgradeWorkload implements AutoCloseable {
   private KafkaProducer<String, String> startTransactionalProducer(String transactionalId) {
     var producer =
         createProducer(
-            "admin", Map.of("transactional.id", transactionalId, "transaction.timeout.ms", 900_000));
+            "admin",
+            Map.of("transactional.id", transactionalId, "transaction.timeout.ms", 900_000));
     producer.initTransactions();
     return producer;
   }

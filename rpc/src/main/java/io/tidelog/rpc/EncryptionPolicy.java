@@ -1,13 +1,10 @@
-package io.tidelog.common.settings;
+package io.tidelog.rpc;
+
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Settings;
 
 /** Decides whether traffic beyond the loopback interface may be unencrypted. */
 public final class EncryptionPolicy {
-  public static final Setting<Boolean> ALLOW_UNENCRYPTED =
-      Setting.ofBoolean(
-          "cluster.allow.unencrypted",
-          false,
-          "Whether RPC, object requests and HTTP tokens may travel without TLS beyond the loopback interface. They carry records and credentials.");
-
   private EncryptionPolicy() {}
 
   /**
@@ -17,10 +14,10 @@ public final class EncryptionPolicy {
    * @param remedy how to turn on TLS, as an imperative clause
    */
   public static void requireUnencryptedAllowed(Settings settings, String traffic, String remedy) {
-    if (!settings.getValue(ALLOW_UNENCRYPTED)) {
+    if (!settings.getValue(RpcSettings.ALLOW_UNENCRYPTED)) {
       throw new ConfigurationException(
           "%s would be unencrypted beyond the loopback interface. %s, or set %s=true on a trusted network"
-              .formatted(traffic, remedy, ALLOW_UNENCRYPTED.key()));
+              .formatted(traffic, remedy, RpcSettings.ALLOW_UNENCRYPTED.key()));
     }
   }
 }
