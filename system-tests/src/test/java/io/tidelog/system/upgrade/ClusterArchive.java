@@ -41,8 +41,9 @@ final class ClusterArchive {
         Path path = clusterDirectory.resolve(entry.getName());
         Files.createDirectories(path.getParent());
         try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-          byte[] block;
-          while ((block = input.readNBytes(ZERO_BLOCK.length)).length > 0) {
+          for (byte[] block = input.readNBytes(ZERO_BLOCK.length);
+              block.length > 0;
+              block = input.readNBytes(ZERO_BLOCK.length)) {
             if (Arrays.equals(block, ZERO_BLOCK)) {
               file.seek(file.getFilePointer() + block.length);
             } else {
