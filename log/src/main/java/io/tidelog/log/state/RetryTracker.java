@@ -49,6 +49,11 @@ public final class RetryTracker {
   private int overflowCount;
   private boolean hasRefusedBatch;
 
+  /** If this is false, {@link #recordAttempt} has no effect and returns false. */
+  public boolean isTracking() {
+    return !roundsByKey.isEmpty();
+  }
+
   /** Returns whether the batch is the producer's oldest, for {@link PartitionState#checkBatch}. */
   public boolean recordAttempt(
       long partitionId, int leaderEpoch, long producerId, short producerEpoch, int baseSequence) {
