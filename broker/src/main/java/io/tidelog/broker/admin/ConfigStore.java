@@ -8,7 +8,7 @@ import java.util.Map;
 
 /**
  * The settings of one type of resource. Methods throw an ApiException for an invalid resource.
- * Confined to the handler thread.
+ * Thread-safe.
  */
 interface ConfigStore {
   List<String> listResources(ClusterView view);

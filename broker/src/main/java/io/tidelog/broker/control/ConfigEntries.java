@@ -10,7 +10,7 @@ import java.util.TreeMap;
 /**
  * Dynamic settings in the controller's key-value entries. Each setting has its own entry, {@code
  * PREFIX/KEY/RESOURCE}, so that concurrent changes to one resource do not overwrite each other.
- * Caches the last decoded entries, and so is confined to one thread.
+ * Caches the last decoded entries. Thread-safe.
  */
 public final class ConfigEntries {
   private static final char SEPARATOR = '/';
@@ -33,7 +33,7 @@ public final class ConfigEntries {
 
   /** The caller must not modify the result. */
   @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
-  public Map<String, Map<String, String>> getOverridesByResource(ClusterView view) {
+  public synchronized Map<String, Map<String, String>> getOverridesByResource(ClusterView view) {
     if (view.entries() != decodedEntries) {
       overridesByResource = new TreeMap<>();
       view.entries().forEach(this::decodeEntry);

@@ -1,11 +1,10 @@
 package io.tidelog.broker.discovery;
 
-import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.KafkaRequest;
-import io.tidelog.broker.protocol.Messages;
+import io.tidelog.broker.network.ResponseBody;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +36,7 @@ public final class ApiVersionsHandler implements EncodingHandler {
   }
 
   @Override
-  public CompletableFuture<ByteBuf> handleRequest(KafkaRequest request, ClientState client) {
+  public CompletableFuture<ResponseBody> handleRequest(KafkaRequest request, ClientState client) {
     ApiVersionsRequest body = request.getBody(ApiVersionsRequest.class);
     Errors error = checkRequest(body);
     if (error != Errors.NONE) {
@@ -47,7 +46,7 @@ public final class ApiVersionsHandler implements EncodingHandler {
         new ClientInformation(
             body.data().clientSoftwareName(), body.data().clientSoftwareVersion()));
     return CompletableFuture.completedFuture(
-        Messages.encodeMessage(createResponse(), request.getVersion()));
+        ResponseBody.fromMessage(createResponse(), request.getVersion()));
   }
 
   private Errors checkRequest(ApiVersionsRequest body) {

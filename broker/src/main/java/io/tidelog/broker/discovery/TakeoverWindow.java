@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 
 /**
  * The first seconds of a takeover, in which clients should refresh their metadata often. Partitions
- * that stay offline for longer leave the clients to their backoff. Confined to the handler thread.
+ * that stay offline for longer leave the clients to their backoff. Thread-safe.
  */
 final class TakeoverWindow {
   private static final long LENGTH_NS = TimeUnit.SECONDS.toNanos(5);
@@ -17,7 +17,7 @@ final class TakeoverWindow {
   private long startTimeNs;
 
   /** The window opens with the first call whose {@code view} shows another WAL as REVOKED. */
-  boolean isOpen(ClusterView view, long nowNs) {
+  synchronized boolean isOpen(ClusterView view, long nowNs) {
     Set<Long> walEpochs =
         view.wals().values().stream()
             .filter(wal -> wal.phase() == Wal.Phase.REVOKED)

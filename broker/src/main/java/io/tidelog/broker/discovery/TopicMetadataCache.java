@@ -1,13 +1,12 @@
 package io.tidelog.broker.discovery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.broker.protocol.Messages;
+import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
@@ -29,8 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded topics of Metadata responses in one format. A topic is encoded again only after it or
- * one of its leaders has changed. Holds at most two copies of a full response. Confined to the
- * handler thread.
+ * one of its leaders has changed. Holds at most two copies of a full response. Thread-safe.
  */
 @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
 final class TopicMetadataCache {
@@ -53,14 +51,18 @@ final class TopicMetadataCache {
     this.format = format;
   }
 
-  /** Drops what {@code newView} makes obsolete. */
-  void setView(ClusterView newView) {
+  /**
+   * Drops what {@code newView} makes obsolete. Ignores a view that is older than the current one.
+   */
+  synchronized void setView(ClusterView newView) {
+    if (newView.version() < view.version()) {
+      return;
+    }
     if (newView.wals() != view.wals() || newView.brokers() != view.brokers()) {
       Map<Long, Integer> newLeaders = getLeadersByWal(newView);
       if (!newLeaders.equals(leadersByWal)) {
         leadersByWal = newLeaders;
-        topicsByNumber.clear();
-        releaseAllTopics();
+        clearCache();
       }
     }
     if (newView.topicsByNumber() != view.topicsByNumber()) {
@@ -73,24 +75,49 @@ final class TopicMetadataCache {
     view = newView;
   }
 
-  /** Returns the encoding of a topic of the current view. */
-  byte[] getTopic(int topicNumber) {
-    return topicsByNumber
-        .computeIfAbsent(
-            topicNumber, _ -> encodeTopic(requireNonNull(view.topicsByNumber().get(topicNumber))))
-        .bytes();
+  /** Returns the encoding of a topic, which a later view than the caller's may have deleted. */
+  synchronized byte[] getTopic(Topic topic) {
+    TopicView source = view.topicsByNumber().get(topic.topicNumber());
+    return source == null
+        ? encodeError(topic.name(), Uuid.ZERO_UUID, Errors.UNKNOWN_TOPIC_OR_PARTITION)
+        : topicsByNumber.computeIfAbsent(topic.topicNumber(), _ -> encodeTopic(source)).bytes();
   }
 
-  /** Returns every topic, in memory that concurrent responses share. The caller releases it. */
-  ByteBuf getAllTopics() {
+  synchronized long getSizeBytes() {
+    return topicsByNumber.values().stream().mapToLong(topic -> topic.bytes().length).sum();
+  }
+
+  synchronized void clearCache() {
+    topicsByNumber.clear();
+    releaseAllTopics();
+  }
+
+  /** Returns the array of all topics, which concurrent responses share. The caller releases it. */
+  synchronized ByteBuf getAllTopics(ClusterView authorizedView) {
+    if (authorizedView.topicsByName() != view.topicsByName()) {
+      // The current view may have a topic that the caller has not authorized.
+      return encodeArray(
+          authorizedView.topicsByName().values().stream().map(this::getTopic).toList());
+    }
     if (allTopics == null) {
-      List<byte[]> topics = view.topicsByNumber().keySet().stream().map(this::getTopic).toList();
       allTopics =
-          ByteBufAllocator.DEFAULT.directBuffer(
-              topics.stream().mapToInt(bytes -> bytes.length).sum());
-      topics.forEach(allTopics::writeBytes);
+          encodeArray(
+              view.topicsByNumber().values().stream()
+                  .map(source -> getTopic(source.topic()))
+                  .toList());
     }
     return allTopics.retainedDuplicate();
+  }
+
+  ByteBuf encodeArray(List<byte[]> topics) {
+    var writer = new WireWriter();
+    writer.wrapBuffer(
+        ByteBufAllocator.DEFAULT.directBuffer(
+            Long.BYTES + topics.stream().mapToInt(bytes -> bytes.length).sum()),
+        format.version() >= MetadataHandler.FIRST_FLEXIBLE_VERSION);
+    writer.writeLength(topics.size());
+    topics.forEach(writer.getBuffer()::writeBytes);
+    return writer.getBuffer();
   }
 
   byte[] encodeError(@Nullable String name, Uuid topicId, Errors error) {
@@ -98,7 +125,7 @@ final class TopicMetadataCache {
         new MetadataResponseTopic().setName(name).setTopicId(topicId).setErrorCode(error.code()));
   }
 
-  void releaseAllTopics() {
+  private void releaseAllTopics() {
     if (allTopics != null) {
       allTopics.release();
       allTopics = null;

@@ -7,7 +7,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 @FunctionalInterface
 public interface ApiHandler {
   /**
-   * Runs on the listener's handler thread, without the log's lock, and must not block. The
+   * Runs on the request's executor, concurrently with other requests, and must not block. The
    * connection's next request starts only after this one is answered. An exception, thrown or in
    * the future, becomes the request's {@code getErrorResponse}.
    */

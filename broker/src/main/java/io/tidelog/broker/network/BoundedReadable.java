@@ -3,7 +3,12 @@ package io.tidelog.broker.network;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 
 /**
@@ -15,7 +20,12 @@ final class BoundedReadable extends ByteBufferAccessor {
   private static final long MAX_CPU_TIME_MS = 250;
   private static final int FIELDS_PER_TIME_CHECK = 256;
 
+  /** Hash tables of messages compare a key with each other key that has its hash code. */
+  private static final int MAX_HASH_COLLISION_COUNT = 4096;
+
+  private final Map<Integer, List<Object>> keysByHashCode = new HashMap<>();
   private final int maxFieldCount;
+  private int hashCollisionCount;
   private int fieldCount;
   private long startCpuTimeNs;
 
@@ -58,6 +68,39 @@ final class BoundedReadable extends ByteBufferAccessor {
   public int readUnsignedVarint() {
     countField();
     return super.readUnsignedVarint();
+  }
+
+  @Override
+  public String readString(int length) {
+    return length == 0 ? "" : internKey(super.readString(length), String.class);
+  }
+
+  @Override
+  public Uuid readUuid() {
+    return internKey(super.readUuid(), Uuid.class);
+  }
+
+  int getFieldCount() {
+    return fieldCount;
+  }
+
+  /** Counts the pairs of distinct keys with equal hash codes. */
+  private <K> K internKey(K key, Class<K> type) {
+    if (fieldCount < FIELDS_PER_TIME_CHECK) {
+      return key;
+    }
+    List<Object> keys = keysByHashCode.computeIfAbsent(key.hashCode(), _ -> new ArrayList<>(1));
+    int index = keys.indexOf(key);
+    if (index >= 0) {
+      return type.cast(keys.get(index));
+    }
+    hashCollisionCount += keys.size();
+    if (hashCollisionCount > MAX_HASH_COLLISION_COUNT + keysByHashCode.size()) {
+      throw new MalformedRequestException(
+          "The request has " + hashCollisionCount + " pairs of names or ids with equal hash codes");
+    }
+    keys.add(key);
+    return key;
   }
 
   private void countField() {

@@ -1,5 +1,6 @@
 package io.tidelog.broker.network;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,16 @@ public final class ClientState {
   public void setIdentity(SecurityProtocol protocol, KafkaPrincipal principal) {
     this.protocol = protocol;
     this.principal = principal;
+  }
+
+  /** Returns the key to which this client's use of shared resources is charged. */
+  public Object getTenant() {
+    return getTenant(principal, address.getAddress());
+  }
+
+  /** Returns the principal, or the address of a client that has not authenticated. */
+  public static Object getTenant(KafkaPrincipal principal, InetAddress address) {
+    return principal.equals(KafkaPrincipal.ANONYMOUS) ? address : principal;
   }
 
   public RequestContext createContext(RequestHeader header) {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireReader;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+  private static final RateLimitedLogger CLIENT_LOGGER = new RateLimitedLogger(LOGGER);
 
   /** The API key, the version and the correlation id. */
   private static final int MIN_REQUEST_BYTES = 8;
@@ -121,7 +123,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   public void closeChannel(String reason) {
     if (!closed) {
       closed = true;
-      LOGGER.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
+      CLIENT_LOGGER.logEvent(
+          client.getTenant(),
+          () -> "Closing the connection from " + channel.remoteAddress() + ": " + reason);
       scheduleClose();
     }
   }
@@ -159,7 +163,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     } else if (error instanceof MalformedRequestException) {
       closeChannel(String.valueOf(error.getMessage()));
     } else {
-      LOGGER.error("A request from {} failed", channel.remoteAddress(), error);
+      CLIENT_LOGGER.logError(
+          client.getTenant(), () -> "A request from " + channel.remoteAddress() + " failed", error);
       closeChannel("internal error");
     }
   }

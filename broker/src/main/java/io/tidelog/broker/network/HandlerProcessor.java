@@ -1,61 +1,68 @@
 package io.tidelog.broker.network;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireReader;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the requests of one API to a handler that runs off the event loop. */
 public final class HandlerProcessor implements RequestProcessor {
+  /** How long an unread response may hold memory that other responses wait for. */
+  private static final long SLOW_READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final Connection connection;
-  private final RequestDispatcher dispatcher;
+  private final EncodingHandler handler;
+  private final RequestExecutors executors;
+  private @Nullable DispatchedRequest lastStarted;
+  private @Nullable DispatchedRequest lastAnswered;
 
-  public HandlerProcessor(Connection connection, EncodingHandler handler, Executor executor) {
+  public HandlerProcessor(
+      Connection connection, EncodingHandler handler, RequestExecutors executors) {
     this.connection = connection;
-    dispatcher =
-        new RequestDispatcher(
-            connection.getClient(),
-            handler,
-            executor,
-            connection.getResources().maxRequestFieldCount());
+    this.handler = handler;
+    this.executors = executors;
   }
 
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
-    int sizeBytes = reader.getSizeBytes();
-    byte[] bytes = ByteBufUtil.getBytes(reader.getBuffer(), reader.getStartIndex(), sizeBytes);
-    MemoryBudget memory = connection.getResources().requestMemory();
-    memory.addUsage(sizeBytes);
-    CompletableFuture<ByteBuf> response = dispatcher.dispatchRequest(bytes);
-    var _ =
-        response.whenComplete(
-            (_, _) -> {
-              memory.addUsage(-sizeBytes);
-              connection.wakeUp();
-            });
-    return new HandlerResponse(response);
+    var request = new DispatchedRequest(executors, handler, connection.getClient());
+    lastStarted = request;
+    request.startRequest(
+        ByteBufUtil.getBytes(reader.getBuffer(), reader.getStartIndex(), reader.getSizeBytes()),
+        connection.getResources().maxRequestFieldCount());
+    var _ = request.response.whenComplete((_, _) -> connection.wakeUp());
+    return new PendingResponse() {
+      @Override
+      public boolean tryWrite(ResponseOutput output) {
+        if (!request.response.isDone()) {
+          return false;
+        }
+        if (request.response.isCompletedExceptionally()
+            && request.response.exceptionNow() instanceof MalformedRequestException malformed) {
+          throw malformed;
+        }
+        lastAnswered = request;
+        output.addResponse(request.response.join());
+        return true;
+      }
+
+      @Override
+      public void cancelRequest() {
+        request.cancelRequest();
+      }
+    };
   }
 
-  private record HandlerResponse(CompletableFuture<ByteBuf> response) implements PendingResponse {
-    @Override
-    public boolean tryWrite(ResponseOutput output) {
-      if (!response.isDone()) {
-        return false;
-      }
-      if (response.isCompletedExceptionally()
-          && response.exceptionNow() instanceof MalformedRequestException malformed) {
-        throw malformed;
-      }
-      output.addResponse(response.join());
-      return true;
+  @Override
+  public void onPeriodicCheck(long nowNs) {
+    // The response of lastStarted may be waiting behind that of lastAnswered.
+    if (isBlockingResponses(lastAnswered, nowNs) || isBlockingResponses(lastStarted, nowNs)) {
+      connection.closeChannel("it reads its response slowly while other responses wait for memory");
     }
+  }
 
-    @Override
-    public void cancelRequest() {
-      var _ = response.thenAccept(ByteBuf::release);
-    }
+  private static boolean isBlockingResponses(@Nullable DispatchedRequest request, long nowNs) {
+    return request != null && request.isBlockingResponsesSince(nowNs - SLOW_READ_TIMEOUT_NS);
   }
 }

@@ -1,10 +1,15 @@
 package io.tidelog.broker.network;
 
+import java.util.concurrent.Executor;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestContext;
 
-/** A parsed request. Its body is on the heap, so a handler may keep it. */
-public record KafkaRequest(RequestContext context, AbstractRequest body) {
+/**
+ * A parsed request. Its body is on the heap, so a handler may keep it.
+ *
+ * @param executor runs the request's further steps one at a time, charged to its tenant
+ */
+public record KafkaRequest(RequestContext context, AbstractRequest body, Executor executor) {
   public <T extends AbstractRequest> T getBody(Class<T> type) {
     return type.cast(body);
   }

@@ -1,5 +1,7 @@
 package io.tidelog.broker.security;
 
+import io.tidelog.broker.limits.RateLimitedLogger;
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import org.apache.kafka.metadata.authorizer.StandardAuthorizer;
 import org.apache.kafka.security.authorizer.AclEntry;
 import org.apache.kafka.server.AuthHelper;
 import org.apache.kafka.server.authorizer.Authorizer;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides with Kafka's authorizer what a client may do. Allows everything if ACLs are off.
@@ -34,6 +37,9 @@ import org.apache.kafka.server.authorizer.Authorizer;
 public final class AccessControl {
   static final EntryFormat<AccessControlEntryRecord> FORMAT =
       new EntryFormat<>("acl.v1/", AccessControlEntryRecord::new, UnaryOperator.identity());
+
+  private static final RateLimitedLogger DENIAL_LOGGER =
+      new RateLimitedLogger(LoggerFactory.getLogger("kafka.authorizer.logger"));
 
   private final boolean enabled;
   private final StandardAuthorizer authorizer = new StandardAuthorizer();
@@ -76,7 +82,21 @@ public final class AccessControl {
   /** Checks an operation that the client asked for, and logs a denial. */
   public boolean authorizeOperation(
       RequestContext context, AclOperation operation, ResourceType type, String name) {
-    return !enabled || getHelper().authorize(context, operation, type, name);
+    if (isAllowed(context, operation, type, name)) {
+      return true;
+    }
+    DENIAL_LOGGER.logEvent(
+        ClientState.getTenant(context.principal, context.clientAddress),
+        () ->
+            "Principal = %s is Denied operation = %s from host = %s for request = %s on resource = %s:%s"
+                .formatted(
+                    context.principal,
+                    operation,
+                    context.clientAddress.getHostAddress(),
+                    context.header.apiKey(),
+                    type,
+                    name));
+    return false;
   }
 
   /** Checks an operation without logging, for filtering a listing or trying an alternative. */

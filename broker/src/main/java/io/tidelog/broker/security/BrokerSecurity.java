@@ -1,9 +1,9 @@
 package io.tidelog.broker.security;
 
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.limits.FairExecutor;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.Connection;
@@ -16,8 +16,6 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.rpc.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -29,11 +27,8 @@ import org.slf4j.LoggerFactory;
 /** Assembles authentication, authorization and quotas for one broker. Thread-safe. */
 public final class BrokerSecurity implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BrokerSecurity.class);
-  private static final int HANDSHAKE_THREAD_COUNT = 2;
 
-  private final ExecutorService handshakeThreads =
-      Executors.newFixedThreadPool(
-          HANDSHAKE_THREAD_COUNT, new DefaultThreadFactory("kafka-handshake", true));
+  private final FairExecutor handshakeThreads = HandshakeExecutor.createSharedExecutor();
   private final Settings settings;
   private final PrometheusRegistry metrics;
   private final @Nullable SslContext tls;
@@ -60,15 +55,15 @@ public final class BrokerSecurity implements AutoCloseable {
 
   /** Returns the listener's gate, or null if neither TLS nor SASL is on. Call it once. */
   public @Nullable ConnectionGate createGate(EncodingHandler apiVersions) {
-    var sasl =
-        new SaslExchange.Shared(
-            settings.getValue(SecuritySettings.SASL_MECHANISMS),
-            credentials,
-            apiVersions,
-            handshakeThreads);
-    return tls == null && sasl.mechanisms().isEmpty()
+    return tls == null && settings.getValue(SecuritySettings.SASL_MECHANISMS).isEmpty()
         ? null
-        : new ChannelAuthenticator(settings, tls, sasl, metrics);
+        : new ChannelAuthenticator(
+            settings, tls, credentials, apiVersions, handshakeThreads, metrics);
+  }
+
+  /** Returns whether a thread does not return from a step of a handshake. */
+  public boolean isStalled(long nowNs) {
+    return handshakeThreads.isStalled(nowNs);
   }
 
   /** {@code apiKey} is PRODUCE or FETCH. */
@@ -104,7 +99,7 @@ public final class BrokerSecurity implements AutoCloseable {
 
   @Override
   public void close() {
-    handshakeThreads.shutdownNow();
+    handshakeThreads.close();
     quotas.close();
   }
 

@@ -15,44 +15,56 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.limits.FairExecutor;
+import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ConnectionGate;
+import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Puts TLS and SASL in front of each connection of the Kafka listener. Thread-safe. */
 final class ChannelAuthenticator implements ConnectionGate {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ChannelAuthenticator.class);
+  private static final RateLimitedLogger LOGGER =
+      new RateLimitedLogger(LoggerFactory.getLogger(ChannelAuthenticator.class));
   private static final long TIMEOUT_MS = 30_000;
 
   private final @Nullable SslContext tls;
   private final boolean requiresCertificate;
   private final SslPrincipalMapper principalMapper;
-  private final SaslExchange.Shared sasl;
+  private final List<String> mechanisms;
+  private final Credentials credentials;
+  private final EncodingHandler apiVersions;
+  private final FairExecutor handshakeThreads;
   private final SecurityProtocol protocol;
   private final Counter handshakes;
 
   ChannelAuthenticator(
       Settings settings,
       @Nullable SslContext tls,
-      SaslExchange.Shared sasl,
+      Credentials credentials,
+      EncodingHandler apiVersions,
+      FairExecutor handshakeThreads,
       PrometheusRegistry metrics) {
     this.tls = tls;
-    this.sasl = sasl;
+    this.credentials = credentials;
+    this.apiVersions = apiVersions;
+    this.handshakeThreads = handshakeThreads;
+    mechanisms = settings.getValue(SecuritySettings.SASL_MECHANISMS);
     requiresCertificate = !settings.getValue(SecuritySettings.TLS_CLIENT_TRUST_FILE).isEmpty();
     principalMapper = settings.getValue(SecuritySettings.TLS_PRINCIPAL_RULES);
-    if (sasl.mechanisms().isEmpty()) {
+    if (mechanisms.isEmpty()) {
       protocol = SecurityProtocol.SSL;
     } else {
       protocol = tls == null ? SecurityProtocol.SASL_PLAINTEXT : SecurityProtocol.SASL_SSL;
@@ -93,11 +105,20 @@ final class ChannelAuthenticator implements ConnectionGate {
   @Override
   public void admitChannel(Channel channel, ClientState client, Runnable onAuthenticated) {
     Promise<KafkaPrincipal> outcome = channel.eventLoop().newPromise();
+    var executor = new HandshakeExecutor(handshakeThreads, channel, client.getTenant());
     if (tls != null) {
-      addTls(channel, tls, outcome);
+      addTls(channel, tls.newHandler(channel.alloc(), executor), outcome);
     }
     if (protocol != SecurityProtocol.SSL) {
-      channel.pipeline().addLast(new SaslExchange(sasl, client, outcome));
+      channel
+          .pipeline()
+          .addLast(
+              new SaslExchange(
+                  new SaslSession(mechanisms, credentials),
+                  apiVersions,
+                  executor,
+                  client,
+                  outcome));
     }
     var errorHandler =
         new ChannelInboundHandlerAdapter() {
@@ -127,17 +148,19 @@ final class ChannelAuthenticator implements ConnectionGate {
             onAuthenticated.run();
           } else if (!outcome.isCancelled()) {
             handshakes.labelValues("failure").inc();
-            LOGGER.info(
-                "Closing the connection from {}: {}",
-                channel.remoteAddress(),
-                outcome.cause().getMessage());
+            LOGGER.logEvent(
+                client.getTenant(),
+                () ->
+                    "Closing the connection from "
+                        + channel.remoteAddress()
+                        + ": "
+                        + outcome.cause().getMessage());
             var _ = channel.close();
           }
         });
   }
 
-  private void addTls(Channel channel, SslContext context, Promise<KafkaPrincipal> outcome) {
-    SslHandler handler = context.newHandler(channel.alloc(), sasl.executor());
+  private void addTls(Channel channel, SslHandler handler, Promise<KafkaPrincipal> outcome) {
     handler.setHandshakeTimeoutMillis(0);
     channel.pipeline().addLast(handler);
     handler

@@ -112,6 +112,14 @@ public final class TrafficGuard {
     return false;
   }
 
+  /**
+   * Returns how long the client is still over its quota, through any of its connections, and pauses
+   * this connection for that time. While it is positive, a Fetch must return no records.
+   */
+  public int checkThrottleTimeMs() {
+    return chargeBytes(0);
+  }
+
   /** Returns the most bytes of one response: what the quota allows in its whole window. */
   public int getMaxResponseBytes() {
     ClientQuotaManager manager = quotas.findManager(quotaType);

@@ -315,7 +315,8 @@ class ApiAuthorizerTest {
     return new KafkaRequest(
         context,
         context.parseRequest(MessageUtil.toByteBufferAccessor(data, (short) version).buffer())
-            .request);
+            .request,
+        Runnable::run);
   }
 
   private static CompletableFuture<ApiMessage> failTest(KafkaRequest request) {

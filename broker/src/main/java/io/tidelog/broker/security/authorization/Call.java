@@ -7,6 +7,7 @@ import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.KeyCollisionLimit;
 import io.tidelog.broker.security.AccessControl;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
@@ -43,15 +44,16 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
     return editResponse(callHandler(), type, edit);
   }
 
-  static <R extends ApiMessage> CompletableFuture<R> editResponse(
+  <R extends ApiMessage> CompletableFuture<R> editResponse(
       CompletableFuture<? extends ApiMessage> response, Class<R> type, Consumer<R> edit) {
-    // A handler's future may complete under the log's lock, and its lists may be immutable.
+    // A handler's future may complete on the log's thread, and its lists may be immutable.
     return response.thenApplyAsync(
         original -> {
           R copy = type.cast(original.duplicate());
           edit.accept(copy);
           return copy;
-        });
+        },
+        request.executor());
   }
 
   /** Returns NONE, or the authorization error of the resource's type. */
@@ -149,7 +151,7 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
           for (ApiMessage refusal : refusals.subList(anyAllowed ? 0 : 1, refusals.size())) {
             getResults
                 .apply(responseType.cast(refusal))
-                .forEach(result -> getResults.apply(response).add(copyMessage(result)));
+                .forEach(result -> getResults.apply(response).add(copyElement(result)));
           }
         });
   }
@@ -159,7 +161,7 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
     return Futures.captureApiException(
             () ->
                 handler
-                    .handleRequest(new KafkaRequest(request.context(), body))
+                    .handleRequest(new KafkaRequest(request.context(), body, request.executor()))
                     .thenApply(ApiMessage.class::cast))
         .exceptionally(
             failure -> body.getErrorResponse(0, Errors.maybeUnwrapException(failure)).data());
@@ -171,9 +173,17 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
       Function<Q, Collection<I>> getItems,
       List<Errors> errors,
       Errors selected) {
-    Q copy = copyMessage(getData(requestType));
+    Q copy = copyElement(getData(requestType));
+    // Removing an element from one of Kafka's keyed collections can take quadratic time.
+    Collection<I> items = getItems.apply(copy);
+    items.clear();
     Iterator<Errors> itemErrors = errors.iterator();
-    getItems.apply(copy).removeIf(_ -> itemErrors.next() != selected);
+    for (I item : getItems.apply(getData(requestType))) {
+      if (itemErrors.next() == selected) {
+        items.add(copyElement(item));
+      }
+    }
+    KeyCollisionLimit.verifyRequest(copy);
     short version = request.getVersion();
     return AbstractRequest.parseRequest(
             request.body().apiKey(), version, MessageUtil.toByteBufferAccessor(copy, version))
@@ -181,7 +191,7 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
   }
 
   @SuppressWarnings("unchecked") // A generated message duplicates as its own class.
-  private static <M extends Message> M copyMessage(M message) {
-    return (M) message.duplicate();
+  private static <E> E copyElement(E element) {
+    return element instanceof Message message ? (E) message.duplicate() : element;
   }
 }

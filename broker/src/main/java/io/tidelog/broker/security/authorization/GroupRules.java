@@ -131,7 +131,7 @@ final class GroupRules {
   private static CompletableFuture<? extends ApiMessage> describeGroups(Call call) {
     boolean includeOperations =
         call.getData(DescribeGroupsRequestData.class).includeAuthorizedOperations();
-    return Call.editResponse(
+    return call.editResponse(
         call.filterItems(
             DescribeGroupsRequestData.class,
             DescribeGroupsRequestData::groups,
@@ -150,7 +150,7 @@ final class GroupRules {
   }
 
   private static CompletableFuture<? extends ApiMessage> describeConsumerGroups(Call call) {
-    return Call.editResponse(
+    return call.editResponse(
         call.filterItems(
             ConsumerGroupDescribeRequestData.class,
             ConsumerGroupDescribeRequestData::groupIds,
@@ -199,6 +199,8 @@ final class GroupRules {
       }
     }
     return call.callHandler()
-        .thenApply(response -> refusals.merge((OffsetDeleteResponseData) response).build().data());
+        .thenApplyAsync(
+            response -> refusals.merge((OffsetDeleteResponseData) response).build().data(),
+            call.request().executor());
   }
 }

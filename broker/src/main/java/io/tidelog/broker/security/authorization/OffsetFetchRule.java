@@ -55,7 +55,8 @@ final class OffsetFetchRule {
               }
               restrictTopics(call, group, OffsetFetchRequest.requestAllOffsets(requested));
               return new OffsetFetchResponse.Builder(group).build(version).data();
-            });
+            },
+            call.request().executor());
   }
 
   private static CompletableFuture<OffsetFetchResponseData> fetchGroups(Call call) {
@@ -64,7 +65,7 @@ final class OffsetFetchRule {
             .filter(OffsetFetchRequest::requestAllOffsets)
             .map(group -> group.groupId())
             .collect(Collectors.toSet());
-    return Call.editResponse(
+    return call.editResponse(
         call.filterItems(
             OffsetFetchRequestData.class,
             OffsetFetchRequestData::groups,

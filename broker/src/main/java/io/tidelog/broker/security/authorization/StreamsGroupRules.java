@@ -31,7 +31,7 @@ final class StreamsGroupRules {
   }
 
   private static CompletableFuture<? extends ApiMessage> describeGroups(Call call) {
-    return Call.editResponse(
+    return call.editResponse(
         call.filterItems(
             StreamsGroupDescribeRequestData.class,
             StreamsGroupDescribeRequestData::groupIds,

@@ -89,7 +89,7 @@ final class TopicRules {
   }
 
   private static CompletableFuture<? extends ApiMessage> createTopics(Call call) {
-    return Call.editResponse(
+    return call.editResponse(
         call.filterItems(
             CreateTopicsRequestData.class,
             CreateTopicsRequestData::topics,
@@ -196,7 +196,7 @@ final class TopicRules {
         return CompletableFuture.completedFuture(new DescribeTopicPartitionsResponseData());
       }
     }
-    return Call.editResponse(
+    return call.editResponse(
         call.filterItems(
             DescribeTopicPartitionsRequestData.class,
             DescribeTopicPartitionsRequestData::topics,

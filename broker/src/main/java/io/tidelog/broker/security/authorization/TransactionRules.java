@@ -118,7 +118,7 @@ final class TransactionRules {
   }
 
   private static CompletableFuture<? extends ApiMessage> describeTransactions(Call call) {
-    return Call.editResponse(
+    return call.editResponse(
         call.filterItems(
             DescribeTransactionsRequestData.class,
             DescribeTransactionsRequestData::transactionalIds,

@@ -1,0 +1,63 @@
+package io.tidelog.broker.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Message;
+import org.apache.kafka.common.protocol.MessageSizeAccumulator;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A response whose buffer has not been allocated yet, so that it can wait for memory.
+ *
+ * @param unsharedBytes the memory that {@code encoder} allocates
+ * @param encoder is called at most once; its caller releases the buffer
+ */
+public record ResponseBody(long unsharedBytes, Supplier<ByteBuf> encoder) {
+  /** librdkafka's default for receive.message.max.bytes, beyond which it reads no response. */
+  private static final int MAX_SIZE_BYTES = 100_000_000;
+
+  /** Throws {@link InvalidRequestException} if the encoded message exceeds the size limit. */
+  public static ResponseBody fromMessage(Message message, short version) {
+    var cache = new ObjectSerializationCache();
+    var size =
+        new MessageSizeAccumulator() {
+          @Override
+          public void addBytes(int sizeBytes) {
+            super.addBytes(sizeBytes);
+            if (totalSize() > MAX_SIZE_BYTES) {
+              throw new InvalidRequestException(
+                  "The response would exceed "
+                      + MAX_SIZE_BYTES
+                      + " bytes; request fewer items at once");
+            }
+          }
+        };
+    message.addSize(size, cache, version);
+    int sizeBytes = size.totalSize();
+    // The cache is as large as the response, so a response that may wait does not retain it.
+    ObjectSerializationCache retainedCache =
+        sizeBytes <= DispatchedRequest.SMALL_RESPONSE_BYTES ? cache : null;
+    return new ResponseBody(
+        sizeBytes, () -> encodeMessage(message, version, sizeBytes, retainedCache));
+  }
+
+  private static ByteBuf encodeMessage(
+      Message message, short version, int sizeBytes, @Nullable ObjectSerializationCache cache) {
+    if (cache == null) {
+      cache = new ObjectSerializationCache();
+      message.addSize(new MessageSizeAccumulator(), cache, version);
+    }
+    // The network thread would copy a heap buffer.
+    ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
+    try {
+      message.write(new ByteBufferAccessor(buffer.nioBuffer(0, sizeBytes)), cache, version);
+      return buffer.writerIndex(sizeBytes).retain();
+    } finally {
+      buffer.release();
+    }
+  }
+}
