@@ -11,6 +11,7 @@ import io.tidelog.broker.group.GroupApis;
 import io.tidelog.broker.group.GroupService;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.group.StreamsGroupApis;
+import io.tidelog.broker.limits.StallDetector;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.transaction.TransactionApis;
@@ -24,15 +25,20 @@ import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** The Kafka APIs off the data path: administration, groups and transactions. */
 public final class ControlPlane implements AutoCloseable {
-  private final ExecutorService executor =
+  private final ExecutorService thread =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("control-plane").daemon().factory());
+  private final StallDetector stallDetector = new StallDetector();
+
+  // The memory limits of the requests in progress bound its queue.
+  private final Executor executor = stallDetector.monitorExecutor(thread);
   private final GroupService groups;
 
   /**
@@ -69,7 +75,8 @@ public final class ControlPlane implements AutoCloseable {
             groupSettings,
             logAccess,
             transactions.getOffsetCommitVerifier(),
-            security.getAccessControl().getPlugin());
+            security.getAccessControl().getPlugin(),
+            clock);
     synchronized (log.getLock()) {
       log.addListener(logAccess);
       log.addListener(groups);
@@ -95,10 +102,20 @@ public final class ControlPlane implements AutoCloseable {
     transactions.registerHandlers(registry, topicCreator, executor);
   }
 
+  /** Returns a future that fails if the group coordinator cannot start or continue. */
+  public CompletableFuture<Void> getFailure() {
+    return groups.getFailure();
+  }
+
+  /** Returns whether a thread does not return from a task. */
+  public boolean isStalled(long nowNs) {
+    return stallDetector.isStalled(nowNs) || groups.isStalled(nowNs);
+  }
+
   @Override
   public void close() {
     groups.close();
-    executor.close();
+    thread.close();
   }
 
   private CompletableFuture<Void> writeOffsetsMarker(

@@ -1,16 +1,16 @@
 package io.tidelog.broker.admin;
 
 import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.KafkaRequest;
-import io.tidelog.log.api.LeaderPartition;
-import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.protocol.HistoryQuery;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -97,21 +97,25 @@ final class ClusterHandlers {
     List<Long> ownedIds = candidates.filter(id -> isOwned(view, id)).distinct().toList();
     return controller
         .runQuery(new HistoryQuery.DescribeSizes(ownedIds), ControllerAccess.DEFAULT_TIMEOUT_MS)
-        .thenApply(
-            sizes -> {
+        .thenCombineAsync(
+            Futures.mapConcurrently(ownedIds, logAccess::getUnuploadedBytes),
+            (uploaded, unuploadedBytes) -> {
+              Map<Long, Long> sizeBytesById = new HashMap<>(uploaded.sizeBytesByPartitionId());
+              for (int index = 0; index < ownedIds.size(); index++) {
+                sizeBytesById.merge(ownedIds.get(index), unuploadedBytes.get(index), Long::sum);
+              }
               var directory = new DescribeLogDirsResult().setLogDir(LOG_DIRECTORY);
               TopicLookup.groupByTopicName(view, ownedIds)
                   .forEach(
                       (name, ids) ->
-                          directory
-                              .topics()
-                              .add(describeTopic(name, ids, sizes.sizeBytesByPartitionId())));
+                          directory.topics().add(describeTopic(name, ids, sizeBytesById)));
               return new DescribeLogDirsResponseData().setResults(List.of(directory));
-            });
+            },
+            request.executor());
   }
 
-  private DescribeLogDirsTopic describeTopic(
-      String name, List<Long> partitionIds, Map<Long, Long> uploadedBytesById) {
+  private static DescribeLogDirsTopic describeTopic(
+      String name, List<Long> partitionIds, Map<Long, Long> sizeBytesById) {
     var topic = new DescribeLogDirsTopic().setName(name);
     for (long id : partitionIds) {
       topic
@@ -119,8 +123,7 @@ final class ClusterHandlers {
           .add(
               new DescribeLogDirsPartition()
                   .setPartitionIndex(PartitionIds.getPartitionIndex(id))
-                  .setPartitionSize(
-                      uploadedBytesById.getOrDefault(id, 0L) + getUnuploadedBytes(id)));
+                  .setPartitionSize(sizeBytesById.getOrDefault(id, 0L)));
     }
     return topic;
   }
@@ -128,13 +131,5 @@ final class ClusterHandlers {
   private boolean isOwned(ClusterView view, long partitionId) {
     Broker leader = TopicLookup.findLeader(view, partitionId);
     return leader != null && leader.brokerId() == brokerId;
-  }
-
-  private long getUnuploadedBytes(long partitionId) {
-    Log log = logAccess.getLog();
-    synchronized (log.getLock()) {
-      LeaderPartition partition = log.findPartition(partitionId);
-      return partition == null ? 0 : partition.getUnuploadedBytes();
-    }
   }
 }

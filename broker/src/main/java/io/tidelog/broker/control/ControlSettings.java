@@ -64,10 +64,10 @@ public final class ControlSettings {
   public static final Setting<Long> OFFSETS_STATE_MAX_BYTES =
       Setting.ofLong(
           "offsets.state.max.bytes",
-          32 << 20,
-          1 << 10,
-          1 << 30,
-          "The limit for the offsets and groups that one broker coordinates, at about 100 bytes per offset, and at most 1/32 of the WAL. Above it, existing offsets can be committed but no new ones. The heap needs five times as much.");
+          0,
+          0,
+          1L << 36,
+          "The limit for the offsets and groups that one broker coordinates, at about 100 bytes per offset; 0 means 1/8 of the heap. The WAL's space for state also bounds it. Above it, groups keep running and existing offsets can be committed, but few new ones.");
   public static final Setting<Integer> MAX_TRANSACTION_TIMEOUT_MS =
       Setting.ofInt(
           "transaction.max.timeout.ms",

@@ -14,7 +14,7 @@ import org.apache.kafka.common.requests.ApiError;
 
 /**
  * Calls the controller on behalf of Kafka requests: each call has a deadline and fails with a Kafka
- * exception. Thread-safe. Futures complete on the given executor, without the log's lock.
+ * exception. Thread-safe. Futures complete on the given executor.
  */
 public final class ControllerAccess {
   /** For requests that have no timeout, or one that is not positive. */

@@ -1,15 +1,20 @@
 package io.tidelog.broker.control;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.requests.ApiError;
 
 /** Operations on futures that the JDK lacks. */
 public final class Futures {
+  private static final int BATCH_SIZE = 16;
+
   private Futures() {}
 
   /** Returns the results in order, or fails if any future fails. */
@@ -22,6 +27,23 @@ public final class Futures {
   public static <I, T> CompletableFuture<List<T>> mapConcurrently(
       Collection<I> items, Function<I, CompletableFuture<T>> operation) {
     return collectResults(items.stream().map(operation).toList());
+  }
+
+  /**
+   * As {@link #mapConcurrently}, but with few operations in progress at a time, so that one request
+   * does not fill a queue that it shares with others.
+   */
+  public static <I, T> CompletableFuture<List<T>> mapInBatches(
+      List<I> items, Function<I, CompletableFuture<T>> operation, Executor executor) {
+    List<T> results = new ArrayList<>(items.size());
+    CompletableFuture<Void> progress = CompletableFuture.completedFuture(null);
+    for (List<I> batch : items.stream().gather(Gatherers.windowFixed(BATCH_SIZE)).toList()) {
+      progress =
+          progress
+              .thenComposeAsync(_ -> mapConcurrently(batch, operation), executor)
+              .thenAccept(results::addAll);
+    }
+    return progress.thenApply(_ -> results);
   }
 
   /** Calls {@code operation}, and returns an ApiException that it throws as a failed future. */

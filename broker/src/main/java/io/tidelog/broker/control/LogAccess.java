@@ -8,29 +8,43 @@ import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log as the control plane uses it: bounded waits, appends and ownership checks. Thread-safe.
- * Futures may complete under the log's lock, so their continuations must be short.
+ * The log as the control plane uses it: bounded waits, appends and ownership checks. Thread-safe,
+ * except where a method requires the log's thread. Futures complete on that thread, so their
+ * continuations must be short.
  */
 public final class LogAccess implements Log.Listener {
   /** How long a request waits for a handoff or for metadata before it gets a retriable error. */
   public static final long MAX_WAIT_MS = 1000;
 
+  /** How long queued operations may run before the log's other tasks get a turn. */
+  private static final long TIME_SLICE_NS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private final Log log;
   private final Scheduler scheduler;
+
+  // The memory limits of the requests in progress bound the size.
+  private final Queue<Runnable> operations = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean operationsScheduled = new AtomicBoolean();
   // Confined to the scheduler. A connection has one request in progress, which bounds the size.
   private final Set<Waiter> waiters = new LinkedHashSet<>();
 
-  // Guarded by the log's lock.
+  // Confined to the scheduler.
   private long capacityEventCount;
 
   private final class Waiter {
@@ -57,7 +71,7 @@ public final class LogAccess implements Log.Listener {
     }
   }
 
-  /** {@code scheduler} must hold the log's lock during each task. */
+  /** {@code scheduler} runs tasks on the log's thread. */
   public LogAccess(Log log, Scheduler scheduler) {
     this.log = log;
     this.scheduler = scheduler;
@@ -71,43 +85,43 @@ public final class LogAccess implements Log.Listener {
     return log.getView();
   }
 
-  /**
-   * Completes once {@code condition} holds or the timeout expires; the caller checks which. The
-   * condition runs under the log's lock after each change of the view, of a partition's status or
-   * of the WAL's free space.
-   */
-  public CompletableFuture<Void> waitUntil(BooleanSupplier condition, long timeoutMs) {
-    synchronized (log.getLock()) {
-      if (condition.getAsBoolean()) {
-        return CompletableFuture.completedFuture(null);
-      }
-    }
-    var future = new CompletableFuture<Void>();
-    scheduler.execute(
-        () -> {
-          var waiter = new Waiter(condition, future, timeoutMs);
-          waiters.add(waiter);
-          waiter.completeIfSatisfied();
-        });
-    return future;
+  /** Calls {@code operation} on the log's thread. An exception fails the returned future. */
+  public <T> CompletableFuture<T> callOnLogThread(Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(operation)
+        .thenComposeAsync(
+            Supplier::get,
+            task -> {
+              operations.add(task);
+              scheduleOperations();
+            });
   }
 
   /**
-   * Waits for an undecided handoff, then calls {@code operation} under the log's lock with the
+   * Completes once {@code condition} holds or the timeout expires; the caller checks which. The
+   * condition runs on the log's thread after each change of the view, of a partition's status or of
+   * the WAL's free space.
+   */
+  public CompletableFuture<Void> waitUntil(BooleanSupplier condition, long timeoutMs) {
+    return callOnLogThread(() -> addWaiter(condition, timeoutMs));
+  }
+
+  /** Returns the bytes of a partition that this broker has not uploaded. */
+  public CompletableFuture<Long> getUnuploadedBytes(long partitionId) {
+    return callOnLogThread(
+        () -> {
+          LeaderPartition partition = log.findPartition(partitionId);
+          return CompletableFuture.completedFuture(
+              partition == null ? 0 : partition.getUnuploadedBytes());
+        });
+  }
+
+  /**
+   * Waits for an undecided handoff, then calls {@code operation} on the log's thread with the
    * ACTIVE partition. Fails with NOT_LEADER_OR_FOLLOWER if there is none.
    */
   public <T> CompletableFuture<T> callWhenActive(
       long partitionId, Function<LeaderPartition, CompletableFuture<T>> operation) {
-    return waitUntil(() -> !isPaused(partitionId), MAX_WAIT_MS)
-        .thenCompose(
-            _ -> {
-              synchronized (log.getLock()) {
-                LeaderPartition partition = log.findPartition(partitionId);
-                return partition != null && isActive(partition)
-                    ? operation.apply(partition)
-                    : failAsNotLeader();
-              }
-            });
+    return callOnLogThread(() -> awaitActivePartition(partitionId, operation));
   }
 
   /**
@@ -118,15 +132,18 @@ public final class LogAccess implements Log.Listener {
       CoordinatorTopic topic,
       String key,
       Function<LeaderPartition, CompletableFuture<T>> operation) {
-    return waitUntil(
-            () -> topic.findPartitionId(getView(), key) != TopicLookup.NO_PARTITION, MAX_WAIT_MS)
-        .thenCompose(
-            _ -> {
-              long partitionId = topic.findPartitionId(getView(), key);
-              return partitionId == TopicLookup.NO_PARTITION
-                  ? failAsNotLeader()
-                  : callWhenActive(partitionId, operation);
-            });
+    int index = CoordinatorTopic.getPartitionIndex(key);
+    LongSupplier partitionId =
+        () -> TopicLookup.findPartitionId(getView(), topic.getTopicName(), index);
+    BooleanSupplier exists = () -> partitionId.getAsLong() != TopicLookup.NO_PARTITION;
+    return callOnLogThread(
+        () ->
+            addWaiter(exists, MAX_WAIT_MS)
+                .thenCompose(
+                    _ ->
+                        exists.getAsBoolean()
+                            ? awaitActivePartition(partitionId.getAsLong(), operation)
+                            : failAsNotLeader()));
   }
 
   /**
@@ -135,9 +152,8 @@ public final class LogAccess implements Log.Listener {
    * NOT_LEADER_OR_FOLLOWER.
    */
   public <T> CompletableFuture<T> confirmAnswer(LeaderPartition partition, T answer) {
-    synchronized (log.getLock()) {
-      return isActive(partition) ? confirmTicket(log.requestTicket(), answer) : failAsNotLeader();
-    }
+    return callOnLogThread(
+        () -> isActive(partition) ? confirmTicket(log.requestTicket(), answer) : failAsNotLeader());
   }
 
   /**
@@ -156,7 +172,7 @@ public final class LogAccess implements Log.Listener {
             });
   }
 
-  /** Completes with {@code answer} once {@code ticket} is confirmed. Requires the log's lock. */
+  /** Completes with {@code answer} once {@code ticket} is confirmed. Requires the log's thread. */
   public <T> CompletableFuture<T> confirmTicket(long ticket, T answer) {
     return log.awaitTicket(ticket)
         .thenCompose(
@@ -164,8 +180,8 @@ public final class LogAccess implements Log.Listener {
   }
 
   /**
-   * Appends one batch. Requires the log's lock. Throws {@link NotLeaderOrFollowerException}, having
-   * stored nothing, if the partition is not ACTIVE or the WAL is full.
+   * Appends one batch. Requires the log's thread. Throws {@link NotLeaderOrFollowerException},
+   * having stored nothing, if the partition is not ACTIVE or the WAL is full.
    */
   public AppendResult appendBatch(LeaderPartition partition, MemoryRecords batch) {
     AppendResult result = tryAppendBatch(partition, batch);
@@ -192,7 +208,7 @@ public final class LogAccess implements Log.Listener {
     return result.getStatus() == AppendResult.Status.WAL_FULL ? null : result;
   }
 
-  /** Completes when an append that found the WAL full may succeed. Requires the log's lock. */
+  /** Completes when an append that found the WAL full may succeed. Requires the log's thread. */
   public CompletableFuture<Void> awaitCapacity(long timeoutMs) {
     long knownCount = capacityEventCount;
     return waitUntil(() -> capacityEventCount != knownCount, timeoutMs);
@@ -212,6 +228,49 @@ public final class LogAccess implements Log.Listener {
   @Override
   public void onViewChanged(ClusterView view) {
     scheduleEvaluation();
+  }
+
+  private void scheduleOperations() {
+    if (operationsScheduled.compareAndSet(false, true)) {
+      scheduler.execute(this::runOperations);
+    }
+  }
+
+  private void runOperations() {
+    long deadlineNs = scheduler.getTimeNs() + TIME_SLICE_NS;
+    for (Runnable operation = operations.poll(); operation != null; operation = operations.poll()) {
+      operation.run();
+      if (scheduler.getTimeNs() - deadlineNs > 0) {
+        // A timer, unlike a task, lets an event loop poll its sockets first.
+        scheduler.scheduleNs(1, this::runOperations);
+        return;
+      }
+    }
+    operationsScheduled.set(false);
+    if (!operations.isEmpty()) {
+      scheduleOperations();
+    }
+  }
+
+  private CompletableFuture<Void> addWaiter(BooleanSupplier condition, long timeoutMs) {
+    if (condition.getAsBoolean()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var future = new CompletableFuture<Void>();
+    waiters.add(new Waiter(condition, future, timeoutMs));
+    return future;
+  }
+
+  private <T> CompletableFuture<T> awaitActivePartition(
+      long partitionId, Function<LeaderPartition, CompletableFuture<T>> operation) {
+    return addWaiter(() -> !isPaused(partitionId), MAX_WAIT_MS)
+        .thenCompose(
+            _ -> {
+              LeaderPartition partition = log.findPartition(partitionId);
+              return partition != null && isActive(partition)
+                  ? operation.apply(partition)
+                  : failAsNotLeader();
+            });
   }
 
   private void scheduleEvaluation() {

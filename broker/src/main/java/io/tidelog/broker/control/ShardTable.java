@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard for each partition of an internal topic that this broker owns. A shard is created when
- * its partition first becomes ACTIVE, survives pauses, and is closed with the partition. Guarded by
- * the log's lock.
+ * its partition first becomes ACTIVE, survives pauses, and is closed with the partition. Confined
+ * to the log's thread.
  */
 public final class ShardTable<S extends ShardTable.Shard> implements Log.Listener {
   /** A coordinator's state for one leader epoch of one partition. */

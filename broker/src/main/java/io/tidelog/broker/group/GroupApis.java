@@ -1,13 +1,12 @@
 package io.tidelog.broker.group;
 
 import io.tidelog.broker.control.ClientPatterns;
-import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -16,28 +15,23 @@ import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupRe
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
-import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.ConsumerGroupDescribeRequest;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.DeleteGroupsRequest;
 import org.apache.kafka.common.requests.DescribeGroupsRequest;
 import org.apache.kafka.common.requests.DescribeGroupsResponse;
 import org.apache.kafka.common.requests.HeartbeatRequest;
-import org.apache.kafka.common.requests.JoinGroupRequest;
-import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.ListGroupsRequest;
-import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
 
 /** Answers the requests for group membership and group administration. */
 public final class GroupApis {
@@ -51,8 +45,9 @@ public final class GroupApis {
       ApiRegistry registry, GroupService service, LogAccess logAccess) {
     var groups = new GroupApis(service);
     registry.registerFeature("group.version", 1);
-    registry.registerHandler(ApiKeys.JOIN_GROUP, 0, 9, groups::joinGroup);
-    registry.registerHandler(ApiKeys.SYNC_GROUP, 0, 5, groups::syncGroup);
+    var classic = new ClassicMembership(service);
+    registry.registerHandler(ApiKeys.JOIN_GROUP, 0, 9, classic::joinGroup);
+    registry.registerHandler(ApiKeys.SYNC_GROUP, 0, 5, classic::syncGroup);
     registry.registerHandler(ApiKeys.HEARTBEAT, 0, 4, groups::processHeartbeat);
     registry.registerHandler(ApiKeys.LEAVE_GROUP, 0, 5, groups::leaveGroup);
     registry.registerHandler(
@@ -70,38 +65,17 @@ public final class GroupApis {
         ApiKeys.OFFSET_FETCH, 1, 10, new OffsetFetchHandler(service, logAccess));
   }
 
-  private CompletableFuture<JoinGroupResponseData> joinGroup(KafkaRequest request) {
-    JoinGroupRequestData data = request.getBody(JoinGroupRequest.class).data();
-    return service
-        .callCoordinator(
-            data.groupId(),
-            coordinator ->
-                coordinator.joinGroup(request.context(), data, BufferSupplier.NO_CACHING))
-        .thenApply(response -> new JoinGroupResponse(response, request.getVersion()).data());
-  }
-
-  private CompletableFuture<SyncGroupResponseData> syncGroup(KafkaRequest request) {
-    SyncGroupRequest body = request.getBody(SyncGroupRequest.class);
-    if (!body.areMandatoryProtocolTypeAndNamePresent()) {
-      throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
-    }
-    return service.callCoordinator(
-        body.data().groupId(),
-        coordinator ->
-            coordinator.syncGroup(request.context(), body.data(), BufferSupplier.NO_CACHING));
-  }
-
   private CompletableFuture<HeartbeatResponseData> processHeartbeat(KafkaRequest request) {
     HeartbeatRequestData data = request.getBody(HeartbeatRequest.class).data();
     return service.callCoordinator(
-        data.groupId(), coordinator -> coordinator.heartbeat(request.context(), data));
+        request, data.groupId(), coordinator -> coordinator.heartbeat(request.context(), data));
   }
 
   private CompletableFuture<LeaveGroupResponseData> leaveGroup(KafkaRequest request) {
     LeaveGroupRequestData data = request.getBody(LeaveGroupRequest.class).normalizedData();
     return service
         .callCoordinator(
-            data.groupId(), coordinator -> coordinator.leaveGroup(request.context(), data))
+            request, data.groupId(), coordinator -> coordinator.leaveGroup(request.context(), data))
         .thenApply(response -> new LeaveGroupResponse(response, request.getVersion()).data());
   }
 
@@ -112,8 +86,20 @@ public final class GroupApis {
     if (data.subscribedTopicRegex() != null) {
       ClientPatterns.compilePattern(data.subscribedTopicRegex());
     }
-    return service.callCoordinator(
-        data.groupId(), coordinator -> coordinator.consumerGroupHeartbeat(request.context(), data));
+    Function<GroupCoordinator, CompletableFuture<ConsumerGroupHeartbeatResponseData>> heartbeat =
+        coordinator -> coordinator.consumerGroupHeartbeat(request.context(), data);
+    boolean mayGrow =
+        data.memberEpoch() >= 0
+            && (data.subscribedTopicNames() != null
+                || data.subscribedTopicRegex() != null
+                || data.rackId() != null);
+    return mayGrow
+        ? service.addMembership(
+            request,
+            data.groupId(),
+            data.size(new ObjectSerializationCache(), request.getVersion()),
+            heartbeat)
+        : service.callCoordinator(request, data.groupId(), heartbeat);
   }
 
   private CompletableFuture<ListGroupsResponseData> listGroups(KafkaRequest request) {
@@ -125,6 +111,7 @@ public final class GroupApis {
     List<String> groupIds = request.getBody(DescribeGroupsRequest.class).data().groups();
     return service
         .describeGroups(
+            request,
             groupIds,
             (coordinator, ids) -> coordinator.describeGroups(request.context(), ids),
             DescribeGroupsResponse::groupError)
@@ -136,6 +123,7 @@ public final class GroupApis {
     List<String> groupIds = request.getBody(ConsumerGroupDescribeRequest.class).data().groupIds();
     return service
         .describeGroups(
+            request,
             groupIds,
             (coordinator, ids) -> coordinator.consumerGroupDescribe(request.context(), ids),
             (groupId, error) ->
@@ -147,26 +135,23 @@ public final class GroupApis {
 
   private CompletableFuture<DeleteGroupsResponseData> deleteGroups(KafkaRequest request) {
     List<String> groupIds = request.getBody(DeleteGroupsRequest.class).data().groupsNames();
-    return Futures.mapConcurrently(
-            new LinkedHashSet<>(groupIds),
-            groupId ->
-                service
-                    .callCoordinator(
-                        groupId,
-                        coordinator ->
-                            coordinator.deleteGroups(
-                                request.context(), List.of(groupId), BufferSupplier.NO_CACHING))
-                    .thenApply(results -> results.iterator().next().duplicate())
-                    .exceptionally(
-                        failure ->
-                            new DeletableGroupResult()
-                                .setGroupId(groupId)
-                                .setErrorCode(Errors.forException(failure).code())))
-        .thenApply(
+    return service
+        .callGroups(
+            request,
+            groupIds.stream().distinct().toList(),
+            groupId -> groupId,
+            (coordinator, groupId) ->
+                coordinator
+                    .deleteGroups(request.context(), List.of(groupId), BufferSupplier.NO_CACHING)
+                    .thenApply(results -> results.iterator().next().duplicate()),
+            (groupId, error) ->
+                new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()))
+        .thenApplyAsync(
             results -> {
               var response = new DeleteGroupsResponseData();
               response.results().addAll(results);
               return response;
-            });
+            },
+            request.executor());
   }
 }

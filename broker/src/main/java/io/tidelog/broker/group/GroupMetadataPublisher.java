@@ -4,15 +4,25 @@ import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
@@ -21,38 +31,161 @@ import org.apache.kafka.image.TopicImage;
 
 /**
  * Feeds topics and group configs to Kafka's coordinator. Its image has only the names, ids and
- * partition counts of topics, so ownership changes cost nothing. Confined to one thread of its own,
+ * partition counts of topics, so ownership changes cost nothing. It has a thread of its own,
  * because the coordinator blocks after a topic's deletion until its tombstones are durable.
+ * Thread-safe.
  */
-final class GroupMetadataPublisher {
-  private final GroupCoordinator coordinator;
+final class GroupMetadataPublisher implements AutoCloseable {
+  private static final long DELETION_RETRY_INTERVAL_MS = 2000;
+
+  private final CompletableFuture<GroupCoordinator> coordinator;
+  private final Supplier<ClusterView> viewSupplier;
+  private final ScheduledExecutorService thread =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("group-metadata").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final AtomicBoolean publicationScheduled = new AtomicBoolean();
+  private final CompletableFuture<Void> readiness = new CompletableFuture<>();
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private volatile boolean writeFailed;
+
+  // Confined to the thread.
   private final ConfigEntries configEntries = ConfigEntries.createForGroups();
+  private final Map<Uuid, String> deletedTopicNamesById = new HashMap<>();
+  private ClusterView publishedView = ClusterView.EMPTY;
   private MetadataImage image = MetadataImage.EMPTY;
   private Map<String, Map<String, String>> configsByGroup = Map.of();
 
-  GroupMetadataPublisher(GroupCoordinator coordinator) {
+  GroupMetadataPublisher(
+      CompletableFuture<GroupCoordinator> coordinator, Supplier<ClusterView> viewSupplier) {
     this.coordinator = coordinator;
+    this.viewSupplier = viewSupplier;
+    propagateFailure(coordinator);
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> runTask(this::deleteStaleOffsets),
+            DELETION_RETRY_INTERVAL_MS,
+            DELETION_RETRY_INTERVAL_MS,
+            TimeUnit.MILLISECONDS);
   }
 
-  /** Returns whether the views differ in anything that is published. Costs O(1). */
+  /**
+   * Returns a future that completes once the coordinator knows the topics. A shard that loaded
+   * earlier would revoke the assignments of its consumer groups.
+   */
+  CompletableFuture<Void> getReadiness() {
+    return readiness;
+  }
+
+  /** Returns a future that fails if the coordinator's start or a publication does. */
+  CompletableFuture<Void> getFailure() {
+    return failure;
+  }
+
+  void schedulePublication() {
+    if (publicationScheduled.compareAndSet(false, true)) {
+      runTask(
+          () -> {
+            publicationScheduled.set(false);
+            publishView(viewSupplier.get());
+            readiness.complete(null);
+          });
+    }
+  }
+
+  /** Deletes the offsets of those topics of a newly active shard that no longer exist. */
+  void verifyLoadedTopics(Map<Uuid, String> topicNamesById) {
+    runTask(
+        () -> {
+          // The view has every topic that existed before the shard moved here.
+          Map<UUID, Topic> existing = viewSupplier.get().topicsById();
+          topicNamesById.forEach(
+              (topicId, name) -> {
+                if (!topicId.equals(Uuid.ZERO_UUID)
+                    && !existing.containsKey(TopicLookup.fromKafkaId(topicId))) {
+                  deletedTopicNamesById.put(topicId, name);
+                }
+              });
+        });
+  }
+
+  /**
+   * The coordinator only logs a failed deletion, so any failed write makes this class repeat it.
+   */
+  void recordWriteFailure() {
+    writeFailed = true;
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private void runTask(Runnable task) {
+    propagateFailure(CompletableFuture.runAsync(task, thread));
+  }
+
+  private void propagateFailure(CompletableFuture<?> future) {
+    var _ =
+        future.whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                Throwable cause = Errors.maybeUnwrapException(error);
+                failure.completeExceptionally(
+                    new IllegalStateException("The group coordinator failed: " + cause, cause));
+              }
+            });
+  }
+
   @SuppressWarnings("ReferenceEquality") // A view's unchanged components keep their identity.
-  static boolean hasChanges(ClusterView previous, ClusterView current) {
-    return previous.topicsById() != current.topicsById() || previous.entries() != current.entries();
-  }
-
-  void publishView(ClusterView view) {
-    publishConfigs(configEntries.getOverridesByResource(view));
+  private void publishView(ClusterView view) {
+    GroupCoordinator started = coordinator.join();
+    ClusterView previous = publishedView;
+    publishedView = view;
+    if (previous.entries() != view.entries()) {
+      publishConfigs(configEntries.getOverridesByResource(view));
+    }
+    if (previous.topicsById() == view.topicsById()) {
+      return;
+    }
     MetadataDelta delta = new MetadataDelta.Builder().setImage(image).build();
-    for (Uuid topicId : image.topics().topicsById().keySet()) {
-      if (!view.topicsById().containsKey(TopicLookup.fromKafkaId(topicId))) {
-        delta.replay(new RemoveTopicRecord().setTopicId(topicId));
+    Map<Uuid, String> deletedNamesById = new HashMap<>();
+    for (TopicImage topic : image.topics().topicsById().values()) {
+      if (!view.topicsById().containsKey(TopicLookup.fromKafkaId(topic.id()))) {
+        delta.replay(new RemoveTopicRecord().setTopicId(topic.id()));
+        deletedNamesById.put(topic.id(), topic.name());
       }
     }
     view.topicsById().values().forEach(topic -> addNewPartitions(delta, topic));
     if (delta.topicsDelta() != null) {
       // Subscriptions by regular expression use the offset as the image's version.
       image = delta.apply(new MetadataProvenance(view.version(), 0, 0, true));
-      coordinator.onMetadataUpdate(delta, image);
+      writeFailed = false;
+      started.onMetadataUpdate(delta, image);
+      if (writeFailed) {
+        deletedTopicNamesById.putAll(deletedNamesById);
+      }
+    }
+  }
+
+  /** Reports the deletion of {@link #deletedTopicNamesById} again, and keeps them if it fails. */
+  private void deleteStaleOffsets() {
+    if (deletedTopicNamesById.isEmpty()) {
+      return;
+    }
+    MetadataDelta creation = new MetadataDelta.Builder().setImage(MetadataImage.EMPTY).build();
+    deletedTopicNamesById.forEach(
+        (topicId, name) -> creation.replay(new TopicRecord().setName(name).setTopicId(topicId)));
+    MetadataDelta deletion =
+        new MetadataDelta.Builder().setImage(creation.apply(image.provenance())).build();
+    deletedTopicNamesById
+        .keySet()
+        .forEach(topicId -> deletion.replay(new RemoveTopicRecord().setTopicId(topicId)));
+    writeFailed = false;
+    coordinator.join().onMetadataUpdate(deletion, image);
+    if (!writeFailed) {
+      deletedTopicNamesById.clear();
     }
   }
 
@@ -76,7 +209,7 @@ final class GroupMetadataPublisher {
       if (!Objects.equals(configsByGroup.get(groupId), current.get(groupId))) {
         var properties = new Properties();
         properties.putAll(current.getOrDefault(groupId, Map.of()));
-        coordinator.updateGroupConfig(groupId, properties);
+        coordinator.join().updateGroupConfig(groupId, properties);
       }
     }
     configsByGroup = current;

@@ -1,43 +1,36 @@
 package io.tidelog.broker.group;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.control.ShardTable;
+import io.tidelog.broker.limits.RateLimitedLogger;
+import io.tidelog.broker.limits.StallDetector;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Plugin;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
-import org.apache.kafka.coordinator.group.GroupCoordinatorService;
-import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
-import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorRuntimeMetrics;
 import org.apache.kafka.server.authorizer.Authorizer;
-import org.apache.kafka.server.share.persister.NoOpStatePersister;
-import org.apache.kafka.server.util.PartitionMetadataClient;
-import org.apache.kafka.server.util.timer.SystemTimer;
-import org.apache.kafka.server.util.timer.SystemTimerReaper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,49 +45,75 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   static final short DEDUPLICATED_MARKER = 2;
 
   private static final short UNCONDITIONAL_MARKER = 0;
+  private static final long CLOCK_POLL_INTERVAL_MS = 10;
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupService.class);
+  private static final RateLimitedLogger CLIENT_LOGGER = new RateLimitedLogger(LOGGER);
 
   private final LogAccess logAccess;
-  private final Log log;
-  private final ExecutorService metadataExecutor =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("group-metadata").daemon().factory());
-  private final CompletableFuture<GroupCoordinator> coordinator;
-  private final CompletableFuture<GroupMetadataPublisher> publisher;
+  private final StallDetector stallDetector = new StallDetector();
+  private final GroupStateLimit stateLimit;
+  private final OffsetsLog offsetsLog;
+  private final CompletableFuture<GroupCoordinator> coordinator = new CompletableFuture<>();
+  private final GroupMetadataPublisher publisher;
+
+  private volatile boolean closed;
+
+  // Confined to the log's thread.
   private final ShardTable<GroupShard> shards;
-  // Completes once the coordinator knows the topics. A shard that loaded earlier would revoke the
-  // assignments of its consumer groups.
-  private final CompletableFuture<Void> readiness = new CompletableFuture<>();
-
-  @GuardedBy("log.getLock()")
-  private ClusterView publishedView = ClusterView.EMPTY;
-
-  @GuardedBy("log.getLock()")
-  private boolean publicationScheduled;
-
-  @GuardedBy("log.getLock()")
-  private boolean closed;
 
   public GroupService(
       int brokerId,
       GroupSettings settings,
       LogAccess logAccess,
       OffsetCommitVerifier verifier,
-      Optional<Plugin<Authorizer>> authorizer) {
+      Optional<Plugin<Authorizer>> authorizer,
+      ClusterClock clock) {
     this.logAccess = logAccess;
-    log = logAccess.getLog();
-    shards = new ShardTable<>(log, CoordinatorTopic.GROUPS, this::createShard);
-    coordinator =
-        CompletableFuture.supplyAsync(
-            () ->
-                startCoordinator(
-                    brokerId,
-                    settings,
-                    new OffsetsLog(
-                        logAccess, shards::findShard, verifier, settings.getMaxStateBytes()),
-                    authorizer),
-            metadataExecutor);
-    publisher = coordinator.thenApply(GroupMetadataPublisher::new);
+    Log log = logAccess.getLog();
+    stateLimit =
+        new GroupStateLimit(
+            () -> Math.min(settings.getMaxStateBytes(), log.getMaxKeyedSizeBytes()));
+    shards =
+        new ShardTable<>(
+            log,
+            CoordinatorTopic.GROUPS,
+            partition -> new GroupShard(partition, coordinator.join()));
+    publisher = new GroupMetadataPublisher(coordinator, logAccess::getView);
+    offsetsLog = new OffsetsLog(logAccess, shards::findShard, verifier, publisher);
+    var time = new CoordinatorTime(clock);
+    var _ =
+        coordinator.completeAsync(
+            () -> {
+              GroupCoordinator started =
+                  KafkaCoordinators.startCoordinator(
+                      brokerId, settings, offsetsLog, authorizer, time, stallDetector);
+              while (!time.isInitialized() && !closed) {
+                time.sleep(CLOCK_POLL_INTERVAL_MS);
+              }
+              return started;
+            },
+            Thread.ofPlatform().name("group-startup").daemon()::start);
+    var _ =
+        callWhenReady(
+            () -> {
+              LOGGER.info("The group coordinator is ready");
+              reconcileShards();
+              return CompletableFuture.completedFuture(true);
+            });
+  }
+
+  /** Returns a future that fails if the coordinator cannot start or continue. It never succeeds. */
+  public CompletableFuture<Void> getFailure() {
+    return publisher.getFailure();
+  }
+
+  /** Returns whether a thread of the coordinator does not return from an event. */
+  public boolean isStalled(long nowNs) {
+    return stallDetector.isStalled(nowNs);
+  }
+
+  CompletableFuture<GroupCoordinator> getCoordinator() {
+    return coordinator;
   }
 
   /**
@@ -102,49 +121,151 @@ public final class GroupService implements Log.Listener, AutoCloseable {
    * NOT_COORDINATOR if this broker does not own it.
    */
   <T> CompletableFuture<T> callCoordinator(
-      String groupId, Function<GroupCoordinator, CompletableFuture<T>> operation) {
-    return translateFailure(
-        awaitShard(groupId).thenCompose(_ -> operation.apply(coordinator.join())));
+      KafkaRequest request,
+      String groupId,
+      Function<GroupCoordinator, CompletableFuture<T>> operation) {
+    return callShard(request, groupId, _ -> operation.apply(coordinator.join()));
   }
 
-  /** As {@link #callCoordinator}, and withholds the answer until it cannot be a former owner's. */
-  <T> CompletableFuture<T> readCoordinator(
-      String groupId, Function<GroupCoordinator, CompletableFuture<T>> operation) {
-    return translateFailure(
-        awaitShard(groupId)
-            .thenCompose(
-                partition ->
-                    operation
-                        .apply(coordinator.join())
-                        .thenCompose(answer -> logAccess.confirmAnswer(partition, answer))));
+  /**
+   * As {@link #callCoordinator} for an operation that may store {@code sizeBytes} about a member.
+   */
+  <T> CompletableFuture<T> addMembership(
+      KafkaRequest request,
+      String groupId,
+      long sizeBytes,
+      Function<GroupCoordinator, CompletableFuture<T>> operation) {
+    return growState(
+        request,
+        groupId,
+        GroupStateLimit.Growth.MEMBERSHIP,
+        sizeBytes,
+        operation,
+        _ -> CompletableFuture.failedFuture(Errors.COORDINATOR_NOT_AVAILABLE.exception()));
   }
 
-  /** Describes each distinct group through {@link #readCoordinator}, or else its error. */
+  /**
+   * As {@link #callCoordinator} for an operation that writes about {@code sizeBytes}. Calls {@code
+   * operationAtLimit} instead if the state may not grow by that much.
+   */
+  <T> CompletableFuture<T> growState(
+      KafkaRequest request,
+      String groupId,
+      GroupStateLimit.Growth growth,
+      long sizeBytes,
+      Function<GroupCoordinator, CompletableFuture<T>> operation,
+      Function<GroupCoordinator, CompletableFuture<T>> operationAtLimit) {
+    return callShard(
+        request,
+        groupId,
+        shard -> {
+          if (!stateLimit.hasCapacity(shard, growth, sizeBytes)) {
+            CLIENT_LOGGER.logEvent(
+                growth,
+                () ->
+                    ("Group %s may not add %d bytes of %s to its partition of %d bytes. Delete unused groups,"
+                            + " or give the brokers more memory; see offsets.state.max.bytes")
+                        .formatted(groupId, sizeBytes, growth, shard.getSizeBytes()));
+            return operationAtLimit.apply(coordinator.join());
+          }
+          CompletableFuture<T> result = operation.apply(coordinator.join());
+          shard.reservedBytes.addAndGet(sizeBytes);
+          // A JoinGroup that its member repeats never completes.
+          var _ =
+              result
+                  .copy()
+                  .orTimeout(1, TimeUnit.MINUTES)
+                  .whenComplete((_, _) -> shard.reservedBytes.addAndGet(-sizeBytes));
+          return result;
+        });
+  }
+
+  int getMaxWriteBytes() {
+    return offsetsLog.getMaxBatchSizeBytes();
+  }
+
+  /**
+   * Runs {@code operation} for each item, with one wait for each shard, and returns the results in
+   * order. The results are withheld until they cannot be a former owner's.
+   */
+  <I, T> CompletableFuture<List<T>> callGroups(
+      KafkaRequest request,
+      List<I> items,
+      Function<I, String> getGroupId,
+      BiFunction<GroupCoordinator, I, CompletableFuture<T>> operation,
+      BiFunction<I, Errors, T> describeError) {
+    List<CompletableFuture<T>> results =
+        Stream.generate(CompletableFuture<T>::new).limit(items.size()).toList();
+    Map<Integer, List<Integer>> indexesByPartition =
+        IntStream.range(0, items.size())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    index ->
+                        CoordinatorTopic.getPartitionIndex(getGroupId.apply(items.get(index)))));
+    for (List<Integer> indexes : indexesByPartition.values()) {
+      List<I> shardItems = indexes.stream().map(items::get).toList();
+      var _ =
+          callShard(
+                  request,
+                  getGroupId.apply(shardItems.getFirst()),
+                  shard ->
+                      Futures.mapInBatches(
+                              shardItems,
+                              item ->
+                                  operation
+                                      .apply(coordinator.join(), item)
+                                      .exceptionally(
+                                          failure ->
+                                              describeError.apply(
+                                                  item, Errors.forException(failure))),
+                              request.executor())
+                          .thenCompose(
+                              answers -> logAccess.confirmAnswer(shard.getPartition(), answers)))
+              .whenCompleteAsync(
+                  (answers, failure) -> {
+                    for (int position = 0; position < indexes.size(); position++) {
+                      results
+                          .get(indexes.get(position))
+                          .complete(
+                              failure == null
+                                  ? answers.get(position)
+                                  : describeError.apply(
+                                      shardItems.get(position), Errors.forException(failure)));
+                    }
+                  },
+                  request.executor());
+    }
+    return Futures.collectResults(results);
+  }
+
+  /** Describes each distinct group through {@link #callGroups}. */
   <T> CompletableFuture<List<T>> describeGroups(
+      KafkaRequest request,
       List<String> groupIds,
       BiFunction<GroupCoordinator, List<String>, CompletableFuture<List<T>>> operation,
       BiFunction<String, Errors, T> describeError) {
-    return Futures.mapConcurrently(
-        new LinkedHashSet<>(groupIds),
-        groupId ->
-            readCoordinator(groupId, owner -> operation.apply(owner, List.of(groupId)))
-                .thenApply(List::getFirst)
-                .exceptionally(
-                    failure -> describeError.apply(groupId, Errors.forException(failure))));
+    return callGroups(
+        request,
+        groupIds.stream().distinct().toList(),
+        groupId -> groupId,
+        (owner, groupId) -> operation.apply(owner, List.of(groupId)).thenApply(List::getFirst),
+        describeError);
   }
 
   /** Runs {@code operation}, which reads every shard, once they are loaded. */
   <T> CompletableFuture<T> readAllShards(
       Function<GroupCoordinator, CompletableFuture<T>> operation) {
-    return readiness.thenCompose(
-        _ -> {
-          synchronized (log.getLock()) {
-            List<GroupShard> owned = shards.getShards();
-            return Futures.mapConcurrently(owned, GroupShard::getLoading)
-                .thenCompose(_ -> operation.apply(coordinator.join()))
-                .thenCompose(answer -> logAccess.confirmListing(owned, answer));
-          }
-        });
+    return callWhenReady(
+            () -> {
+              reconcileShards();
+              return CompletableFuture.completedFuture(shards.getShards());
+            })
+        .thenCompose(
+            owned ->
+                Futures.mapConcurrently(owned, GroupShard::getLoading)
+                    .thenCompose(_ -> operation.apply(coordinator.join()))
+                    .thenCompose(answer -> logAccess.confirmListing(owned, answer)));
   }
 
   /**
@@ -154,7 +275,8 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   public CompletableFuture<Void> writeMarker(long partitionId, Marker marker, boolean deduplicate) {
     var topicPartition =
         new TopicPartition(Topic.CONSUMER_OFFSETS, PartitionIds.getPartitionIndex(partitionId));
-    return readiness
+    return publisher
+        .getReadiness()
         .thenCompose(_ -> logAccess.callWhenActive(partitionId, this::awaitLoading))
         .thenCompose(
             _ ->
@@ -170,117 +292,65 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   }
 
   @Override
-  @GuardedBy("log.getLock()")
   public void onViewChanged(ClusterView view) {
-    if (!closed
-        && !publicationScheduled
-        && GroupMetadataPublisher.hasChanges(publishedView, view)) {
-      publicationScheduled = true;
-      metadataExecutor.execute(this::publishView);
-    }
+    publisher.schedulePublication();
     reconcileShards();
   }
 
   @Override
-  @GuardedBy("log.getLock()")
   public void onPartitionsChanged(List<? extends LeaderPartition> partitions) {
     reconcileShards();
   }
 
   @Override
-  @GuardedBy("log.getLock()")
   public void onFenced() {
     reconcileShards();
   }
 
+  /** The log's thread must still be running. */
   @Override
   public void close() {
-    synchronized (log.getLock()) {
-      closed = true;
+    logAccess
+        .callOnLogThread(
+            () -> {
+              closed = true;
+              return CompletableFuture.completedFuture(true);
+            })
+        .join();
+    publisher.close();
+    if (!coordinator.isCompletedExceptionally()) {
+      coordinator.join().shutdown();
     }
-    metadataExecutor.close();
-    coordinator.join().shutdown();
   }
 
-  private GroupShard createShard(LeaderPartition partition) {
-    return new GroupShard(partition, coordinator.join());
-  }
-
-  @GuardedBy("log.getLock()")
   private void reconcileShards() {
-    if (readiness.isDone() && !closed) {
+    if (publisher.getReadiness().isDone() && !closed) {
       shards.reconcileShards();
+      stateLimit.setShards(shards.getShards());
     }
   }
 
-  private void publishView() {
-    ClusterView view;
-    synchronized (log.getLock()) {
-      publicationScheduled = false;
-      view = log.getView();
-      publishedView = view;
-    }
-    publisher.join().publishView(view);
-    if (readiness.complete(null)) {
-      LOGGER.info("The group coordinator is ready");
-      synchronized (log.getLock()) {
-        reconcileShards();
-      }
-    }
+  private <T> CompletableFuture<T> callWhenReady(Supplier<CompletableFuture<T>> operation) {
+    return publisher.getReadiness().thenCompose(_ -> logAccess.callOnLogThread(operation));
   }
 
-  private CompletableFuture<LeaderPartition> awaitShard(String groupId) {
-    return readiness.thenCompose(
-        _ -> logAccess.callAsCoordinator(CoordinatorTopic.GROUPS, groupId, this::awaitLoading));
+  private <T> CompletableFuture<T> callShard(
+      KafkaRequest request, String groupId, Function<GroupShard, CompletableFuture<T>> operation) {
+    return publisher
+        .getReadiness()
+        .thenCompose(
+            _ -> logAccess.callAsCoordinator(CoordinatorTopic.GROUPS, groupId, this::awaitLoading))
+        .thenComposeAsync(operation, request.executor())
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    Errors.forException(failure) == Errors.NOT_LEADER_OR_FOLLOWER
+                        ? Errors.NOT_COORDINATOR.exception()
+                        : failure));
   }
 
-  private CompletableFuture<LeaderPartition> awaitLoading(LeaderPartition partition) {
-    return shards.getShard(partition).getLoading().thenApply(_ -> partition);
-  }
-
-  private static <T> CompletableFuture<T> translateFailure(CompletableFuture<T> future) {
-    return future.exceptionallyCompose(
-        failure ->
-            Errors.forException(failure) == Errors.NOT_LEADER_OR_FOLLOWER
-                ? CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception())
-                : future);
-  }
-
-  private static GroupCoordinator startCoordinator(
-      int brokerId,
-      GroupSettings settings,
-      OffsetsLog offsetsLog,
-      Optional<Plugin<Authorizer>> authorizer) {
-    var metrics = new Metrics();
-    GroupCoordinator coordinator =
-        new GroupCoordinatorService.Builder(brokerId, settings.getCoordinatorConfig())
-            .withWriter(offsetsLog)
-            .withLoader(offsetsLog)
-            .withTime(Time.SYSTEM)
-            .withTimer(new SystemTimerReaper("group-timer", new SystemTimer("group-timer")))
-            .withCoordinatorRuntimeMetrics(new GroupCoordinatorRuntimeMetrics(metrics))
-            .withGroupCoordinatorMetrics(
-                new GroupCoordinatorMetrics(new MetricsRegistry(), metrics))
-            .withGroupConfigManager(
-                new GroupConfigManager(
-                    settings.getCoordinatorConfig(), settings.getShareGroupConfig()))
-            .withPersister(new NoOpStatePersister())
-            .withAuthorizerPlugin(authorizer)
-            .withPartitionMetadataClient(new UnsupportedPartitionMetadataClient())
-            .build();
-    coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
-    return coordinator;
-  }
-
-  /** The builder requires this client, which only share groups use. */
-  private static final class UnsupportedPartitionMetadataClient implements PartitionMetadataClient {
-    @Override
-    public Map<TopicPartition, CompletableFuture<OffsetResponse>> listLatestOffsets(
-        Set<TopicPartition> partitions) {
-      throw new UnsupportedOperationException("Share groups are not supported");
-    }
-
-    @Override
-    public void close() {}
+  private CompletableFuture<GroupShard> awaitLoading(LeaderPartition partition) {
+    GroupShard shard = shards.getShard(partition);
+    return shard.getLoading().thenApply(_ -> shard);
   }
 }

@@ -1,6 +1,7 @@
 package io.tidelog.broker.group;
 
 import io.tidelog.broker.control.ControlSettings;
+import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
@@ -23,7 +25,8 @@ public final class GroupSettings {
   private final long maxStateBytes;
 
   public GroupSettings(Settings settings) {
-    maxStateBytes = settings.getValue(ControlSettings.OFFSETS_STATE_MAX_BYTES);
+    long configuredBytes = settings.getValue(ControlSettings.OFFSETS_STATE_MAX_BYTES);
+    maxStateBytes = configuredBytes == 0 ? HeapShare.getBytes(8) : configuredBytes;
     Map<String, Object> properties = new HashMap<>();
     for (Setting<Integer> setting :
         List.of(
@@ -44,6 +47,12 @@ public final class GroupSettings {
     properties.put(GroupCoordinatorConfig.STREAMS_GROUP_MIN_SESSION_TIMEOUT_MS_CONFIG, 1000);
     properties.put(GroupCoordinatorConfig.STREAMS_GROUP_MAX_SESSION_TIMEOUT_MS_CONFIG, 1_800_000);
     properties.put(GroupCoordinatorConfig.OFFSETS_TOPIC_REPLICATION_FACTOR_CONFIG, (short) 1);
+    properties.put(
+        GroupCoordinatorConfig.OFFSETS_RETENTION_CHECK_INTERVAL_MS_CONFIG,
+        Math.min(
+            GroupCoordinatorConfig.OFFSETS_RETENTION_CHECK_INTERVAL_MS_DEFAULT,
+            TimeUnit.MINUTES.toMillis(settings.getValue(ControlSettings.OFFSETS_RETENTION_MINUTES))
+                / 4));
     var parsed = new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, false);
     try {
       coordinatorConfig = new GroupCoordinatorConfig(parsed);

@@ -5,6 +5,7 @@ import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.PartitionIds;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 
 /** The election of Kafka's coordinator for one leader epoch of an offsets partition. */
@@ -13,9 +14,15 @@ final class GroupShard implements ShardTable.Shard {
   private final GroupCoordinator coordinator;
   private final CompletableFuture<Void> loading = new CompletableFuture<>();
 
+  /** The estimated growth by the requests in progress. */
+  final AtomicLong reservedBytes = new AtomicLong();
+
+  private volatile long storedBytes;
+
   GroupShard(LeaderPartition partition, GroupCoordinator coordinator) {
     this.partition = partition;
     this.coordinator = coordinator;
+    storedBytes = partition.getKeyedSizeBytes();
     coordinator.onElection(
         PartitionIds.getPartitionIndex(partition.getPartitionId()), partition.getLeaderEpoch());
   }
@@ -23,6 +30,16 @@ final class GroupShard implements ShardTable.Shard {
   @Override
   public LeaderPartition getPartition() {
     return partition;
+  }
+
+  /** Requires the log's thread. */
+  void updateStoredSize() {
+    storedBytes = partition.getKeyedSizeBytes();
+  }
+
+  /** Returns the size of the stored records and of the reservations. */
+  long getSizeBytes() {
+    return storedBytes + reservedBytes.get();
   }
 
   /** Returns a future that completes once loading has ended, whatever its outcome. */

@@ -1,12 +1,14 @@
 package io.tidelog.broker.group;
 
-import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.metadata.model.ClusterView;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -19,12 +21,17 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
 
 /**
  * Answers OffsetFetch. A stale answer would make a consumer rewind or reset, so each one waits for
- * proof that this broker still owned the group when it was read.
+ * proof that this broker still owned the group when it was read. An offset belongs to a topic id,
+ * so each read names the current id, and an offset of a deleted topic with the same name is absent.
  */
 final class OffsetFetchHandler implements ApiHandler {
+  /** A reserved id, which therefore matches no stored offset. */
+  private static final Uuid ABSENT_TOPIC_ID = Uuid.ONE_UUID;
+
   private final GroupService service;
   private final LogAccess logAccess;
 
@@ -35,57 +42,114 @@ final class OffsetFetchHandler implements ApiHandler {
 
   @Override
   public CompletableFuture<OffsetFetchResponseData> handleRequest(KafkaRequest request) {
-    List<OffsetFetchRequestGroup> groups = request.getBody(OffsetFetchRequest.class).groups();
-    return Futures.mapConcurrently(new LinkedHashSet<>(groups), group -> fetchGroup(request, group))
+    Set<String> listedGroupIds = new HashSet<>();
+    List<OffsetFetchRequestGroup> groups =
+        request.getBody(OffsetFetchRequest.class).groups().stream()
+            .filter(group -> group.topics() != null || listedGroupIds.add(group.groupId()))
+            .toList();
+    return service
+        .callGroups(
+            request,
+            groups,
+            OffsetFetchRequestGroup::groupId,
+            (coordinator, group) ->
+                group.topics() == null
+                    ? fetchAllTopics(request, coordinator, group)
+                    : fetchTopics(
+                        request,
+                        coordinator,
+                        group,
+                        OffsetFetchRequest.useTopicIds(request.getVersion())),
+            (group, error) -> OffsetFetchResponse.groupError(group, error, request.getVersion()))
         .thenApply(
             results -> new OffsetFetchResponse.Builder(results).build(request.getVersion()).data());
   }
 
-  private CompletableFuture<OffsetFetchResponseGroup> fetchGroup(
-      KafkaRequest request, OffsetFetchRequestGroup group) {
-    boolean byId = OffsetFetchRequest.useTopicIds(request.getVersion());
-    boolean requireStable = request.getBody(OffsetFetchRequest.class).requireStable();
-    List<OffsetFetchResponseTopics> unknownTopics = new ArrayList<>();
-    if (byId && group.topics() != null) {
-      List<OffsetFetchRequestTopics> knownTopics = new ArrayList<>();
-      for (OffsetFetchRequestTopics entry : group.topics()) {
-        RequestedTopic topic =
-            RequestedTopic.resolveTopic(logAccess.getView(), true, entry.name(), entry.topicId());
-        if (topic.partitionCount() == 0) {
-          unknownTopics.add(buildError(entry, topic.missingError()));
-        } else {
-          knownTopics.add(entry.setName(topic.name()));
-        }
-      }
-      group.setTopics(knownTopics);
-    }
-    return service
-        .readCoordinator(
-            group.groupId(),
-            coordinator -> coordinator.fetchOffsets(request.context(), group, requireStable))
-        .thenApply(
-            result ->
-                byId && result.errorCode() == Errors.NONE.code()
-                    ? result.setTopics(
-                        Stream.concat(
-                                result.topics().stream().filter(this::resolveTopicId),
-                                unknownTopics.stream())
-                            .toList())
-                    : result)
-        .exceptionally(
-            failure ->
-                OffsetFetchResponse.groupError(
-                    group, Errors.forException(failure), request.getVersion()));
+  /** The coordinator lists offsets without their topic ids, so the listed ones are read again. */
+  private CompletableFuture<OffsetFetchResponseGroup> fetchAllTopics(
+      KafkaRequest request, GroupCoordinator coordinator, OffsetFetchRequestGroup group) {
+    return readOffsets(request, coordinator, group)
+        .thenComposeAsync(
+            listing -> {
+              if (listing.topics().isEmpty()) {
+                return CompletableFuture.completedFuture(listing);
+              }
+              List<OffsetFetchRequestTopics> topics =
+                  listing.topics().stream()
+                      .map(
+                          topic ->
+                              new OffsetFetchRequestTopics()
+                                  .setName(topic.name())
+                                  .setPartitionIndexes(
+                                      topic.partitions().stream()
+                                          .map(partition -> partition.partitionIndex())
+                                          .toList()))
+                      .toList();
+              return fetchTopics(request, coordinator, group.duplicate().setTopics(topics), false)
+                  .thenApplyAsync(
+                      current -> removeAbsentOffsets(current, listing), request.executor());
+            },
+            request.executor());
   }
 
-  /** Sets a missing topic id from the name, and returns whether the topic has one. */
-  private boolean resolveTopicId(OffsetFetchResponseTopics topic) {
-    if (topic.topicId().equals(Uuid.ZERO_UUID)) {
-      topic.setTopicId(
-          RequestedTopic.resolveTopic(logAccess.getView(), false, topic.name(), Uuid.ZERO_UUID)
-              .topicId());
+  /**
+   * Unless {@code current} has an error, it has the partitions of {@code listing} in their order.
+   */
+  private static OffsetFetchResponseGroup removeAbsentOffsets(
+      OffsetFetchResponseGroup current, OffsetFetchResponseGroup listing) {
+    for (int position = 0; position < current.topics().size(); position++) {
+      Iterator<OffsetFetchResponsePartitions> listed =
+          listing.topics().get(position).partitions().iterator();
+      // A client may also have committed the offset that denotes absence.
+      current
+          .topics()
+          .get(position)
+          .partitions()
+          .removeIf(partition -> !isAbsent(listed.next()) && isAbsent(partition));
     }
-    return !topic.topicId().equals(Uuid.ZERO_UUID);
+    return current.setTopics(
+        current.topics().stream()
+            .filter(
+                topic -> !topic.partitions().isEmpty() && !topic.topicId().equals(ABSENT_TOPIC_ID))
+            .toList());
+  }
+
+  private static boolean isAbsent(OffsetFetchResponsePartitions partition) {
+    return partition.committedOffset() == OffsetFetchResponse.INVALID_OFFSET
+        && partition.errorCode() == Errors.NONE.code();
+  }
+
+  private CompletableFuture<OffsetFetchResponseGroup> fetchTopics(
+      KafkaRequest request,
+      GroupCoordinator coordinator,
+      OffsetFetchRequestGroup group,
+      boolean byId) {
+    ClusterView view = logAccess.getView();
+    List<OffsetFetchRequestTopics> resolvedTopics = new ArrayList<>();
+    List<OffsetFetchResponseTopics> unknownTopics = new ArrayList<>();
+    for (OffsetFetchRequestTopics entry : group.topics()) {
+      RequestedTopic topic = RequestedTopic.resolveTopic(view, byId, entry.name(), entry.topicId());
+      if (topic.partitionCount() > 0) {
+        resolvedTopics.add(entry.setName(topic.name()).setTopicId(topic.topicId()));
+      } else if (byId) {
+        unknownTopics.add(buildError(entry, topic.missingError()));
+      } else {
+        resolvedTopics.add(entry.setTopicId(ABSENT_TOPIC_ID));
+      }
+    }
+    return readOffsets(request, coordinator, group.setTopics(resolvedTopics))
+        .thenApply(
+            result ->
+                result.errorCode() == Errors.NONE.code()
+                    ? result.setTopics(
+                        Stream.concat(result.topics().stream(), unknownTopics.stream()).toList())
+                    : result);
+  }
+
+  private static CompletableFuture<OffsetFetchResponseGroup> readOffsets(
+      KafkaRequest request, GroupCoordinator coordinator, OffsetFetchRequestGroup group) {
+    return coordinator.fetchOffsets(
+        request.context(), group, request.getBody(OffsetFetchRequest.class).requireStable());
   }
 
   private static OffsetFetchResponseTopics buildError(

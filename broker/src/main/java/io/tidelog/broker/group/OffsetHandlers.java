@@ -54,14 +54,25 @@ final class OffsetHandlers {
     if (data.topics().isEmpty()) {
       return CompletableFuture.completedFuture(response.build().data());
     }
-    return service
-        .callCoordinator(
-            data.groupId(),
+    var commit = new PendingCommit(request, data.groupId());
+    data.topics()
+        .forEach(
+            topic ->
+                commit.addTopic(
+                    topic.name(),
+                    topic.topicId(),
+                    topic.partitions(),
+                    OffsetCommitRequestPartition::partitionIndex,
+                    OffsetCommitRequestPartition::committedMetadata));
+    return commit
+        .commitWithinLimit(
+            service,
+            response::addPartition,
             coordinator ->
                 coordinator.commitOffsets(request.context(), data, BufferSupplier.NO_CACHING))
         .exceptionally(
             failure -> OffsetCommitRequest.getErrorResponse(data, Errors.forException(failure)))
-        .thenApply(result -> response.merge(result).build().data());
+        .thenApplyAsync(result -> response.merge(result).build().data(), request.executor());
   }
 
   CompletableFuture<TxnOffsetCommitResponseData> commitTransactionalOffsets(KafkaRequest request) {
@@ -81,15 +92,26 @@ final class OffsetHandlers {
     if (data.topics().isEmpty()) {
       return CompletableFuture.completedFuture(response.build().data());
     }
-    return service
-        .callCoordinator(
-            data.groupId(),
+    var commit = new PendingCommit(request, data.groupId());
+    data.topics()
+        .forEach(
+            topic ->
+                commit.addTopic(
+                    topic.name(),
+                    topic.topicId(),
+                    topic.partitions(),
+                    TxnOffsetCommitRequestPartition::partitionIndex,
+                    TxnOffsetCommitRequestPartition::committedMetadata));
+    return commit
+        .commitWithinLimit(
+            service,
+            response::addPartition,
             coordinator ->
                 coordinator.commitTransactionalOffsets(
                     request.context(), data, BufferSupplier.NO_CACHING))
         .exceptionally(
             failure -> TxnOffsetCommitRequest.getErrorResponse(data, Errors.forException(failure)))
-        .thenApply(result -> response.merge(result).build().data());
+        .thenApplyAsync(result -> response.merge(result).build().data(), request.executor());
   }
 
   CompletableFuture<OffsetDeleteResponseData> deleteOffsets(KafkaRequest request) {
@@ -106,9 +128,10 @@ final class OffsetHandlers {
     data.topics().removeIf(entry -> entry.partitions().isEmpty());
     return service
         .callCoordinator(
+            request,
             data.groupId(),
             coordinator ->
                 coordinator.deleteOffsets(request.context(), data, BufferSupplier.NO_CACHING))
-        .thenApply(result -> response.merge(result).build().data());
+        .thenApplyAsync(result -> response.merge(result).build().data(), request.executor());
   }
 }

@@ -1,8 +1,8 @@
 package io.tidelog.broker.group;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.log.api.AppendResult;
@@ -10,64 +10,72 @@ import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.Deserializer;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets Kafka's coordinator runtime load and append to {@code __consumer_offsets}. The runtime calls
- * it from its event threads, serially for each partition. {@code lock} is the log's.
+ * it from its event threads, serially for each partition. They wait for the log's thread, to which
+ * this class's collections are confined.
  */
 final class OffsetsLog implements PartitionWriter, CoordinatorLoader<CoordinatorRecord> {
-  /** Eight times Kafka's default, since a classic group's whole assignment is one record. */
-  private static final int MAX_BATCH_SIZE_BYTES = 8 << 20;
+  private static final Logger LOGGER = LoggerFactory.getLogger(OffsetsLog.class);
+
+  /** A classic group is one record, with 44 MB for 1,000 members that subscribe to 1,500 topics. */
+  private static final int MAX_BATCH_SIZE_BYTES = 64 << 20;
 
   private final LogAccess logAccess;
-  private final Object lock;
+
   private final IntFunction<@Nullable GroupShard> shardLookup;
   private final OffsetCommitVerifier verifier;
-  private final long maxStateBytes;
-  private final GroupCoordinatorRecordSerde serde = new GroupCoordinatorRecordSerde();
+  private final GroupMetadataPublisher publisher;
 
   // The runtime learns of a new leader epoch asynchronously, so its appends go to the partition
   // from which it loaded, and fail once that one is closed.
-  @GuardedBy("lock")
+
   private final Map<Integer, GroupShard> loadedShards = new HashMap<>();
 
-  @GuardedBy("lock")
   private final Map<Integer, Listener> listeners = new HashMap<>();
 
-  @GuardedBy("lock")
+  /** The topics of each partition's offsets, from its load until it becomes active. */
+  private final Map<Integer, Map<Uuid, String>> loadedTopicNames = new ConcurrentHashMap<>();
+
   private final Map<VerificationGuard, Verification> verifications = new WeakHashMap<>();
 
   private volatile LogConfig config = new LogConfig(Map.of());
 
-  @GuardedBy("lock")
   private boolean walFull;
 
-  @GuardedBy("lock")
   private long walFullDeadlineMs;
+
+  private record StoredShard(GroupShard shard, Iterable<KeyedRecord> records, long endOffset) {}
 
   /** The producer's latest marker on a leader epoch when a verification began. */
   private record Verification(int leaderEpoch, int markerSequence) {
@@ -81,10 +89,10 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
       LogAccess logAccess,
       IntFunction<@Nullable GroupShard> shardLookup,
       OffsetCommitVerifier verifier,
-      long maxStateBytes) {
-    this.maxStateBytes = maxStateBytes;
+      GroupMetadataPublisher publisher) {
+    this.publisher = publisher;
     this.logAccess = logAccess;
-    this.lock = logAccess.getLog().getLock();
+
     this.shardLookup = shardLookup;
     this.verifier = verifier;
   }
@@ -92,64 +100,98 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   @Override
   public CompletableFuture<LoadSummary> load(
       TopicPartition topicPartition, CoordinatorPlayback<CoordinatorRecord> playback) {
-    GroupShard shard;
-    List<KeyedRecord> records;
-    long endOffset;
-    synchronized (lock) {
-      shard = shardLookup.apply(topicPartition.partition());
-      if (shard == null || shard.getPartition().getStatus() == LeaderPartition.Status.CLOSED) {
-        // A resignation follows. A failure could be attributed to the load of a later election.
-        return new CompletableFuture<>();
-      }
-      loadedShards.put(topicPartition.partition(), shard);
-      records = shard.getPartition().getKeyedRecords();
-      endOffset = shard.getPartition().getHighWatermark();
+    Optional<StoredShard> found = awaitLogThread(() -> readShard(topicPartition.partition()));
+    if (found.isEmpty()) {
+      // A resignation follows. A failure could be attributed to the load of a later election.
+      return new CompletableFuture<>();
     }
+    StoredShard stored = found.get();
     try {
-      for (KeyedRecord record : records) {
-        byte[] value = record.value();
-        playback.replay(
-            record.offset(),
-            record.producerId(),
-            record.producerEpoch(),
-            serde.deserialize(
-                ByteBuffer.wrap(record.key()), value == null ? null : ByteBuffer.wrap(value)));
-      }
+      loadedTopicNames.put(
+          topicPartition.partition(), replayRecords(topicPartition, stored.records(), playback));
     } catch (RuntimeException e) {
-      shard.getLoading().complete(null);
+      stored.shard().getLoading().complete(null);
       return CompletableFuture.failedFuture(e);
     }
-    if (endOffset > 0) {
-      playback.updateLastWrittenOffset(endOffset);
-      playback.updateLastCommittedOffset(endOffset);
+    if (stored.endOffset() > 0) {
+      playback.updateLastWrittenOffset(stored.endOffset());
+      playback.updateLastCommittedOffset(stored.endOffset());
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Returns the names of the topics that have offsets. Like Kafka's loader, skips the records of a
+   * later version, which stay stored.
+   */
+  static Map<Uuid, String> replayRecords(
+      TopicPartition topicPartition,
+      Iterable<KeyedRecord> records,
+      CoordinatorPlayback<CoordinatorRecord> playback) {
+    var serde = new GroupCoordinatorRecordSerde();
+    Map<Uuid, String> topicNamesById = new HashMap<>();
+    Map<Uuid, Uuid> sharedTopicIds = new HashMap<>();
+    int skippedCount = 0;
+    for (KeyedRecord stored : records) {
+      byte[] bytes = stored.value();
+      CoordinatorRecord record;
+      try {
+        record =
+            serde.deserialize(
+                ByteBuffer.wrap(stored.key()), bytes == null ? null : ByteBuffer.wrap(bytes));
+      } catch (Deserializer.UnknownRecordTypeException
+          | Deserializer.UnknownRecordVersionException e) {
+        skippedCount++;
+        continue;
+      }
+      if (record.key() instanceof OffsetCommitKey key
+          && record.value() != null
+          && record.value().message() instanceof OffsetCommitValue value) {
+        topicNamesById.putIfAbsent(value.topicId(), key.topic());
+        // Separate copies of these would be a third of an offset's heap memory.
+        value.setTopicId(sharedTopicIds.computeIfAbsent(value.topicId(), topicId -> topicId));
+        value.setMetadata(value.metadata().isEmpty() ? "" : value.metadata());
+      }
+      playback.replay(stored.offset(), stored.producerId(), stored.producerEpoch(), record);
+    }
+    if (skippedCount > 0) {
+      LOGGER.warn(
+          "Skipped {} records of an unknown type or version in {}", skippedCount, topicPartition);
+    }
+    return topicNamesById;
   }
 
   /** The runtime calls this when a loaded shard becomes active. */
   @Override
   public void registerListener(TopicPartition topicPartition, Listener listener) {
-    GroupShard shard;
-    synchronized (lock) {
-      listeners.put(topicPartition.partition(), listener);
-      shard = loadedShards.get(topicPartition.partition());
-    }
-    if (shard != null) {
-      shard.getLoading().complete(null);
-    }
+    int index = topicPartition.partition();
+    Optional<GroupShard> shard =
+        awaitLogThread(
+            () -> {
+              listeners.put(index, listener);
+              return Optional.ofNullable(loadedShards.get(index));
+            });
+    publisher.verifyLoadedTopics(requireNonNullElse(loadedTopicNames.remove(index), Map.of()));
+    shard.ifPresent(loaded -> loaded.getLoading().complete(null));
   }
 
   @Override
   public void deregisterListener(TopicPartition topicPartition, Listener listener) {
-    synchronized (lock) {
-      listeners.remove(topicPartition.partition());
-      loadedShards.remove(topicPartition.partition());
-    }
+    var _ =
+        awaitLogThread(
+            () -> {
+              listeners.remove(topicPartition.partition());
+              return Optional.ofNullable(loadedShards.remove(topicPartition.partition()));
+            });
+  }
+
+  int getMaxBatchSizeBytes() {
+    return Math.min(MAX_BATCH_SIZE_BYTES, logAccess.getLog().getMaxBatchSizeBytes());
   }
 
   @Override
   public LogConfig config(TopicPartition topicPartition) {
-    int limitBytes = Math.min(MAX_BATCH_SIZE_BYTES, logAccess.getLog().getMaxBatchSizeBytes());
+    int limitBytes = getMaxBatchSizeBytes();
     if (config.maxMessageSize() != limitBytes) {
       config = new LogConfig(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, limitBytes));
     }
@@ -167,29 +209,13 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
       VerificationGuard guard,
       MemoryRecords records,
       short transactionVersion) {
-    RecordBatch batch = records.firstBatch();
-    while (true) {
-      CompletableFuture<Void> capacity;
-      synchronized (lock) {
-        LeaderPartition partition = getActivePartition(topicPartition);
-        checkTransaction(partition, batch, guard, transactionVersion);
-        checkStateSize(partition, batch);
-        AppendResult result = logAccess.tryAppendBatch(partition, records);
-        if (result != null) {
-          walFull = false;
-          verifications.remove(guard);
-          Marker.throwIfRefused(result);
-          // If the ticket fails, the partition closes and the runtime fails its writes.
-          var _ =
-              logAccess
-                  .confirmTicket(result.getTicket(), result)
-                  .thenRun(() -> reportHighWatermark(topicPartition, partition));
-          return result.getBaseOffset() + requireNonNull(batch.countOrNull());
-        }
-        capacity = awaitCapacity();
-      }
-      // The timeout also applies if the scheduler stops during a shutdown.
-      capacity.completeOnTimeout(null, LogAccess.MAX_WAIT_MS, TimeUnit.MILLISECONDS).join();
+    try {
+      return joinResult(
+          logAccess.callOnLogThread(
+              () -> appendBatch(topicPartition, guard, records, transactionVersion)));
+    } catch (RuntimeException e) {
+      publisher.recordWriteFailure();
+      throw e;
     }
   }
 
@@ -201,22 +227,26 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
       short producerEpoch,
       int apiVersion) {
     var guard = new VerificationGuard();
-    long partitionId;
-    synchronized (lock) {
-      LeaderPartition partition = getActivePartition(topicPartition);
-      verifications.put(guard, Verification.captureState(partition, producerId));
-      if (partition.hasOpenTransaction(producerId, producerEpoch)) {
-        return CompletableFuture.completedFuture(guard);
-      }
-      partitionId = partition.getPartitionId();
-    }
-    return verifier
-        .verifyOffsetsPartition(transactionalId, producerId, producerEpoch, partitionId, apiVersion)
-        .thenApply(
-            error -> {
-              error.maybeThrow();
-              return guard;
-            });
+    return logAccess.callOnLogThread(
+        () -> {
+          LeaderPartition partition = getActivePartition(topicPartition);
+          verifications.put(guard, Verification.captureState(partition, producerId));
+          if (partition.hasOpenTransaction(producerId, producerEpoch)) {
+            return CompletableFuture.completedFuture(guard);
+          }
+          return verifier
+              .verifyOffsetsPartition(
+                  transactionalId,
+                  producerId,
+                  producerEpoch,
+                  partition.getPartitionId(),
+                  apiVersion)
+              .thenApply(
+                  error -> {
+                    error.maybeThrow();
+                    return guard;
+                  });
+        });
   }
 
   @Override
@@ -228,7 +258,59 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   @Override
   public void close() {}
 
-  @GuardedBy("lock")
+  private <T> T awaitLogThread(Supplier<T> operation) {
+    return joinResult(
+        logAccess.callOnLogThread(() -> CompletableFuture.completedFuture(operation.get())));
+  }
+
+  /** The runtime selects its response and its log level by the exception's type. */
+  private static <T> T joinResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private Optional<StoredShard> readShard(int partitionIndex) {
+    GroupShard shard = shardLookup.apply(partitionIndex);
+    if (shard == null || shard.getPartition().getStatus() == LeaderPartition.Status.CLOSED) {
+      return Optional.empty();
+    }
+    loadedShards.put(partitionIndex, shard);
+    return Optional.of(
+        new StoredShard(
+            shard,
+            shard.getPartition().getKeyedRecords(),
+            shard.getPartition().getHighWatermark()));
+  }
+
+  /** Completes with the offset after the batch, before the batch is confirmed. */
+  private CompletableFuture<Long> appendBatch(
+      TopicPartition topicPartition,
+      VerificationGuard guard,
+      MemoryRecords records,
+      short transactionVersion) {
+    RecordBatch batch = records.firstBatch();
+    LeaderPartition partition = getActivePartition(topicPartition);
+    checkTransaction(partition, batch, guard, transactionVersion);
+    AppendResult result = logAccess.tryAppendBatch(partition, records);
+    if (result == null) {
+      return awaitCapacity()
+          .thenCompose(_ -> appendBatch(topicPartition, guard, records, transactionVersion));
+    }
+    walFull = false;
+    verifications.remove(guard);
+    Marker.throwIfRefused(result);
+    // If the ticket fails, the partition closes and the runtime fails its writes.
+    var _ =
+        logAccess
+            .confirmTicket(result.getTicket(), result)
+            .thenRun(() -> reportHighWatermark(topicPartition, partition));
+    return CompletableFuture.completedFuture(
+        result.getBaseOffset() + requireNonNull(batch.countOrNull()));
+  }
+
   private CompletableFuture<Void> awaitCapacity() {
     long nowMs = Time.SYSTEM.hiResClockMs();
     if (!walFull) {
@@ -241,7 +323,6 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     return logAccess.awaitCapacity(walFullDeadlineMs - nowMs);
   }
 
-  @GuardedBy("lock")
   private void checkTransaction(
       LeaderPartition partition,
       RecordBatch batch,
@@ -261,31 +342,6 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     }
   }
 
-  /**
-   * Refuses a batch that would enlarge a state that is above its limit. The state is on the heap
-   * and in the WAL's state ring, and exhausting either would stop each of its owners in turn.
-   */
-  @GuardedBy("lock")
-  private void checkStateSize(LeaderPartition partition, RecordBatch batch) {
-    long sizeBytes = 0;
-    for (GroupShard shard : loadedShards.values()) {
-      sizeBytes += shard.getPartition().getKeyedSizeBytes();
-    }
-    long limitBytes = Math.min(maxStateBytes, logAccess.getLog().getMaxKeyedSizeBytes());
-    if (sizeBytes <= limitBytes || batch.isControlBatch()) {
-      return;
-    }
-    for (Record record : batch) {
-      if (record.valueSize() > partition.getKeyedValueSizeBytes(Utils.toArray(record.key()))) {
-        throw new InvalidCommitOffsetSizeException(
-            ("This broker's groups and offsets have %d bytes, and the limit is %d. Delete unused"
-                    + " groups, or raise offsets.state.max.bytes and wal.capacity.bytes.")
-                .formatted(sizeBytes, limitBytes));
-      }
-    }
-  }
-
-  @GuardedBy("lock")
   private LeaderPartition getActivePartition(TopicPartition topicPartition) {
     GroupShard shard = loadedShards.get(topicPartition.partition());
     if (shard == null || shard.getPartition().getStatus() != LeaderPartition.Status.ACTIVE) {
@@ -299,11 +355,10 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
    * complete in any order, and the runtime keeps only the last report.
    */
   private void reportHighWatermark(TopicPartition topicPartition, LeaderPartition partition) {
-    synchronized (lock) {
-      Listener listener = listeners.get(topicPartition.partition());
-      if (listener != null && partition.getStatus() != LeaderPartition.Status.CLOSED) {
-        listener.onHighWatermarkUpdated(topicPartition, partition.getHighWatermark());
-      }
+    Listener listener = listeners.get(topicPartition.partition());
+    if (listener != null && partition.getStatus() != LeaderPartition.Status.CLOSED) {
+      requireNonNull(loadedShards.get(topicPartition.partition())).updateStoredSize();
+      listener.onHighWatermarkUpdated(topicPartition, partition.getHighWatermark());
     }
   }
 }

@@ -6,9 +6,11 @@ import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
@@ -18,23 +20,23 @@ import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.StreamsGroupDescribeRequest;
 import org.apache.kafka.common.requests.StreamsGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.StreamsGroupHeartbeatResponse.Status;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
 
 /**
  * Answers the requests of streams groups (KIP-1071), whose internal topics the broker creates.
  *
  * @param mayCreateTopic whether a request's principal may create the named topic
- * @param executor runs without the log's lock
  */
 public record StreamsGroupApis(
     GroupService service,
     CreateTopicsHandler topicCreator,
-    BiPredicate<RequestContext, String> mayCreateTopic,
-    Executor executor) {
+    BiPredicate<RequestContext, String> mayCreateTopic) {
   private static final int CREATION_TIMEOUT_MS = 3000;
 
   public void registerHandlers(ApiRegistry registry) {
@@ -55,11 +57,26 @@ public record StreamsGroupApis(
                 .setErrorMessage("The topology's topic " + name + " is internal or invalid."));
       }
     }
-    return service
-        .callCoordinator(
-            data.groupId(),
-            coordinator -> coordinator.streamsGroupHeartbeat(request.context(), data))
-        .thenComposeAsync(result -> createMissingTopics(request.context(), result), executor);
+    Function<GroupCoordinator, CompletableFuture<StreamsGroupHeartbeatResult>> heartbeat =
+        coordinator -> coordinator.streamsGroupHeartbeat(request.context(), data);
+    boolean mayGrow =
+        data.memberEpoch() >= 0
+            && Stream.of(
+                    data.topology(),
+                    data.clientTags(),
+                    data.userEndpoint(),
+                    data.processId(),
+                    data.rackId())
+                .anyMatch(Objects::nonNull);
+    return (mayGrow
+            ? service.addMembership(
+                request,
+                data.groupId(),
+                data.size(new ObjectSerializationCache(), request.getVersion()),
+                heartbeat)
+            : service.callCoordinator(request, data.groupId(), heartbeat))
+        .thenComposeAsync(
+            result -> createMissingTopics(request.context(), result), request.executor());
   }
 
   /** Adds the reasons for failed creations to the response. The next heartbeat retries them. */
@@ -108,6 +125,7 @@ public record StreamsGroupApis(
         request.getBody(StreamsGroupDescribeRequest.class).data();
     return service
         .describeGroups(
+            request,
             data.groupIds(),
             (coordinator, ids) ->
                 coordinator.streamsGroupDescribe(

@@ -17,4 +17,8 @@ public record KafkaRequest(RequestContext context, AbstractRequest body, Executo
   public short getVersion() {
     return context.apiVersion();
   }
+
+  public Object getTenant() {
+    return ClientState.getTenant(context.principal, context.clientAddress);
+  }
 }

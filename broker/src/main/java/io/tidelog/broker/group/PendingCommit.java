@@ -1,0 +1,124 @@
+package io.tidelog.broker.group;
+
+import io.netty.buffer.ByteBufUtil;
+import io.tidelog.broker.network.KafkaRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The offsets of an OffsetCommit or TxnOffsetCommit request. At the {@link GroupStateLimit}, only
+ * those that replace an offset of at least their size are committed.
+ */
+final class PendingCommit {
+  /** The fixed fields of an offset's key, value and record. */
+  private static final int RECORD_OVERHEAD_BYTES = 72;
+
+  private record TopicOffsets<P>(
+      String name,
+      Uuid topicId,
+      List<P> partitions,
+      ToIntFunction<P> getIndex,
+      ToIntFunction<P> getMetadataLength) {
+    OffsetFetchRequestTopics toFetchRequest() {
+      return new OffsetFetchRequestTopics()
+          .setName(name)
+          .setPartitionIndexes(partitions.stream().map(getIndex::applyAsInt).toList());
+    }
+
+    /** {@code stored} has one result for each element of {@code partitions}, in the same order. */
+    void removeGrowth(OffsetFetchResponseTopics stored, RequestedTopic.ErrorSink errors) {
+      List<P> requested = List.copyOf(partitions);
+      partitions.clear();
+      for (int position = 0; position < requested.size(); position++) {
+        OffsetFetchResponsePartitions previous = stored.partitions().get(position);
+        P partition = requested.get(position);
+        if (previous.committedOffset() != OffsetFetchResponse.INVALID_OFFSET
+            && getMetadataLength.applyAsInt(partition)
+                <= Math.max(RECORD_OVERHEAD_BYTES, getLength(previous.metadata()))) {
+          partitions.add(partition);
+        } else {
+          errors.addError(
+              topicId, name, previous.partitionIndex(), Errors.INVALID_COMMIT_OFFSET_SIZE);
+        }
+      }
+    }
+  }
+
+  private final KafkaRequest request;
+  private final String groupId;
+  private final int groupIdBytes;
+  private final List<TopicOffsets<?>> topics = new ArrayList<>();
+  private long sizeBytes;
+
+  PendingCommit(KafkaRequest request, String groupId) {
+    this.request = request;
+    this.groupId = groupId;
+    groupIdBytes = getLength(groupId);
+  }
+
+  /** {@code partitions} is the request's list, from which refused offsets are removed. */
+  <P> void addTopic(
+      String name,
+      Uuid topicId,
+      List<P> partitions,
+      ToIntFunction<P> getIndex,
+      Function<P, @Nullable String> getMetadata) {
+    ToIntFunction<P> getMetadataLength = partition -> getLength(getMetadata.apply(partition));
+    topics.add(new TopicOffsets<>(name, topicId, partitions, getIndex, getMetadataLength));
+    sizeBytes +=
+        (long) partitions.size() * (RECORD_OVERHEAD_BYTES + groupIdBytes + name.length())
+            + partitions.stream().mapToInt(getMetadataLength).sum();
+  }
+
+  <T> CompletableFuture<T> commitWithinLimit(
+      GroupService service,
+      RequestedTopic.ErrorSink errors,
+      Function<GroupCoordinator, CompletableFuture<T>> commit) {
+    // Each record repeats the group id, so a small request can describe a very large batch.
+    if (sizeBytes > service.getMaxWriteBytes()) {
+      return CompletableFuture.failedFuture(Errors.INVALID_COMMIT_OFFSET_SIZE.exception());
+    }
+    return service.growState(
+        request,
+        groupId,
+        GroupStateLimit.Growth.OFFSETS,
+        sizeBytes,
+        commit,
+        coordinator ->
+            removeGrowth(coordinator, errors).thenCompose(_ -> commit.apply(coordinator)));
+  }
+
+  private CompletableFuture<Void> removeGrowth(
+      GroupCoordinator coordinator, RequestedTopic.ErrorSink errors) {
+    var fetch =
+        new OffsetFetchRequestGroup()
+            .setGroupId(groupId)
+            .setTopics(topics.stream().map(TopicOffsets::toFetchRequest).toList());
+    return coordinator
+        .fetchOffsets(request.context(), fetch, false)
+        .thenAcceptAsync(
+            stored -> {
+              Errors.forCode(stored.errorCode()).maybeThrow();
+              for (int position = 0; position < topics.size(); position++) {
+                topics.get(position).removeGrowth(stored.topics().get(position), errors);
+              }
+            },
+            request.executor());
+  }
+
+  private static int getLength(@Nullable String text) {
+    return text == null ? 0 : ByteBufUtil.utf8Bytes(text);
+  }
+}
