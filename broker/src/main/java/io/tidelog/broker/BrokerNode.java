@@ -15,6 +15,7 @@ import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.cloud.service.RemoteVolumeHost;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Node;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
@@ -22,6 +23,7 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.BrokerProbes;
 import io.tidelog.controller.client.ControllerSession;
 import io.tidelog.controller.client.RpcControllerClient;
+import io.tidelog.controller.client.SynchronizedClock;
 import io.tidelog.history.HistoryStores;
 import io.tidelog.history.ObjectHistory;
 import io.tidelog.log.BrokerLog;
@@ -63,6 +65,7 @@ public final class BrokerNode implements Node {
   private final NetworkLoops networkLoops;
   private final Scheduler scheduler;
   private final RpcControllerClient controller;
+  private final ClusterClock clock;
   private final RpcServer rpcServer;
   private final RemoteVolumeHost volumeHost;
   private final HistoryStores stores;
@@ -88,6 +91,7 @@ public final class BrokerNode implements Node {
     EventLoop logLoop = networkLoops.getFirstLoop();
     scheduler = new EventLoopScheduler(logLoop, lock);
     controller = new RpcControllerClient(settings, rpcLoop.next());
+    clock = SynchronizedClock.startClock(brokerId, scheduler, controller);
     rpcServer = new RpcServer(rpcLoop, settings);
     var rpcClient = new RpcClient(rpcLoop.next(), settings);
     volumeHost = new RemoteVolumeHost(settings, logLoop);
@@ -123,7 +127,7 @@ public final class BrokerNode implements Node {
     var apis = new ApiRegistry();
     controlPlane =
         new ControlPlane(
-            settings, scheduler, log, controller, rpcServer, rpcClient, security, apis);
+            settings, scheduler, clock, log, controller, rpcServer, rpcClient, security, apis);
     listener =
         new KafkaListener(
             settings,
@@ -169,6 +173,10 @@ public final class BrokerNode implements Node {
 
   @Override
   public boolean isReady() {
+    long nowNs = System.nanoTime();
+    if (listener.isStalled(nowNs) || controlPlane.isStalled(nowNs) || security.isStalled(nowNs)) {
+      return false;
+    }
     synchronized (lock) {
       return listening && log.hasOpenWal();
     }
@@ -185,7 +193,7 @@ public final class BrokerNode implements Node {
 
   @Override
   public CompletableFuture<Void> getRetirement() {
-    return retirement.getCompletion();
+    return retirement.getCompletion().applyToEither(controlPlane.getFailure(), _ -> null);
   }
 
   @Override

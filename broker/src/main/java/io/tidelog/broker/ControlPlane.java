@@ -15,6 +15,7 @@ import io.tidelog.broker.limits.StallDetector;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.transaction.TransactionApis;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
@@ -50,6 +51,7 @@ public final class ControlPlane implements AutoCloseable {
   public ControlPlane(
       Settings settings,
       Scheduler scheduler,
+      ClusterClock clock,
       Log log,
       ControllerClient controllerClient,
       RpcServer rpcServer,
@@ -96,8 +98,7 @@ public final class ControlPlane implements AutoCloseable {
     new StreamsGroupApis(
             groups,
             new CreateTopicsHandler(logAccess, topicCreator),
-            security.getAccessControl()::authorizeTopicCreation,
-            executor)
+            security.getAccessControl()::authorizeTopicCreation)
         .registerHandlers(registry);
     transactions.registerHandlers(registry, topicCreator, executor);
   }

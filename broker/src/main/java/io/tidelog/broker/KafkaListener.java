@@ -18,6 +18,7 @@ import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.HandlerProcessor;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.network.Pacer;
+import io.tidelog.broker.network.RequestExecutors;
 import io.tidelog.broker.network.SocketServer;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
@@ -39,13 +40,12 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * The broker's Kafka port. Produce and Fetch run on the event loop of their connection; every other
- * API runs on one handler thread. Thread-safe.
+ * API runs on the {@link RequestExecutors}. Thread-safe.
  */
 public final class KafkaListener implements AutoCloseable {
   private static final int WORKER_COUNT = 2;
 
-  private final ExecutorService handlerThread =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("kafka-handler", true));
+  private final RequestExecutors executors;
   private final ExecutorService workers =
       Executors.newFixedThreadPool(WORKER_COUNT, new DefaultThreadFactory("kafka-worker", true));
   private final Map<ApiKeys, ApiEndpoint> endpoints = new EnumMap<>(ApiKeys.class);
@@ -66,6 +66,7 @@ public final class KafkaListener implements AutoCloseable {
       PrometheusRegistry metrics,
       LongConsumer produceLatencyListener) {
     this.log = log;
+    executors = new RequestExecutors(metrics);
     int brokerId = settings.getValue(NodeSettings.NODE_ID);
     var apiVersions =
         new ApiVersionsHandler(endpoints, apis.getFeatureLevels(), log::getView, brokerId);
@@ -74,8 +75,7 @@ public final class KafkaListener implements AutoCloseable {
         new SocketServer(
             settings, eventLoops, endpoints, security.createGate(apiVersions), metrics);
     metadataHandler =
-        new MetadataHandler(
-            log::getView, security.getAccessControl(), apis.getTopicCreator(), handlerThread);
+        new MetadataHandler(log::getView, security.getAccessControl(), apis.getTopicCreator());
     var traffic = new TrafficMetrics(log.getLock(), metrics, produceLatencyListener);
     synchronized (log.getLock()) {
       directory =
@@ -102,13 +102,9 @@ public final class KafkaListener implements AutoCloseable {
     }
     addEndpoint(ApiKeys.API_VERSIONS, 0, 5, apiVersions);
     addEndpoint(ApiKeys.METADATA, 0, 13, metadataHandler);
+    addGuardedEndpoint(ApiKeys.LIST_OFFSETS, 1, 11, new ListOffsetsHandler(directory, workers));
     addGuardedEndpoint(
-        ApiKeys.LIST_OFFSETS, 1, 11, new ListOffsetsHandler(directory, handlerThread));
-    addGuardedEndpoint(
-        ApiKeys.OFFSET_FOR_LEADER_EPOCH,
-        2,
-        4,
-        new OffsetForLeaderEpochHandler(directory, handlerThread));
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, new OffsetForLeaderEpochHandler(directory, workers));
     apis.getRegistrations()
         .forEach(
             (apiKey, api) ->
@@ -121,7 +117,12 @@ public final class KafkaListener implements AutoCloseable {
    * @return a future that fails with a ConfigurationException if the bootstrap port is in use
    */
   public CompletableFuture<Void> startAccepting() {
-    return CompletableFuture.runAsync(server::startAccepting, handlerThread);
+    return CompletableFuture.runAsync(server::startAccepting, workers);
+  }
+
+  /** Returns whether a handler thread does not return from a request. */
+  public boolean isStalled(long nowNs) {
+    return executors.isStalled(nowNs);
   }
 
   public SocketServer getServer() {
@@ -145,8 +146,8 @@ public final class KafkaListener implements AutoCloseable {
   @Override
   public void close() {
     server.close();
-    handlerThread.execute(metadataHandler::releaseCaches);
-    handlerThread.shutdown();
+    executors.close();
+    metadataHandler.releaseCaches();
     workers.shutdown();
   }
 
@@ -156,7 +157,7 @@ public final class KafkaListener implements AutoCloseable {
         apiKey,
         minVersion,
         maxVersion,
-        EncodingHandler.adaptHandler(authorizer.guardHandler(apiKey, handler), handlerThread));
+        EncodingHandler.adaptHandler(authorizer.guardHandler(apiKey, handler)));
   }
 
   private void addEndpoint(
@@ -167,7 +168,7 @@ public final class KafkaListener implements AutoCloseable {
             new ApiEndpoint(
                 (short) minVersion,
                 (short) maxVersion,
-                connection -> new HandlerProcessor(connection, handler, handlerThread)));
+                connection -> new HandlerProcessor(connection, handler, executors)));
     checkState(previous == null, "%s has two handlers", apiKey);
   }
 

@@ -65,6 +65,7 @@ public final class ControllerAccess {
       case NOT_FOUND -> new ApiError(Errors.UNKNOWN_TOPIC_OR_PARTITION, message);
       case ALREADY_EXISTS -> new ApiError(Errors.TOPIC_ALREADY_EXISTS, message);
       case INVALID -> new ApiError(Errors.INVALID_REQUEST, message);
+      case INSUFFICIENT_CAPACITY -> new ApiError(Errors.POLICY_VIOLATION, message);
       case STALE_EPOCH, UNAVAILABLE -> new ApiError(Errors.REQUEST_TIMED_OUT, message);
     };
   }

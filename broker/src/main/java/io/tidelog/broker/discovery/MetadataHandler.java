@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.ResponseBody;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireWriter;
@@ -15,12 +17,12 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -33,17 +35,19 @@ import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
-/** Metadata, assembled from cached encodings of its topics. Confined to the handler thread. */
+/** Metadata, assembled from cached encodings of its topics. Thread-safe. */
 public final class MetadataHandler implements EncodingHandler {
   private static final short FIRST_CLUSTER_ID_VERSION = 2;
   private static final short FIRST_THROTTLE_VERSION = 3;
   private static final short FIRST_CLUSTER_OPERATIONS_VERSION = 8;
-  private static final short FIRST_FLEXIBLE_VERSION = 9;
+  static final short FIRST_FLEXIBLE_VERSION = 9;
   private static final short LAST_CLUSTER_OPERATIONS_VERSION = 10;
   private static final short FIRST_TOPIC_ID_VERSION = 12;
   private static final short FIRST_ERROR_VERSION = 13;
   private static final int OPERATIONS_OMITTED = Integer.MIN_VALUE;
   private static final long CREATION_TIMEOUT_MS = 1000;
+  private static final long MAX_CACHE_BYTES = HeapShare.getBytes(16);
+  private static final long SIZE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
    * Further topics of a request are reported as unknown, and are created when the client retries.
@@ -53,25 +57,26 @@ public final class MetadataHandler implements EncodingHandler {
   private final Supplier<ClusterView> viewSupplier;
   private final @Nullable Function<String, CompletableFuture<Errors>> topicCreator;
   private final AccessControl access;
-  private final Executor handlerThread;
-  private final Map<TopicMetadataCache.Format, TopicMetadataCache> cachesByFormat = new HashMap<>();
+
+  private final Map<TopicMetadataCache.Format, TopicMetadataCache> cachesByFormat =
+      new ConcurrentHashMap<>();
+  private final AtomicLong sizeCheckTimeNs = new AtomicLong(System.nanoTime());
   private final TakeoverWindow takeoverWindow = new TakeoverWindow();
   private final TakeoverDelay takeoverDelay;
 
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
       AccessControl access,
-      @Nullable Function<String, CompletableFuture<Errors>> topicCreator,
-      Executor handlerThread) {
+      @Nullable Function<String, CompletableFuture<Errors>> topicCreator) {
     this.viewSupplier = viewSupplier;
     this.access = access;
     this.topicCreator = topicCreator;
-    this.handlerThread = handlerThread;
-    takeoverDelay = new TakeoverDelay(viewSupplier, takeoverWindow, handlerThread);
+
+    takeoverDelay = new TakeoverDelay(viewSupplier, takeoverWindow);
   }
 
   @Override
-  public CompletableFuture<ByteBuf> handleRequest(KafkaRequest request, ClientState client) {
+  public CompletableFuture<ResponseBody> handleRequest(KafkaRequest request, ClientState client) {
     MetadataRequest body = request.getBody(MetadataRequest.class);
     if (!body.isAllTopics()
         && body.version() < FIRST_TOPIC_ID_VERSION
@@ -83,22 +88,23 @@ public final class MetadataHandler implements EncodingHandler {
     Map<String, CompletableFuture<Errors>> creations = startCreations(request.context(), body);
     // Java and librdkafka retry a partition without a leader, and need the response at once to
     // leave a frozen broker.
-    Supplier<CompletableFuture<ByteBuf>> encoder =
+    Supplier<CompletableFuture<ResponseBody>> encoder =
         () ->
             (client.isJavaClient() || client.isLibrdkafkaClient()
                     ? CompletableFuture.completedFuture(viewSupplier.get())
                     : takeoverDelay.awaitLeaders())
-                .thenApply(
-                    view -> encodeResponse(request.context(), body, creations, client, view));
+                .thenApplyAsync(
+                    view -> createResponse(request.context(), body, creations, client, view),
+                    request.executor());
     return creations.isEmpty()
         ? encoder.get()
         : CompletableFuture.allOf(creations.values().toArray(CompletableFuture[]::new))
-            .thenComposeAsync(_ -> encoder.get(), handlerThread);
+            .thenComposeAsync(_ -> encoder.get(), request.executor());
   }
 
   /** Releases the cached buffers. */
   public void releaseCaches() {
-    cachesByFormat.values().forEach(TopicMetadataCache::releaseAllTopics);
+    cachesByFormat.values().forEach(TopicMetadataCache::clearCache);
   }
 
   private Map<String, CompletableFuture<Errors>> startCreations(
@@ -132,7 +138,7 @@ public final class MetadataHandler implements EncodingHandler {
                         : CompletableFuture.completedFuture(Errors.TOPIC_AUTHORIZATION_FAILED)));
   }
 
-  private ByteBuf encodeResponse(
+  private ResponseBody createResponse(
       RequestContext context,
       MetadataRequest body,
       Map<String, CompletableFuture<Errors>> creations,
@@ -144,60 +150,80 @@ public final class MetadataHandler implements EncodingHandler {
             version, client.isJavaClient() && takeoverWindow.isOpen(view, System.nanoTime()));
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
     cache.setView(view);
+    limitCacheSize(format);
     List<Broker> brokers = ClusterNodes.listBrokers(view);
     if (brokers.isEmpty()) {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
+    boolean rebootstrap = version >= FIRST_ERROR_VERSION && client.takeRebootstrapNotice();
+    List<byte[]> topics =
+        body.isAllTopics()
+            ? encodeVisibleTopics(context, body, view, cache)
+            : body.data().topics().stream()
+                .map(topic -> hasTopicId(topic) ? topic.setName(null) : topic)
+                .distinct()
+                .map(topic -> encodeTopic(context, body, topic, view, cache, creations))
+                .toList();
+    return new ResponseBody(
+        topics == null ? 0 : topics.stream().mapToLong(bytes -> bytes.length).sum(),
+        () ->
+            Unpooled.wrappedBuffer(
+                encodePrefix(view, brokers, version),
+                topics == null ? cache.getAllTopics(view) : cache.encodeArray(topics),
+                encodeSuffix(context, body, rebootstrap)));
+  }
+
+  /** Clears the caches of the other formats if all caches together exceed their limit. */
+  private void limitCacheSize(TopicMetadataCache.Format currentFormat) {
+    long nowNs = System.nanoTime();
+    long lastCheckNs = sizeCheckTimeNs.get();
+    if (nowNs - lastCheckNs > SIZE_CHECK_INTERVAL_NS
+        && sizeCheckTimeNs.compareAndSet(lastCheckNs, nowNs)
+        && cachesByFormat.values().stream().mapToLong(TopicMetadataCache::getSizeBytes).sum()
+            > MAX_CACHE_BYTES) {
+      cachesByFormat.forEach(
+          (format, cache) -> {
+            if (!format.equals(currentFormat)) {
+              cache.clearCache();
+            }
+          });
+    }
+  }
+
+  private static ByteBuf encodePrefix(ClusterView view, List<Broker> brokers, short version) {
     var writer = new WireWriter();
     writer.wrapBuffer(ByteBufAllocator.DEFAULT.directBuffer(), version >= FIRST_FLEXIBLE_VERSION);
-    ByteBuf prefix = writer.getBuffer();
     if (version >= FIRST_THROTTLE_VERSION) {
-      prefix.writeInt(0);
+      writer.getBuffer().writeInt(0);
     }
     ClusterNodes.writeNodes(writer, brokers, version > 0);
     if (version >= FIRST_CLUSTER_ID_VERSION) {
       writer.writeString(view.clusterId());
     }
     if (version > 0) {
-      prefix.writeInt(ClusterNodes.getControllerId(brokers));
+      writer.getBuffer().writeInt(ClusterNodes.getControllerId(brokers));
     }
-    ByteBuf suffix =
-        encodeSuffix(
-            context, body, version >= FIRST_ERROR_VERSION && client.takeRebootstrapNotice());
-    List<byte[]> topics;
-    if (body.isAllTopics()) {
-      List<Topic> visibleTopics =
-          view.topicsByName().values().stream()
-              .filter(
-                  topic ->
-                      access.isAllowed(
-                          context, AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name()))
-              .toList();
-      if (visibleTopics.size() == view.topicsByName().size()
-          && !body.data().includeTopicAuthorizedOperations()) {
-        writer.writeLength(visibleTopics.size());
-        return Unpooled.wrappedBuffer(prefix, cache.getAllTopics(), suffix);
-      }
-      topics =
-          visibleTopics.stream()
-              .map(
-                  topic ->
-                      addOperations(
-                          context, body, topic.name(), cache.getTopic(topic.topicNumber())))
-              .toList();
-    } else {
-      topics =
-          body.data().topics().stream()
-              .map(topic -> hasTopicId(topic) ? topic.setName(null) : topic)
-              .distinct()
-              .map(topic -> encodeTopic(context, body, topic, view, cache, creations))
-              .toList();
+    return writer.getBuffer();
+  }
+
+  /** Returns null if the shared array of all topics is the answer. */
+  private @Nullable List<byte[]> encodeVisibleTopics(
+      RequestContext context, MetadataRequest body, ClusterView view, TopicMetadataCache cache) {
+    List<Topic> visibleTopics =
+        view.topicsByName().values().stream()
+            .filter(
+                topic ->
+                    access.isAllowed(
+                        context, AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name()))
+            .toList();
+    if (visibleTopics.size() == view.topicsByName().size()
+        && !body.data().includeTopicAuthorizedOperations()) {
+      return null;
     }
-    writer.writeLength(topics.size());
-    prefix.ensureWritable(topics.stream().mapToInt(bytes -> bytes.length).sum());
-    topics.forEach(prefix::writeBytes);
-    return Unpooled.wrappedBuffer(prefix, suffix);
+    return visibleTopics.stream()
+        .map(topic -> addOperations(context, body, topic.name(), cache.getTopic(topic)))
+        .toList();
   }
 
   private byte[] encodeTopic(
@@ -215,7 +241,7 @@ public final class MetadataHandler implements EncodingHandler {
       }
       return access.authorizeOperation(
               context, AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())
-          ? addOperations(context, body, topic.name(), cache.getTopic(topic.topicNumber()))
+          ? addOperations(context, body, topic.name(), cache.getTopic(topic))
           : cache.encodeError(null, topicId, Errors.TOPIC_AUTHORIZATION_FAILED);
     }
     String name = requested.name();
@@ -228,7 +254,7 @@ public final class MetadataHandler implements EncodingHandler {
         body,
         name,
         topic != null
-            ? cache.getTopic(topic.topicNumber())
+            ? cache.getTopic(topic)
             : cache.encodeError(name, Uuid.ZERO_UUID, getAbsenceError(name, creations.get(name))));
   }
 

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /**
  * Delays Metadata responses until a takeover has given every partition a leader, or until the
  * {@link TakeoverWindow} ends. kafka-go caches a response without a leader for up to 6 s, and fails
- * sends to that partition without a retry. Confined to the handler thread.
+ * sends to that partition without a retry. Thread-safe.
  */
 @SuppressWarnings("ReferenceEquality") // A view is immutable and replaced by each update.
 final class TakeoverDelay {
@@ -24,15 +24,14 @@ final class TakeoverDelay {
   private ClusterView examinedView = ClusterView.EMPTY;
   private boolean leaderMissing;
 
-  TakeoverDelay(Supplier<ClusterView> viewSupplier, TakeoverWindow window, Executor handlerThread) {
+  TakeoverDelay(Supplier<ClusterView> viewSupplier, TakeoverWindow window) {
     this.viewSupplier = viewSupplier;
     this.window = window;
-    pollExecutor =
-        CompletableFuture.delayedExecutor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, handlerThread);
+    pollExecutor = CompletableFuture.delayedExecutor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
-  /** Completes on the handler thread with the view that a response should show. */
-  CompletableFuture<ClusterView> awaitLeaders() {
+  /** Completes with the view that a response should show. */
+  synchronized CompletableFuture<ClusterView> awaitLeaders() {
     if (delayedView.isDone()) {
       delayedView = new CompletableFuture<>();
       pollView();
@@ -40,7 +39,7 @@ final class TakeoverDelay {
     return delayedView;
   }
 
-  private void pollView() {
+  private synchronized void pollView() {
     ClusterView view = viewSupplier.get();
     if (window.isOpen(view, System.nanoTime()) && isLeaderMissing(view)) {
       pollExecutor.execute(this::pollView);

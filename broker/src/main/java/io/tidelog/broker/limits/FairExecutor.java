@@ -150,7 +150,8 @@ public final class FairExecutor implements AutoCloseable {
 
   /** Returns the memory of all queued and started work. */
   public synchronized long getUsedBytes() {
-    return totalQueuedBytes + tenantsByKey.values().stream().mapToLong(tenant -> tenant.usedBytes).sum();
+    return totalQueuedBytes
+        + tenantsByKey.values().stream().mapToLong(tenant -> tenant.usedBytes).sum();
   }
 
   public long getMemoryShareBytes() {

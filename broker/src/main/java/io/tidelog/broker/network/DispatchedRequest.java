@@ -98,7 +98,8 @@ final class DispatchedRequest {
         () -> {
           chargeUntilAnswered(
               executor,
-              Math.min(listingCount, CONCURRENT_LISTING_COUNT) * Math.ceilDiv(executor.getMemoryShareBytes(), CONCURRENT_LISTING_COUNT));
+              Math.min(listingCount, CONCURRENT_LISTING_COUNT)
+                  * Math.ceilDiv(executor.getMemoryShareBytes(), CONCURRENT_LISTING_COUNT));
           handleRequest(executor, parsed);
         });
   }

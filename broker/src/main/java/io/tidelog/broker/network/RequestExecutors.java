@@ -1,5 +1,7 @@
 package io.tidelog.broker.network;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.limits.FairExecutor;
 import io.tidelog.broker.limits.HeapShare;
 import java.util.EnumSet;
@@ -78,9 +80,14 @@ public final class RequestExecutors implements AutoCloseable {
           largeResponses);
 
   public RequestExecutors(PrometheusRegistry metrics) {
-    GaugeWithCallback.builder().name("tidelog_kafka_handler_bytes")
-        .help("Memory charged to requests other than Produce and Fetch, and to their large responses")
-        .callback(callback -> callback.call((double) executors.stream().mapToLong(FairExecutor::getUsedBytes).sum()))
+    GaugeWithCallback.builder()
+        .name("tidelog_kafka_handler_bytes")
+        .help(
+            "Memory charged to requests other than Produce and Fetch, and to their large responses")
+        .callback(
+            callback ->
+                callback.call(
+                    (double) executors.stream().mapToLong(FairExecutor::getUsedBytes).sum()))
         .register(metrics);
   }
 

@@ -11,6 +11,7 @@ import io.tidelog.broker.transaction.TransactionRecord.State;
 import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.metadata.model.PartitionIds;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,8 +71,8 @@ final class TransactionAdminHandlers {
   CompletableFuture<ListTransactionsResponseData> listTransactions(KafkaRequest request) {
     ListTransactionsRequestData data = request.getBody(ListTransactionsRequest.class).data();
     Predicate<String> idFilter = compileFilter(data.transactionalIdPattern());
-    Set<String> states = Set.copyOf(data.stateFilters());
-    Set<Long> producerIds = Set.copyOf(data.producerIdFilters());
+    Set<String> states = new HashSet<>(data.stateFilters());
+    Set<Long> producerIds = new HashSet<>(data.producerIdFilters());
     return coordinator
         .listTransactions()
         .thenApplyAsync(
@@ -101,7 +102,7 @@ final class TransactionAdminHandlers {
               }
               return response;
             },
-            executor);
+            request.executor());
   }
 
   CompletableFuture<DescribeTransactionsResponseData> describeTransactions(KafkaRequest request) {
@@ -244,8 +245,6 @@ final class TransactionAdminHandlers {
   }
 
   private static Predicate<String> compileFilter(@Nullable String pattern) {
-    return pattern == null || pattern.isEmpty()
-        ? _ -> true
-        : ClientPatterns.compilePattern(pattern)::matches;
+    return pattern == null || pattern.isEmpty() ? _ -> true : ClientPatterns.createMatcher(pattern);
   }
 }

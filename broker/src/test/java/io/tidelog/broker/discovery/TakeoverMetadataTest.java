@@ -44,7 +44,9 @@ class TakeoverMetadataTest {
     data.topics()
         .add(
             new MetadataResponseTopic(
-                new ByteBufferAccessor(ByteBuffer.wrap(cache.getTopic(TOPIC_NUMBER))), VERSION));
+                new ByteBufferAccessor(
+                    ByteBuffer.wrap(cache.getTopic(createView(7).topicsByName().get("telemetry")))),
+                VERSION));
 
     try (var metadata =
         new Metadata(100, 1000, 300_000, new LogContext(), new ClusterResourceListeners())) {

@@ -20,7 +20,9 @@ public record CommandResult(
     ALREADY_EXISTS,
     INVALID,
     /** The cluster cannot do this now; the same command may succeed later. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** The brokers do not have the memory for it. */
+    INSUFFICIENT_CAPACITY
   }
 
   /** The outcome of one item of a command. */
