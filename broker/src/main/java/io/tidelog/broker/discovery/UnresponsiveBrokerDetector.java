@@ -44,10 +44,11 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   public void onViewChanged(ClusterView view) {
     for (Broker broker : view.brokers().values()) {
       Broker previous = brokers.get(broker.brokerId());
-      if (broker.phase() == Broker.Phase.FENCED
+      if ((broker.phase() == Broker.Phase.FENCED || broker.isEvacuated())
           && broker.brokerId() != brokerId
           && previous != null
-          && previous.isRunning()) {
+          && previous.isRunning()
+          && !previous.isEvacuated()) {
         var replacement = new CompletableFuture<Void>();
         replacementsByFencedBroker.put(broker, replacement);
         Thread.ofVirtual().name("kafka-probe").start(() -> probeBroker(broker, replacement));

@@ -41,7 +41,11 @@ public final class BrokerMonitor implements AutoCloseable {
   /** Requires that the metrics of the log and of the listener are registered. */
   public void startMonitoring() {
     peers.startProbes();
-    scheduler.execute(() -> scheduleSample(CounterSample.takeSample(metrics)));
+    scheduler.execute(
+        () -> {
+          CounterSample first = CounterSample.takeSample(metrics);
+          scheduleSample(first, first);
+        });
   }
 
   /** Returns the latest measurement without blocking. */
@@ -54,17 +58,18 @@ public final class BrokerMonitor implements AutoCloseable {
     Transport.closeGroup(monitorLoop);
   }
 
-  private void scheduleSample(CounterSample previous) {
+  /** Each measurement covers two intervals, which is the time between two reports. */
+  private void scheduleSample(CounterSample windowStart, CounterSample previous) {
     scheduler.scheduleMs(
         INTERVAL_MS,
         () -> {
           CounterSample sample = CounterSample.takeSample(metrics);
           health =
               sample.computeHealth(
-                  previous,
+                  windowStart,
                   peers.getRoundTripMsByPeerId(),
                   ClientPathSampler.measureRoundTrips(clientChannels));
-          scheduleSample(sample);
+          scheduleSample(previous, sample);
         });
   }
 }

@@ -15,7 +15,7 @@ public final class ClusterNodes {
    */
   public static List<Broker> listBrokers(ClusterView view) {
     return view.brokers().values().stream()
-        .filter(Broker::isRunning)
+        .filter(broker -> broker.isRunning() && !broker.isEvacuated())
         .sorted(Comparator.comparingInt(Broker::brokerId))
         .toList();
   }
@@ -38,7 +38,7 @@ public final class ClusterNodes {
       writer.writeString(broker.kafkaAddress().host());
       writer.getBuffer().writeInt(broker.kafkaAddress().port());
       if (withRack) {
-        writer.writeString(null);
+        writer.writeString(broker.getRack());
       }
       writer.writeTaggedFieldCount(0);
     }

@@ -80,7 +80,8 @@ final class DrainProgress {
       reasons.add(movingCount + " partitions are " + describeHandoff());
     }
     if (!reasons.isEmpty()) {
-      return String.join("; ", reasons);
+      return String.join("; ", reasons)
+          + (cluster.warnings().isEmpty() ? "" : " (" + String.join(" ", cluster.warnings()) + ")");
     }
     return wals.isEmpty()
         ? "other brokers must replace them as standbys, which needs volume attachments"
@@ -100,7 +101,10 @@ final class DrainProgress {
   private String describeHandoff() {
     return cluster.brokers().stream()
             .anyMatch(
-                status -> status.broker().phase() == Broker.Phase.ACTIVE && status.hasOpenWal())
+                status ->
+                    status.broker().phase() == Broker.Phase.ACTIVE
+                        && status.hasOpenWal()
+                        && status.partitionCount() < status.broker().getMaxPartitionCount())
         ? "moving to other brokers"
         : "waiting for an active broker that has a WAL and free capacity";
   }

@@ -47,7 +47,8 @@ public final class StatusCollector {
     Settings settings = cluster.getClientSettings();
     var statusFuture =
         collector.fetchOptionalPart(
-            isAnyRunning(cluster, Role.CONTROLLER), () -> describeCluster(settings, LOCAL_TIMEOUT));
+            isAnyRunning(cluster, Role.CONTROLLER),
+            () -> collector.describeCluster(settings, LOCAL_TIMEOUT));
     var usageFuture =
         collector.fetchOptionalPart(
             isAnyRunning(cluster, Role.OBJECT_SERVICE), () -> fetchUsage(settings));
@@ -76,7 +77,7 @@ public final class StatusCollector {
     var collector = new StatusCollector();
     var usageFuture = collector.fetchOptionalPart(includeObjectStore, () -> fetchUsage(settings));
     var controllersFuture = startRequest(() -> describeRemoteControllers(settings));
-    ClusterStatus status = describeCluster(settings, REMOTE_TIMEOUT);
+    ClusterStatus status = collector.describeCluster(settings, REMOTE_TIMEOUT);
     List<NodeStatus> nodes =
         status.brokers().stream()
             .map(
@@ -188,9 +189,11 @@ public final class StatusCollector {
     return cluster.getNodes(role).stream().anyMatch(LocalNode::isRunning);
   }
 
-  private static ClusterStatus describeCluster(Settings settings, Duration timeout) {
+  private ClusterStatus describeCluster(Settings settings, Duration timeout) {
     try (var admin = new ClusterAdmin(settings, timeout)) {
-      return admin.describeCluster();
+      ClusterStatus status = admin.describeCluster();
+      warnings.addAll(status.warnings());
+      return status;
     }
   }
 

@@ -111,7 +111,9 @@ public final class ControllerSession implements AutoCloseable {
                 registrationId,
                 identity.hostId(),
                 identity.kafkaAddress(),
-                identity.rpcAddress())),
+                identity.rpcAddress(),
+                identity.zone(),
+                identity.partitionCapacity())),
         this::handleRegistration);
   }
 

@@ -103,7 +103,8 @@ class ControllerSessionTest {
     long otherEpoch =
         client
             .submitCommand(
-                new BrokerCommand.RegisterBroker(7, new UUID(1, 2), "other", ADDRESS, ADDRESS))
+                new BrokerCommand.RegisterBroker(
+                    7, new UUID(1, 2), "other", ADDRESS, ADDRESS, "", 1000))
             .join()
             .value();
     scheduler.runFor(1000);

@@ -11,8 +11,10 @@ import io.tidelog.metadata.protocol.BrokerCommand.Handoff;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +61,7 @@ final class AttemptMonitor {
   private final EventLog events;
   private final Map<Long, Batch> batchesBySourceWalEpoch = new TreeMap<>();
   private final Map<Long, Long> failureExpiryMsByWalEpoch = new HashMap<>();
+  private final Set<Long> repeatedlyFailedWalEpochs = new HashSet<>();
   private final Map<Long, Long> backoffEndMsByTarget = new HashMap<>();
   private final Map<Long, Long> backoffEndMsBySource = new HashMap<>();
 
@@ -94,11 +97,25 @@ final class AttemptMonitor {
         .sum();
   }
 
-  /** Ignores a WAL that is not recovered yet: if its volume is lost, it never will be. */
+  /**
+   * Returns whether a plan would see settled loads. Ignores reassignments and WALs that are not
+   * recovered yet, since either may never complete.
+   */
   boolean isIdle() {
-    return batchesBySourceWalEpoch.keySet().stream()
-        .map(context.getFleet()::findWal)
-        .allMatch(source -> source == null || source.awaitsRecovery());
+    Set<Long> pinnedIds = context.getPartitions().getPinnedBrokerIds().keySet();
+    return batchesBySourceWalEpoch.entrySet().stream()
+        .allMatch(
+            entry -> {
+              Wal source = context.getFleet().findWal(entry.getKey());
+              return source == null
+                  || source.awaitsRecovery()
+                  || entry.getValue().attempts.stream()
+                      .allMatch(pending -> pinnedIds.contains(pending.partitionId()));
+            });
+  }
+
+  boolean hasTargetFailedRepeatedly(long walEpoch) {
+    return repeatedlyFailedWalEpochs.contains(walEpoch);
   }
 
   boolean isTargetBackedOff(long walEpoch) {
@@ -129,6 +146,7 @@ final class AttemptMonitor {
     long nowMs = context.getTimeMs();
     backoffEndMsByTarget.values().removeIf(endMs -> endMs <= nowMs);
     failureExpiryMsByWalEpoch.values().removeIf(endMs -> endMs <= nowMs);
+    repeatedlyFailedWalEpochs.retainAll(failureExpiryMsByWalEpoch.keySet());
     backoffEndMsBySource.values().removeIf(endMs -> endMs <= nowMs);
     batchesBySourceWalEpoch.forEach((walEpoch, batch) -> reconcileBatch(walEpoch, batch, nowMs));
     batchesBySourceWalEpoch.values().removeIf(batch -> batch.attempts.isEmpty());
@@ -168,9 +186,7 @@ final class AttemptMonitor {
       } else {
         abortedCount++;
         if (!holderChanged) {
-          backoffEndMsByTarget.put(pending.attempt().targetWalEpoch(), nowMs + TARGET_BACKOFF_MS);
-          failureExpiryMsByWalEpoch.put(
-              pending.attempt().targetWalEpoch(), nowMs + FAILURE_EXPIRY_MS);
+          recordTargetFailure(pending.attempt().targetWalEpoch(), nowMs);
         }
       }
     }
@@ -205,6 +221,15 @@ final class AttemptMonitor {
                           new Handoff(pending.partitionId(), pending.attempt().leaderEpoch(), 0))
                   .toList()));
     }
+  }
+
+  /** The aborts within one backoff count as one failure. */
+  private void recordTargetFailure(long walEpoch, long nowMs) {
+    if (hasTargetFailedRecently(walEpoch) && !isTargetBackedOff(walEpoch)) {
+      repeatedlyFailedWalEpochs.add(walEpoch);
+    }
+    backoffEndMsByTarget.put(walEpoch, nowMs + TARGET_BACKOFF_MS);
+    failureExpiryMsByWalEpoch.put(walEpoch, nowMs + FAILURE_EXPIRY_MS);
   }
 
   /** Gives the source half a batch's duration to answer the requests that have been waiting. */

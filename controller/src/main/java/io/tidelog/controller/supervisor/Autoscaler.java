@@ -1,6 +1,9 @@
 package io.tidelog.controller.supervisor;
 
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
+import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.slf4j.Logger;
@@ -8,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Computes the broker count that the load needs, and calls the provisioner while the fleet has
- * another size. The count rises at once, and falls to the highest demand of the last delay.
+ * another size. The count rises at once, and falls in steps toward the highest demand of the last
+ * delay. Accepted traffic understates the demand during a fault, so the count does not fall then.
  * Confined to the supervisor's scheduler.
  */
 final class Autoscaler {
@@ -20,10 +24,20 @@ final class Autoscaler {
   /** The fleet shrinks only to a size that also carries this much more load. */
   private static final double SCALE_DOWN_HEADROOM = 1.1;
 
+  /**
+   * The largest fraction of the count that one step removes. A step removes at least one broker.
+   */
+  private static final double MAX_STEP_FRACTION = 0.25;
+
+  /** From this mean Produce latency, a broker limits the rate of its producers. */
+  private static final int BACKPRESSURE_LATENCY_MS = 500;
+
   private record Demand(long timeMs, int brokerCount) {}
 
   private final LeaderContext context;
   private final LoadTracker loads;
+  private final FailureDetector detector;
+  private final CapacityEstimator capacities;
   private final Provisioner provisioner;
   private final int minBrokerCount;
   private final int maxBrokerCount;
@@ -34,8 +48,17 @@ final class Autoscaler {
 
   private int desiredBrokerCount;
   private long nextCallTimeMs;
+  private long nextStepTimeMs;
+  private long failedUploadCount;
 
-  Autoscaler(LeaderContext context, LoadTracker loads, Provisioner provisioner) {
+  Autoscaler(
+      LeaderContext context,
+      FailureDetector detector,
+      LoadTracker loads,
+      CapacityEstimator capacities,
+      Provisioner provisioner) {
+    this.detector = detector;
+    this.capacities = capacities;
     this.context = context;
     this.loads = loads;
     this.provisioner = provisioner;
@@ -45,7 +68,7 @@ final class Autoscaler {
     downDelayMs = settings.getValue(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
     // A new leader knows no load yet, so it assumes that the current fleet was needed.
     desiredBrokerCount = clampBrokerCount(context.getFleet().getActiveBrokers().size());
-    recentDemands.add(new Demand(context.getTimeMs(), desiredBrokerCount));
+    nextStepTimeMs = context.getTimeMs() + downDelayMs;
     nextCallTimeMs = context.getTimeMs() + CALL_INTERVAL_MS;
   }
 
@@ -56,16 +79,34 @@ final class Autoscaler {
   void reconcileBrokerCount() {
     long nowMs = context.getTimeMs();
     double demand =
-        loads.getTotalLoad().divideByUnit(loads.getBrokerCapacity()).computeMaxMagnitude();
+        Math.max(
+            loads.getTotalLoad().divideByUnit(loads.getBrokerCapacity()).computeMaxMagnitude(),
+            capacities.computeBrokerDemand());
     int demandWithHeadroom = clampBrokerCount(demand * SCALE_DOWN_HEADROOM);
     recentDemands.removeIf(
         earlier ->
             earlier.brokerCount() <= demandWithHeadroom || nowMs - earlier.timeMs() > downDelayMs);
     recentDemands.add(new Demand(nowMs, demandWithHeadroom));
-    desiredBrokerCount =
-        Math.max(
-            clampBrokerCount(demand),
-            Math.min(desiredBrokerCount, recentDemands.getFirst().brokerCount()));
+    FleetTable fleet = context.getFleet();
+    boolean uploadFailed = updateFailedUploadCount();
+    if (uploadFailed || hasFault()) {
+      // Evacuated brokers are replaced, and a reduction that has not been carried out is withdrawn.
+      long evacuatedCount = fleet.getActiveBrokers().stream().filter(Broker::isEvacuated).count();
+      desiredBrokerCount =
+          Math.max(
+              desiredBrokerCount,
+              clampBrokerCount(Math.max(fleet.getActiveBrokers().size(), demand + evacuatedCount)));
+      nextStepTimeMs = nowMs + downDelayMs;
+    } else if (nowMs >= nextStepTimeMs
+        && recentDemands.getFirst().brokerCount() < desiredBrokerCount
+        && fleet.getBrokers().stream()
+            .noneMatch(broker -> broker.phase() == Broker.Phase.DRAINING)) {
+      int maxStepCount = Math.max(1, (int) (MAX_STEP_FRACTION * desiredBrokerCount));
+      desiredBrokerCount =
+          Math.max(recentDemands.getFirst().brokerCount(), desiredBrokerCount - maxStepCount);
+      nextStepTimeMs = nowMs + downDelayMs;
+    }
+    desiredBrokerCount = Math.max(desiredBrokerCount, clampBrokerCount(demand));
     if (nowMs >= nextCallTimeMs
         && desiredBrokerCount != context.getFleet().getActiveBrokers().size()) {
       nextCallTimeMs = Long.MAX_VALUE;
@@ -79,6 +120,39 @@ final class Autoscaler {
             allowNextCall.run();
           });
     }
+  }
+
+  /** Returns whether an upload has failed since the previous call. */
+  private boolean updateFailedUploadCount() {
+    long previousCount = failedUploadCount;
+    failedUploadCount =
+        context.getFleet().getBrokers().stream()
+            .mapToLong(broker -> getHealth(broker).failedUploadCount())
+            .sum();
+    return failedUploadCount > previousCount;
+  }
+
+  private boolean hasFault() {
+    return context.getFleet().getWals().stream()
+            .anyMatch(
+                wal ->
+                    switch (wal.phase()) {
+                      case ASSIGNED -> false;
+                      case OPEN -> loads.isWalNearlyFull(wal);
+                      case RETIRED -> context.getOwnedCount(wal) > 0;
+                      case REVOKED -> true;
+                    })
+        || context.getFleet().getActiveBrokers().stream()
+            .anyMatch(
+                broker ->
+                    !detector.isResponsive(broker)
+                        || broker.degradation() != null
+                        || getHealth(broker).meanProduceLatencyMs() > BACKPRESSURE_LATENCY_MS);
+  }
+
+  private BrokerHealth getHealth(Broker broker) {
+    LoadTracker.Report report = loads.findReport(broker);
+    return report != null ? report.health() : BrokerHealth.UNMEASURED;
   }
 
   private int clampBrokerCount(double brokerCount) {

@@ -6,10 +6,10 @@ import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import io.tidelog.metadata.state.PartitionTable;
+import io.tidelog.metadata.state.Placement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +20,8 @@ import java.util.SplittableRandom;
 
 /**
  * Plans the moves that empty the draining WALs and minimize the sum of the targets' squared
- * normalized loads, by local search. That objective moves traffic away from a hot partition.
+ * normalized loads, each divided by its weight, by local search. That objective moves traffic away
+ * from a hot partition.
  *
  * <p>Hot partitions are separated first. The next pass moves only from above the mean to below it
  * and fills one target at a time, so it needs few moves and few pairs of brokers. Later passes
@@ -54,53 +55,72 @@ final class BalancePlanner {
 
   private static final double MAX_SPARSE_RATE = 0.01;
 
+  /** In a correction, a move needs a source or target that is this far from its share. */
+  private static final double MIN_CORRECTED_DEVIATION = 0.02;
+
+  /**
+   * In a correction, the margin is the size of the partition up to this, or noise would move a
+   * large one back and forth.
+   */
+  private static final double MAX_CORRECTION_MARGIN = 0.06;
+
+  /** Which partitions a plan moves, besides those of the draining WALs. */
+  enum Scope {
+    DRAIN_ONLY,
+    /** Only as many as bring the outliers near their share. */
+    CORRECTION,
+    FULL
+  }
+
   private static final class Item {
     final long partitionId;
     final Load load;
-    final Bin origin;
-    Bin bin;
+    final boolean internal;
+    final WalLoad origin;
+    WalLoad owner;
 
-    Item(long partitionId, Load load, Bin origin) {
+    Item(long partitionId, Load load, boolean internal, WalLoad origin) {
+      this.internal = internal;
       this.partitionId = partitionId;
       this.load = load;
       this.origin = origin;
-      bin = origin;
+      owner = origin;
     }
   }
 
   private final LeaderContext context;
   private final LoadTracker loads;
   private final Load unit;
-  private final List<Bin> targets;
+  private final List<WalLoad> targets;
   private final Set<Long> drainingWalEpochs;
-  private final Deque<Bin> unreadBins = new ArrayDeque<>();
+  private final Deque<WalLoad> unreadWals = new ArrayDeque<>();
   private final Map<Long, Load> initialLoadsByWalEpoch = new HashMap<>();
   private final List<Item> items = new ArrayList<>();
   private final List<Move> moves = new ArrayList<>();
   private final Map<Integer, Integer> keptCountByTopicNumber = new HashMap<>();
-  private final boolean balancing;
+  private final Scope scope;
   private Load mean = Load.ZERO;
-  private Bin fillingTarget;
+  private WalLoad fillingTarget;
   private int passIndex = HOT_PASS_INDEX;
   private int itemIndex;
   private boolean passChanged;
 
-  /** If not {@code balancing}, only the partitions of the draining WALs move. */
   BalancePlanner(
       LeaderContext context,
       LoadTracker loads,
-      List<Long> targetWalEpochs,
+      List<WalLoad> targets,
       List<Long> drainingWalEpochs,
-      boolean balancing) {
+      Scope scope) {
     this.context = context;
     this.loads = loads;
-    this.balancing = balancing;
+    this.scope = scope;
+    this.targets = targets;
     this.drainingWalEpochs = new HashSet<>(drainingWalEpochs);
-    unit = loads.computeUnit(targetWalEpochs.size());
-    targets = targetWalEpochs.stream().map(walEpoch -> new Bin(walEpoch, Load.ZERO)).toList();
+    unit = loads.computeUnit(targets.size());
+
     fillingTarget = targets.getFirst();
-    drainingWalEpochs.forEach(walEpoch -> unreadBins.add(new Bin(walEpoch, Load.ZERO)));
-    unreadBins.addAll(targets);
+    drainingWalEpochs.forEach(walEpoch -> unreadWals.add(new WalLoad(walEpoch, 1, 0)));
+    unreadWals.addAll(targets);
     for (Topic topic : context.listInternalTopics()) {
       keptCountByTopicNumber.put(
           topic.topicNumber(),
@@ -111,8 +131,8 @@ final class BalancePlanner {
   /** Does a bounded amount of work, and returns whether the plan is complete. */
   boolean runStep() {
     int remainingCount = STEP_PARTITION_COUNT;
-    while (remainingCount > 0 && !unreadBins.isEmpty()) {
-      remainingCount -= readBin(unreadBins.removeFirst());
+    while (remainingCount > 0 && !unreadWals.isEmpty()) {
+      remainingCount -= readWal(unreadWals.removeFirst());
     }
     for (; remainingCount > 0 && itemIndex < items.size(); remainingCount--) {
       Item item = items.get(itemIndex++);
@@ -122,11 +142,11 @@ final class BalancePlanner {
         fillTargets(item);
       } else if (passIndex < PASS_COUNT) {
         improvePlacement(item);
-      } else if (item.bin != item.origin) {
-        moves.add(new Move(item.partitionId, item.origin.walEpoch, item.bin.walEpoch));
+      } else if (item.owner != item.origin) {
+        moves.add(new Move(item.partitionId, item.origin.walEpoch, item.owner.walEpoch));
       }
     }
-    if (unreadBins.isEmpty() && itemIndex == items.size()) {
+    if (unreadWals.isEmpty() && itemIndex == items.size()) {
       if (passIndex == PASS_COUNT) {
         return true;
       }
@@ -145,40 +165,42 @@ final class BalancePlanner {
   double computeMaxLoadChange() {
     return targets.stream()
         .mapToDouble(
-            bin ->
-                bin.load
-                    .subtractLoad(requireNonNull(initialLoadsByWalEpoch.get(bin.walEpoch)))
+            wal ->
+                wal.load
+                    .subtractLoad(requireNonNull(initialLoadsByWalEpoch.get(wal.walEpoch)))
                     .computeMaxMagnitude())
         .max()
         .orElse(0);
   }
 
-  /** Adds the bin's movable partitions in a pseudo-random order, and returns their count. */
-  private int readBin(Bin bin) {
+  /** Adds the WAL's movable partitions in a pseudo-random order, and returns their count. */
+  private int readWal(WalLoad wal) {
     PartitionTable partitions = context.getPartitions();
-    boolean draining = drainingWalEpochs.contains(bin.walEpoch);
+    boolean draining = drainingWalEpochs.contains(wal.walEpoch);
     int firstIndex = items.size();
     Map<Integer, Integer> remainingKeptCounts = new HashMap<>(keptCountByTopicNumber);
-    Load meanSparseLoad = computeMeanSparseLoad(bin);
-    for (Long partitionId : partitions.getOwnedIds(bin.walEpoch)) {
+    Load meanSparseLoad = computeMeanSparseLoad(wal);
+    for (Long partitionId : partitions.getOwnedIds(wal.walEpoch)) {
       Load estimate = loads.getPartitionLoad(partitionId);
       Load load = (isSparse(estimate) ? meanSparseLoad : estimate).divideByUnit(unit);
-      bin.load = bin.load.addLoad(load);
-      bin.hotLoad += getHotRate(load);
+      wal.load = wal.load.addLoad(load);
+      wal.hotLoad += getHotRate(load);
       Integer remainingKeptCount =
           remainingKeptCounts.computeIfPresent(
               PartitionIds.getTopicNumber(partitionId), (_, count) -> count - 1);
       boolean kept = remainingKeptCount != null && remainingKeptCount >= 0;
       if (draining
-          || (balancing && !kept && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
-        items.add(new Item(partitionId, load, bin));
+          || (scope != Scope.DRAIN_ONLY
+              && !kept
+              && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
+        items.add(new Item(partitionId, load, context.isInternalPartition(partitionId), wal));
       }
     }
     // A sample in id order would move whole topics, and with them a skewed share of the traffic.
     Collections.shuffle(
-        items.subList(firstIndex, items.size()), new SplittableRandom(bin.walEpoch));
-    initialLoadsByWalEpoch.put(bin.walEpoch, bin.load);
-    mean = mean.addLoad(bin.load.multiplyByFactor(1.0 / targets.size()));
+        items.subList(firstIndex, items.size()), new SplittableRandom(wal.walEpoch));
+    initialLoadsByWalEpoch.put(wal.walEpoch, wal.load);
+    mean = mean.addLoad(wal.load.multiplyByFactor(1.0 / targets.size()));
     return items.size() - firstIndex;
   }
 
@@ -186,9 +208,9 @@ final class BalancePlanner {
    * The estimate of a partition with few batches is mostly noise, so the plan uses the mean of such
    * partitions. Otherwise it would put those whose estimates are too low beside a hot partition.
    */
-  private Load computeMeanSparseLoad(Bin bin) {
+  private Load computeMeanSparseLoad(WalLoad wal) {
     Load total =
-        context.getPartitions().getOwnedIds(bin.walEpoch).stream()
+        context.getPartitions().getOwnedIds(wal.walEpoch).stream()
             .map(loads::getPartitionLoad)
             .filter(this::isSparse)
             .reduce(Load.ZERO, Load::addLoad);
@@ -206,9 +228,11 @@ final class BalancePlanner {
    */
   private void separateHotItem(Item item) {
     double rate = getHotRate(item.load);
-    if (rate > 0 && item.bin.hotLoad > MAX_HOT_LOAD) {
-      Bin target = Collections.min(targets, Comparator.comparingDouble(bin -> bin.hotLoad));
-      if (item.bin.hotLoad - target.hotLoad - rate > HOT_RATE) {
+    if (rate > 0 && item.owner.hotLoad > MAX_HOT_LOAD * item.owner.weight) {
+      WalLoad target = Placement.chooseTarget(targets, item.internal, wal -> wal.hotLoad + rate);
+      if (target != null
+          && item.owner.hotLoad / item.owner.weight - (target.hotLoad + rate) / target.weight
+              > HOT_RATE) {
         moveItem(item, target);
       }
     }
@@ -220,14 +244,19 @@ final class BalancePlanner {
   }
 
   private void fillTargets(Item item) {
-    boolean draining = drainingWalEpochs.contains(item.bin.walEpoch);
+    boolean draining = drainingWalEpochs.contains(item.owner.walEpoch);
     double halfSquare = item.load.computeProduct(item.load) / 2;
-    if (!draining && item.bin != item.origin) {
+    if (!draining && item.owner != item.origin) {
       return; // A separated hot partition stays, and other partitions leave its target.
     }
-    if (draining || item.bin.load.subtractLoad(mean).computeProduct(item.load) > halfSquare) {
-      if (mean.subtractLoad(fillingTarget.load).computeProduct(item.load) <= halfSquare) {
-        fillingTarget = Bin.chooseBestFit(targets, item.load);
+    if (draining || getExcess(item.owner).computeProduct(item.load) > halfSquare) {
+      if (-getExcess(fillingTarget).computeProduct(item.load) <= halfSquare
+          || !fillingTarget.canTakePartition(item.internal)) {
+        WalLoad target = WalLoad.chooseBestFit(targets, item.load, item.internal);
+        if (target == null) {
+          return;
+        }
+        fillingTarget = target;
       }
       if (draining || hasClearGain(item, fillingTarget)) {
         moveItem(item, fillingTarget);
@@ -237,33 +266,49 @@ final class BalancePlanner {
 
   /** Prefers a target that the source has already, because each pair needs its own transfer. */
   private void improvePlacement(Item item) {
-    for (List<Bin> candidates : List.of(item.origin.receivers, targets)) {
-      if (!candidates.isEmpty()) {
-        Bin target = Bin.chooseBestFit(candidates, item.load);
-        if (hasClearGain(item, target)) {
-          moveItem(item, target);
-          return;
-        }
+    for (List<WalLoad> candidates : List.of(item.origin.receivers, targets)) {
+      WalLoad target = WalLoad.chooseBestFit(candidates, item.load, item.internal);
+      if (target != null && hasClearGain(item, target)) {
+        moveItem(item, target);
+        return;
       }
     }
   }
 
-  private static boolean hasClearGain(Item item, Bin target) {
+  private Load getExcess(WalLoad wal) {
+    return wal.load.subtractLoad(mean.multiplyByFactor(wal.weight));
+  }
+
+  private boolean hasClearGain(Item item, WalLoad target) {
+    WalLoad source = item.owner;
     double hotRate = getHotRate(item.load);
-    if (hotRate > 0 && target.hotLoad + hotRate > Math.max(MAX_HOT_LOAD, item.bin.hotLoad)) {
+    if (hotRate > 0
+        && (target.hotLoad + hotRate) / target.weight
+            > Math.max(MAX_HOT_LOAD, source.hotLoad / source.weight)) {
+      return false;
+    }
+    if (scope == Scope.CORRECTION
+        && getExcess(source).computeMaxMagnitude() < MIN_CORRECTED_DEVIATION
+        && getExcess(target).computeMaxMagnitude() < MIN_CORRECTED_DEVIATION) {
       return false;
     }
     double square = item.load.computeProduct(item.load);
-    return item.bin.load.subtractLoad(target.load).computeProduct(item.load) - square
-        > MIN_MARGIN * Math.sqrt(square);
+    double savedCost = (source.load.computeProduct(item.load) - square / 2) / source.weight;
+    double addedCost = (target.load.computeProduct(item.load) + square / 2) / target.weight;
+    double size = Math.sqrt(square);
+    double margin =
+        scope == Scope.CORRECTION
+            ? Math.clamp(size, MIN_MARGIN, MAX_CORRECTION_MARGIN)
+            : MIN_MARGIN;
+    return savedCost - addedCost > margin * size;
   }
 
-  private void moveItem(Item item, Bin target) {
-    item.bin.load = item.bin.load.subtractLoad(item.load);
-    target.load = target.load.addLoad(item.load);
-    item.bin.hotLoad -= getHotRate(item.load);
+  private void moveItem(Item item, WalLoad target) {
+    item.owner.removePartition(item.load);
+    target.addPartition(item.load);
+    item.owner.hotLoad -= getHotRate(item.load);
     target.hotLoad += getHotRate(item.load);
-    item.bin = target;
+    item.owner = target;
     if (!item.origin.receivers.contains(target)) {
       item.origin.receivers.add(target);
     }

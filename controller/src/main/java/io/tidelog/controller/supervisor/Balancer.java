@@ -1,27 +1,37 @@
 package io.tidelog.controller.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when to plan moves: at once for a drain, soon after the set of targets changes, and
- * otherwise only for an imbalance that persists and that a plan clearly reduces. Confined to the
- * supervisor's scheduler.
+ * Decides when to plan moves: at once for a drain, soon after the targets or their degradations
+ * change, and otherwise only for an imbalance that persists and that a plan clearly reduces.
+ * Confined to the supervisor's scheduler.
  */
 final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
-
-  /** The deviation from the mean, in any component, that counts as an imbalance. */
-  private static final double TOLERANCE = 0.08;
 
   /** A plan that changes no broker's load by this fraction of the mean only follows noise. */
   private static final double MIN_LOAD_CHANGE = 0.06;
 
   private static final long PERSISTENCE_MS = 5_000;
+  private static final long FOLLOW_UP_MS = 30_000;
+
+  /**
+   * The time in which a new leader learns the loads and speeds that explain the current placement.
+   */
+  private static final long MEASUREMENT_MS = 10_000;
+
   private static final long REJECTED_PLAN_DELAY_MS = 15_000;
 
   /** The longest that a plan waits for joining brokers, so that partitions move only once. */
@@ -37,9 +47,15 @@ final class Balancer {
   private final LoadTracker loads;
   private final AttemptMonitor attempts;
   private final MoveQueue queue;
+  private final CapacityEstimator capacities;
+  private final ImbalanceDetector imbalances;
   private final boolean enabled;
-  private List<Long> knownTargets = List.of();
+  private Map<Long, Double> knownWeightsByWalEpoch = Map.of();
   private boolean planning;
+  private final long balancingStartMs;
+
+  /** Until when an imbalance needs no confirmation, because it is the remainder of a resize. */
+  private long followUpEndMs = Long.MIN_VALUE;
 
   /** When the targets first differed from those of the last plan. */
   private long targetChangeTimeMs = NEVER;
@@ -52,121 +68,136 @@ final class Balancer {
       FailureDetector detector,
       LoadTracker loads,
       AttemptMonitor attempts,
-      MoveQueue queue) {
+      MoveQueue queue,
+      CapacityEstimator capacities) {
     this.context = context;
     this.detector = detector;
     this.loads = loads;
     this.attempts = attempts;
     this.queue = queue;
+    this.capacities = capacities;
+    imbalances = new ImbalanceDetector(context, loads);
+    balancingStartMs =
+        context.getTimeMs()
+            + (context.getPartitions().getPartitionCount() == 0 ? 0 : MEASUREMENT_MS);
     enabled = context.settings.getValue(SupervisorSettings.BALANCER_ENABLED);
   }
 
   void reconcileLoad() {
-    if (planning) {
-      return;
-    }
     FleetTable fleet = context.getFleet();
     long nowMs = context.getTimeMs();
-    List<Long> targets = chooseTargets();
-    if (!targets.equals(knownTargets)) {
-      knownTargets = targets;
-      lastTargetChangeTimeMs = nowMs;
-      targetChangeTimeMs = Math.min(targetChangeTimeMs, nowMs);
-    }
-    if (targets.isEmpty() || !queue.isIdle()) {
-      return;
-    }
-    List<Long> draining =
-        fleet.getWals().stream()
-            .filter(
-                wal ->
-                    wal.phase() == Wal.Phase.OPEN
-                        && fleet.isHolderInPhase(wal, Broker.Phase.DRAINING)
-                        && detector.isHolderResponsive(wal)
-                        && !context.getPartitions().getOwnedIds(wal.walEpoch()).isEmpty())
-            .map(Wal::walEpoch)
-            .toList();
+    List<Wal> targetWals = fleet.getTargetWals();
+    trackTargetChanges(targetWals, nowMs);
+    List<Long> draining = listDrainingWalEpochs(targetWals);
+    List<WalLoad> targets =
+        capacities.createTargets(
+            excludeFailingTargets(
+                targetWals,
+                draining.isEmpty()
+                    ? attempts::hasTargetFailedRepeatedly
+                    : attempts::hasTargetFailedRecently));
+    boolean balancing = enabled && nowMs >= balancingStartMs;
+    ImbalanceDetector.Imbalance imbalance = balancing ? imbalances.updateImbalance(targets) : null;
     // A silent broker soon sends a heartbeat or is fenced, and either would invalidate the plan.
-    if (!fleet.getTargetWals().stream().allMatch(detector::isHolderResponsive)) {
+    if (planning
+        || targets.isEmpty()
+        || !queue.isIdle()
+        || !targetWals.stream().allMatch(detector::isHolderResponsive)
+        || (draining.isEmpty() && !isPlanDue(imbalance, nowMs))) {
       return;
     }
-    if (draining.isEmpty() && !isPlanDue(targets, nowMs)) {
-      return;
-    }
+    boolean resizing = !draining.isEmpty() || targetChangeTimeMs != NEVER;
+    followUpEndMs = resizing ? nowMs + FOLLOW_UP_MS : followUpEndMs;
     targetChangeTimeMs = NEVER;
     imbalanceDeadlineMs = NEVER;
     planning = true;
-    List<Long> plannedTargets = draining.isEmpty() ? targets : excludeFailingTargets(targets);
+    BalancePlanner.Scope balancingScope =
+        resizing || requireNonNull(imbalance).isDominatedByCount()
+            ? BalancePlanner.Scope.FULL
+            : BalancePlanner.Scope.CORRECTION;
     runPlanner(
-        new BalancePlanner(context, loads, plannedTargets, draining, enabled), !draining.isEmpty());
+        new BalancePlanner(
+            context,
+            loads,
+            targets,
+            draining,
+            balancing ? balancingScope : BalancePlanner.Scope.DRAIN_ONLY),
+        draining,
+        imbalance);
   }
 
-  /**
-   * A target that refuses handoffs stays the emptiest, so every plan of a drain would choose it.
-   */
-  private List<Long> excludeFailingTargets(List<Long> targets) {
-    List<Long> workingTargets =
-        targets.stream().filter(walEpoch -> !attempts.hasTargetFailedRecently(walEpoch)).toList();
-    return workingTargets.isEmpty() ? targets : workingTargets;
+  private void trackTargetChanges(List<Wal> targetWals, long nowMs) {
+    Map<Long, Double> weights =
+        targetWals.stream()
+            .collect(
+                Collectors.toMap(
+                    Wal::walEpoch, wal -> context.getFleet().getHolder(wal).getWeight()));
+    if (!weights.equals(knownWeightsByWalEpoch)) {
+      knownWeightsByWalEpoch = weights;
+      lastTargetChangeTimeMs = nowMs;
+      targetChangeTimeMs = Math.min(targetChangeTimeMs, nowMs);
+    }
   }
 
-  /** Leaves out the WALs that have no standby yet, unless no WAL has one. */
-  private List<Long> chooseTargets() {
+  /** Returns none while all targets are full. */
+  private List<Long> listDrainingWalEpochs(List<Wal> targetWals) {
     FleetTable fleet = context.getFleet();
-    List<Wal> candidates = fleet.getTargetWals();
-    List<Wal> protectedWals =
-        candidates.stream()
-            .filter(
-                wal ->
-                    !context.getPartitions().getOwnedIds(wal.walEpoch()).isEmpty()
-                        || !fleet.getStandbys(wal).isEmpty())
-            .toList();
-    return (protectedWals.isEmpty() ? candidates : protectedWals)
-        .stream().map(Wal::walEpoch).toList();
+    return fleet.getWals().stream()
+        .filter(
+            wal ->
+                wal.phase() == Wal.Phase.OPEN
+                    && fleet.isHolderInPhase(wal, Broker.Phase.DRAINING)
+                    && detector.isHolderResponsive(wal)
+                    && context.getOwnedCount(wal) > 0
+                    && hasFreeCapacity(targetWals))
+        .map(Wal::walEpoch)
+        .toList();
   }
 
-  private boolean isPlanDue(List<Long> targets, long nowMs) {
-    if (!enabled || !isImbalanced(targets)) {
+  /** A target that refuses handoffs has the least load, so every plan would choose it. */
+  private List<Wal> excludeFailingTargets(List<Wal> targetWals, LongPredicate isFailing) {
+    List<Wal> workingWals =
+        targetWals.stream().filter(wal -> !isFailing.test(wal.walEpoch())).toList();
+    return hasFreeCapacity(workingWals) ? workingWals : targetWals;
+  }
+
+  private boolean hasFreeCapacity(List<Wal> wals) {
+    return wals.stream().anyMatch(wal -> context.getPlacement().getFreeCount(wal) > 0);
+  }
+
+  private boolean isPlanDue(ImbalanceDetector.@Nullable Imbalance imbalance, long nowMs) {
+    if (imbalance == null) {
       targetChangeTimeMs = NEVER;
       imbalanceDeadlineMs = NEVER;
       return false;
     }
     if (targetChangeTimeMs != NEVER) {
-      return targets.size() == context.getFleet().getActiveBrokers().size()
+      return knownWeightsByWalEpoch.size() == context.getFleet().getActiveBrokers().size()
           || nowMs - lastTargetChangeTimeMs >= JOIN_TIMEOUT_MS
           || nowMs - targetChangeTimeMs >= MAX_JOIN_DELAY_MS;
     }
     imbalanceDeadlineMs =
         imbalanceDeadlineMs == NEVER ? nowMs + PERSISTENCE_MS : imbalanceDeadlineMs;
-    return nowMs >= imbalanceDeadlineMs;
+    return nowMs >= imbalanceDeadlineMs
+        && (imbalance.sustained() || imbalance.isDominatedByCount() || nowMs < followUpEndMs);
   }
 
-  private boolean isImbalanced(List<Long> targets) {
-    Load unit = loads.computeUnit(targets.size());
-    Load mean = loads.getTotalLoad().multiplyByFactor(1.0 / targets.size());
-    return targets.stream()
-        .anyMatch(
-            walEpoch ->
-                loads
-                        .getWalLoad(walEpoch)
-                        .subtractLoad(mean)
-                        .divideByUnit(unit)
-                        .computeMaxMagnitude()
-                    > TOLERANCE);
-  }
-
-  private void runPlanner(BalancePlanner planner, boolean draining) {
+  private void runPlanner(
+      BalancePlanner planner,
+      List<Long> draining,
+      ImbalanceDetector.@Nullable Imbalance imbalance) {
     if (!planner.runStep()) {
       // The delay lets the event loop poll its sockets between steps.
-      context.scheduleMs(1, () -> runPlanner(planner, draining));
+      context.scheduleMs(1, () -> runPlanner(planner, draining, imbalance));
       return;
     }
     planning = false;
-    if (draining || planner.computeMaxLoadChange() >= MIN_LOAD_CHANGE) {
+    if (!draining.isEmpty() || planner.computeMaxLoadChange() >= MIN_LOAD_CHANGE) {
       LOG.info(
-          "Planned moveCount={} over targetCount={}",
+          "Planned moveCount={} for drainingWalCount={} and imbalance={}",
           planner.getMoves().size(),
-          knownTargets.size());
+          draining.size(),
+          imbalance);
       queue.replacePlannedMoves(planner.getMoves());
     } else {
       imbalanceDeadlineMs = context.getTimeMs() + REJECTED_PLAN_DELAY_MS;

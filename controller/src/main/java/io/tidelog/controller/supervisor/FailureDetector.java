@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fences a broker whose connection closed or whose heartbeats stopped, once another broker cannot
- * reach it either, or after the session timeout regardless. A wrong decision costs only time.
- * Confined to the supervisor's scheduler.
+ * reach it either, or after the session timeout unless most brokers are silent. A wrong decision
+ * costs only time. Confined to the supervisor's scheduler.
  */
 final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -27,6 +27,9 @@ final class FailureDetector {
 
   /** How long a FENCED or DRAINED broker stays listed after its last heartbeat. */
   private static final long RETENTION_MS = 300_000;
+
+  /** In session timeouts: how long a silent majority stays unfenced while other brokers respond. */
+  private static final int MAX_SUSPENSION_TIMEOUT_COUNT = 12;
 
   private static final class Session {
     long lastContactMs;
@@ -43,12 +46,20 @@ final class FailureDetector {
   private final Map<Long, Session> sessionsByBrokerEpoch = new HashMap<>();
   private long lastReconciliationMs;
 
+  /** The last time at which no broker or at least half of the brokers responded. */
+  private long suspensionStartMs;
+
+  /** No broker is fenced for its session timeout before this time. */
+  private long suspensionEndMs;
+
   FailureDetector(LeaderContext context, BrokerProber prober) {
     this.context = context;
     this.prober = prober;
     suspicionTimeoutMs = context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);
     sessionTimeoutMs = context.settings.getValue(SupervisorSettings.SESSION_TIMEOUT_MS);
     lastReconciliationMs = context.getTimeMs();
+    suspensionStartMs = lastReconciliationMs;
+    suspensionEndMs = lastReconciliationMs;
   }
 
   /** Records a heartbeat or a registration. */
@@ -82,10 +93,17 @@ final class FailureDetector {
     return isResponsive(context.getFleet().findBroker(wal.holderBrokerId()));
   }
 
+  /** Returns whether a running broker has exceeded its session timeout. */
+  boolean isSessionExpired(Broker broker) {
+    return broker.isRunning()
+        && context.getTimeMs() - getSession(broker).lastContactMs > sessionTimeoutMs;
+  }
+
   void reconcileSessions() {
     long nowMs = context.getTimeMs();
     long gapMs = nowMs - lastReconciliationMs;
     lastReconciliationMs = nowMs;
+    updateSuspension(nowMs);
     Set<Long> brokerEpochs = new HashSet<>();
     for (Broker broker : context.getFleet().getBrokers()) {
       brokerEpochs.add(broker.brokerEpoch());
@@ -100,7 +118,7 @@ final class FailureDetector {
           context.submitCommand(
               new SupervisorCommand.RemoveBroker(broker.brokerId(), broker.brokerEpoch()));
         }
-      } else if (heartbeatAgeMs > sessionTimeoutMs) {
+      } else if (heartbeatAgeMs > sessionTimeoutMs && nowMs >= suspensionEndMs) {
         fenceBroker(
             broker,
             "heartbeatAgeMs="
@@ -116,6 +134,24 @@ final class FailureDetector {
     sessionsByBrokerEpoch.keySet().retainAll(brokerEpochs);
   }
 
+  /**
+   * A silent majority suggests that the controllers are cut off, while the brokers keep serving.
+   * After the cut, brokers reconnect at different times, so each gets another session timeout.
+   */
+  private void updateSuspension(long nowMs) {
+    List<Broker> brokers =
+        context.getFleet().getBrokers().stream().filter(Broker::isRunning).toList();
+    long silentCount = brokers.stream().filter(broker -> isSuspected(getSession(broker))).count();
+    boolean majoritySilent = silentCount > 1 && 2 * silentCount > brokers.size();
+    if (!majoritySilent || silentCount == brokers.size()) {
+      suspensionStartMs = nowMs;
+    }
+    if (majoritySilent
+        && nowMs - suspensionStartMs < (MAX_SUSPENSION_TIMEOUT_COUNT - 1) * sessionTimeoutMs) {
+      suspensionEndMs = nowMs + sessionTimeoutMs;
+    }
+  }
+
   private boolean isSuspected(Session session) {
     return session.disconnected || context.getTimeMs() - session.lastContactMs > suspicionTimeoutMs;
   }
@@ -123,7 +159,7 @@ final class FailureDetector {
   /** Asks the standbys first, and other brokers in rotation, since any of them may be dead too. */
   private void probeBroker(Broker suspect, Session session) {
     FleetTable fleet = context.getFleet();
-    List<Broker> candidates =
+    List<Broker> responsiveBrokers =
         Stream.concat(
                 fleet.getHeldWals(suspect.brokerId()).stream()
                     .flatMap(wal -> fleet.getStandbys(wal).stream()),
@@ -131,6 +167,11 @@ final class FailureDetector {
             .distinct()
             .filter(this::isResponsive)
             .toList();
+    // An evacuated broker may fail to reach a healthy one, so it is asked only if no other
+    // responds.
+    List<Broker> reliableBrokers =
+        responsiveBrokers.stream().filter(broker -> !broker.isEvacuated()).toList();
+    List<Broker> candidates = reliableBrokers.isEmpty() ? responsiveBrokers : reliableBrokers;
     if (candidates.isEmpty()) {
       return;
     }

@@ -3,11 +3,13 @@ package io.tidelog.controller.supervisor;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.metadata.state.FleetTable;
 import io.tidelog.metadata.state.PartitionTable;
+import io.tidelog.metadata.state.Placement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +60,18 @@ final class LeaderContext {
 
   PartitionTable getPartitions() {
     return state.getPartitions();
+  }
+
+  Placement getPlacement() {
+    return state.getPlacement();
+  }
+
+  int getOwnedCount(Wal wal) {
+    return getPartitions().getOwnedIds(wal.walEpoch()).size();
+  }
+
+  boolean isInternalPartition(long partitionId) {
+    return state.isInternalPartition(partitionId);
   }
 
   List<Topic> listInternalTopics() {

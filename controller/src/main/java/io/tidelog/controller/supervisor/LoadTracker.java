@@ -2,6 +2,7 @@ package io.tidelog.controller.supervisor;
 
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.PartitionLoad;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Smooths the load that brokers report. An estimate follows its partition to a new owner. Confined
@@ -29,6 +31,9 @@ final class LoadTracker {
   /** The weight of a rate that is far from a broker's capacity, compared with the nearest rate. */
   private static final double MIN_WEIGHT = 0.2;
 
+  /** Uploads begin when a quarter of a volume is used, and producers wait at three quarters. */
+  private static final double NEARLY_FULL_WAL_FRACTION = 0.6;
+
   private static final class Estimate {
     Load load = Load.IDLE_PARTITION;
     int sampleCount;
@@ -37,7 +42,8 @@ final class LoadTracker {
   }
 
   /** The last report of a registration, with its rates summed and not smoothed. */
-  private record Report(long unuploadedBytes, long walUsedBytes, Load load) {}
+  record Report(
+      long timeMs, long unuploadedBytes, long walUsedBytes, Load load, BrokerHealth health) {}
 
   private final LeaderContext context;
   private final Load brokerCapacity;
@@ -71,12 +77,27 @@ final class LoadTracker {
       total = total.addLoad(sample);
     }
     reportsByBrokerEpoch.put(
-        broker.brokerEpoch(), new Report(report.unuploadedBytes(), report.walUsedBytes(), total));
+        broker.brokerEpoch(),
+        new Report(
+            context.getTimeMs(),
+            report.unuploadedBytes(),
+            report.walUsedBytes(),
+            total,
+            report.health()));
     for (Wal wal : context.getFleet().getHeldWals(broker.brokerId())) {
       if (wal.phase() == Wal.Phase.OPEN) {
         updateEstimates(wal.walEpoch(), samples);
       }
     }
+  }
+
+  @Nullable Report findReport(Broker broker) {
+    return reportsByBrokerEpoch.get(broker.brokerEpoch());
+  }
+
+  boolean isWalNearlyFull(Wal wal) {
+    Report report = findReport(context.getFleet().getHolder(wal));
+    return report != null && report.walUsedBytes() > NEARLY_FULL_WAL_FRACTION * wal.capacityBytes();
   }
 
   Load getPartitionLoad(long partitionId) {

@@ -35,12 +35,21 @@ final class MoveQueue {
    */
   private static final int MAX_ROUND_TARGET_COUNT = 3;
 
+  private static final long MIN_RETRY_DELAY_MS = 2_000;
+  private static final long MAX_RETRY_DELAY_MS = 30_000;
+
+  /**
+   * Each attempt pauses its partition and occupies its source, so retries back off exponentially.
+   */
+  private record Retry(int leaderEpoch, long timeMs, long delayMs) {}
+
   private final LeaderContext context;
   private final FailureDetector detector;
   private final AttemptMonitor attempts;
   private final int movesPerBroker;
   private final Map<Long, Deque<Move>> manualMovesBySource = new TreeMap<>();
   private final Map<Long, Deque<Move>> plannedMovesBySource = new TreeMap<>();
+  private final Map<Move, Retry> retriesByManualMove = new HashMap<>();
 
   MoveQueue(LeaderContext context, FailureDetector detector, AttemptMonitor attempts) {
     this.context = context;
@@ -49,12 +58,9 @@ final class MoveQueue {
     movesPerBroker = context.settings.getValue(SupervisorSettings.MOVES_PER_BROKER);
   }
 
-  /** Returns whether no move is queued or in progress. */
+  /** Returns whether no planned move is queued or in progress. */
   boolean isIdle() {
-    return plannedMovesBySource.isEmpty()
-        && manualMovesBySource.isEmpty()
-        && attempts.isIdle()
-        && !context.isPending(this);
+    return plannedMovesBySource.isEmpty() && attempts.isIdle() && !context.isPending(this);
   }
 
   void replacePlannedMoves(List<Move> moves) {
@@ -78,6 +84,16 @@ final class MoveQueue {
                 moves.add(new Move(partitionId, source, target));
               }
             });
+    retriesByManualMove.keySet().retainAll(new HashSet<>(moves));
+    // A new leader epoch shows that the partition has moved since, so this is another reassignment.
+    retriesByManualMove
+        .entrySet()
+        .removeIf(entry -> entry.getValue().leaderEpoch() != getLeaderEpoch(entry.getKey()));
+    moves.removeIf(
+        move -> {
+          Retry retry = retriesByManualMove.get(move);
+          return retry != null && context.getTimeMs() < retry.timeMs();
+        });
     replaceMoves(manualMovesBySource, moves);
   }
 
@@ -87,10 +103,25 @@ final class MoveQueue {
     }
     var round = new Round();
     round.takeMoves(manualMovesBySource, false);
+    round.moves.forEach(this::delayRetry);
     round.takeMoves(plannedMovesBySource, true);
     if (!round.moves.isEmpty()) {
       context.submitCommand(this, new SupervisorCommand.BeginHandoffs(round.moves));
     }
+  }
+
+  private void delayRetry(Move move) {
+    Retry previous = retriesByManualMove.get(move);
+    long delayMs =
+        previous == null
+            ? MIN_RETRY_DELAY_MS
+            : Math.min(MAX_RETRY_DELAY_MS, 2 * previous.delayMs());
+    retriesByManualMove.put(
+        move, new Retry(getLeaderEpoch(move), context.getTimeMs() + delayMs, delayMs));
+  }
+
+  private int getLeaderEpoch(Move move) {
+    return context.getPartitions().getPartition(move.partitionId()).leaderEpoch();
   }
 
   private void replaceMoves(Map<Long, Deque<Move>> queues, List<Move> moves) {
@@ -157,6 +188,9 @@ final class MoveQueue {
           || partition.walEpoch() != move.sourceWalEpoch()
           || target == null
           || !isUsable(target.walEpoch())
+          || (planned
+              && attempts.isTargetBackedOff(target.walEpoch())
+              && attempts.hasTargetFailedRepeatedly(target.walEpoch()))
           || !context.getFleet().isHolderInPhase(target, Broker.Phase.ACTIVE)) {
         return false;
       }

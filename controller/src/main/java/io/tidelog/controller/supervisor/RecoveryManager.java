@@ -1,5 +1,7 @@
 package io.tidelog.controller.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
@@ -36,14 +38,17 @@ final class RecoveryManager {
     final Map<Integer, Integer> assignmentCountByBrokerId = new HashMap<>();
     @Nullable Progress progress;
     long progressTimeMs;
+    int recovererId = Broker.NO_BROKER;
     long timeoutMs = INITIAL_TIMEOUT_MS;
   }
 
   private final LeaderContext context;
   private final FailureDetector detector;
+  private final TakeoverPlanner takeovers;
   private final Map<Long, Recovery> recoveriesByWalEpoch = new HashMap<>();
 
-  RecoveryManager(LeaderContext context, FailureDetector detector) {
+  RecoveryManager(LeaderContext context, FailureDetector detector, TakeoverPlanner takeovers) {
+    this.takeovers = takeovers;
     this.context = context;
     this.detector = detector;
   }
@@ -73,9 +78,7 @@ final class RecoveryManager {
             partitions.getOwnedIds(wal.walEpoch()).size(),
             partitions.getTailIds(wal.walEpoch()).size());
     boolean waitsForTarget =
-        progress.ownedCount() > 0
-            && wal.endPosition() != Wal.UNKNOWN_END
-            && context.getFleet().getTargetWals().isEmpty();
+        !wal.awaitsRecovery() && takeovers.hasUnplacedPartitions(wal.walEpoch());
     if (waitsForTarget || !progress.equals(recovery.progress)) {
       recovery.progress = progress;
       recovery.progressTimeMs = context.getTimeMs();
@@ -94,12 +97,13 @@ final class RecoveryManager {
     Broker recoverer =
         (wal.isLost() ? fleet.getBrokers() : fleet.getStandbys(wal))
             .stream()
-                .filter(detector::isResponsive)
+                .filter(broker -> detector.isResponsive(broker) && canHoldRecovery(broker, wal))
                 .min(
                     Comparator.<Broker>comparingInt(
                             broker ->
                                 recovery.assignmentCountByBrokerId.getOrDefault(
                                     broker.brokerId(), 0))
+                        .thenComparing(Broker::isEvacuated)
                         .thenComparing(Broker::phase)
                         .thenComparingInt(this::countRecoveries))
                 .orElse(null);
@@ -113,11 +117,35 @@ final class RecoveryManager {
     }
     LOG.info(
         "Assigning walEpoch={} to recoverer brokerId={}", wal.walEpoch(), recoverer.brokerId());
+    recovery.recovererId = recoverer.brokerId();
     recovery.assignmentCountByBrokerId.merge(recoverer.brokerId(), 1, Integer::sum);
     context.submitCommand(
         new RecovererKey(wal.walEpoch()),
         new SupervisorCommand.AssignRecoverer(
             wal.walEpoch(), wal.holderEpoch(), recoverer.brokerId(), recoverer.brokerEpoch()));
+  }
+
+  /**
+   * A broker recovers as many partitions as it may own, or one WAL of any size. A WAL whose volume
+   * has been unreadable for MAX_TIMEOUT_MS takes no memory, and does not block another.
+   */
+  private boolean canHoldRecovery(Broker broker, Wal wal) {
+    long heldCount = 0;
+    for (Map.Entry<Long, Recovery> entry : recoveriesByWalEpoch.entrySet()) {
+      Wal other = requireNonNull(context.getFleet().findWal(entry.getKey()));
+      Recovery recovery = entry.getValue();
+      int holderId =
+          context.isPending(new RecovererKey(other.walEpoch()))
+              ? recovery.recovererId
+              : other.holderBrokerId();
+      boolean unreadable = other.awaitsRecovery() && recovery.timeoutMs == MAX_TIMEOUT_MS;
+      if (holderId == broker.brokerId() && other.walEpoch() != wal.walEpoch() && !unreadable) {
+        heldCount += context.getOwnedCount(other);
+      }
+    }
+    return heldCount == 0
+        || context.getOwnedCount(wal) == 0
+        || heldCount + context.getOwnedCount(wal) <= broker.getMaxPartitionCount();
   }
 
   /** Counts submitted assignments too, so that simultaneous takeovers use different standbys. */

@@ -16,6 +16,8 @@ import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,8 @@ public final class Supervisor implements AutoCloseable {
   private final MoveQueue moveQueue;
   private final Balancer balancer;
   private final Autoscaler autoscaler;
+  private final CapacityEstimator capacities;
+  private final DegradationManager degradations;
   private long tickCount;
 
   /** Whether brokers, WALs or volumes may have changed; a handoff alone changes none of them. */
@@ -66,15 +70,18 @@ public final class Supervisor implements AutoCloseable {
     loads = new LoadTracker(context);
     events = new EventLog(context);
     attempts = new AttemptMonitor(context, events);
-    recoveries = new RecoveryManager(context, detector);
-    takeovers = new TakeoverPlanner(context, detector, loads, attempts);
-    wals = new WalManager(context, detector);
+    capacities = new CapacityEstimator(context, loads);
+    takeovers = new TakeoverPlanner(context, detector, loads, attempts, capacities);
+    recoveries = new RecoveryManager(context, detector, takeovers);
+    var slowServices = new SlowVolumeServices(context, volumeManager);
+    degradations = new DegradationManager(context, detector, loads, takeovers, slowServices);
+    wals = new WalManager(context, detector, takeovers, slowServices);
     volumePlanner = new VolumePlanner(context, detector);
     volumeDriver = new VolumeDriver(context, volumeManager);
     volumeAuditor = new VolumeAuditor(context, volumeManager);
     moveQueue = new MoveQueue(context, detector, attempts);
-    balancer = new Balancer(context, detector, loads, attempts, moveQueue);
-    autoscaler = new Autoscaler(context, loads, provisioner);
+    balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities);
+    autoscaler = new Autoscaler(context, detector, loads, capacities, provisioner);
   }
 
   public void startSupervision() {
@@ -119,6 +126,10 @@ public final class Supervisor implements AutoCloseable {
         events.logAbandonment(walEpoch);
         fleetChanged = true;
       }
+      case BrokerCommand.RetireSlowWal(long walEpoch) -> {
+        degradations.onSlowWalRetired(walEpoch);
+        fleetChanged = true;
+      }
       case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
       case BrokerCommand.CommitHandoffs _, BrokerCommand.AbortHandoffs _, TopicCommand _ -> {}
       case BrokerCommand _, OperatorCommand _, SupervisorCommand _ -> fleetChanged = true;
@@ -144,10 +155,12 @@ public final class Supervisor implements AutoCloseable {
     volumeDriver.refillBudget();
     fleetChanged = true;
     reconcileState();
+    degradations.reconcileDegradations();
     balancer.reconcileLoad();
     if (tickCount++ % TICKS_PER_SECOND == 0) {
       moveQueue.refreshManualMoves();
       loads.removeObsoleteEntries();
+      capacities.updateEstimates();
       autoscaler.reconcileBrokerCount();
       context.metrics.publishStatus(describeCluster());
     }
@@ -171,18 +184,27 @@ public final class Supervisor implements AutoCloseable {
 
   private ClusterStatus describeCluster() {
     ClusterStatus status = state.runQuery(new ClusterQuery.DescribeCluster());
+    List<Broker> silentBrokers =
+        state.getFleet().getBrokers().stream().filter(detector::isSessionExpired).toList();
+    int silentPartitionCount =
+        silentBrokers.stream()
+            .map(broker -> state.getFleet().findOpenWal(broker.brokerId()))
+            .filter(Objects::nonNull)
+            .mapToInt(context::getOwnedCount)
+            .sum();
     return new ClusterStatus(
         status.clusterId(),
         status.version(),
         status.topicCount(),
         status.partitionCount(),
-        status.unavailablePartitionCount(),
+        status.unavailablePartitionCount() + silentPartitionCount,
         status.movingPartitionCount(),
         autoscaler.getDesiredBrokerCount(),
         status.brokers().stream().map(loads::addReportedLoad).toList(),
         status.wals(),
         status.volumes(),
-        events.getEvents());
+        events.getEvents(),
+        FleetWarnings.listWarnings(context, silentBrokers));
   }
 
   private @Nullable Broker findRegistration(int brokerId, long brokerEpoch) {

@@ -42,11 +42,30 @@ public final class SupervisorMetrics {
         "draining_brokers",
         "Brokers in phase DRAINING",
         status -> countBrokers(status, Broker.Phase.DRAINING));
+    addGauge(
+        registry,
+        "degraded_brokers",
+        "Running brokers that get a reduced share because they are slow or unreachable",
+        status ->
+            status.brokers().stream()
+                .filter(
+                    broker -> broker.broker().isRunning() && broker.broker().degradation() != null)
+                .count());
+    addGauge(
+        registry,
+        "partition_capacity",
+        "Partitions that the memory of the ACTIVE brokers holds",
+        status ->
+            status.brokers().stream()
+                .map(ClusterStatus.BrokerStatus::broker)
+                .filter(broker -> broker.phase() == Broker.Phase.ACTIVE)
+                .mapToLong(Broker::partitionCapacity)
+                .sum());
     addGauge(registry, "partitions", "Partitions of all topics", ClusterStatus::partitionCount);
     addGauge(
         registry,
         "unavailable_partitions",
-        "Partitions whose WAL is not OPEN",
+        "Partitions whose WAL is not OPEN or whose owner is silent",
         ClusterStatus::unavailablePartitionCount);
     addGauge(
         registry,

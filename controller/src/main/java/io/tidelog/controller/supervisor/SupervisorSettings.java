@@ -41,14 +41,14 @@ public final class SupervisorSettings {
           1_000,
           400,
           600_000,
-          "The time without a heartbeat after which a broker is fenced if a standby cannot reach it either.");
+          "The time without a heartbeat after which a broker is fenced if a standby cannot reach it either. A broker that is slow or unreachable for twice this time loses load.");
   public static final Setting<Integer> SESSION_TIMEOUT_MS =
       Setting.ofInt(
           "broker.session.timeout.ms",
           10_000,
           1_000,
           3_600_000,
-          "The time without a heartbeat after which a broker is fenced even if a standby reaches it.");
+          "The time without a heartbeat after which a broker is fenced even if a standby reaches it, unless most brokers are silent.");
   public static final Setting<Boolean> BALANCER_ENABLED =
       Setting.ofBoolean(
           "balancer.enabled",
@@ -88,6 +88,20 @@ public final class SupervisorSettings {
           1,
           Long.MAX_VALUE,
           "The produced batches per second that one broker should carry.");
+  public static final Setting<Long> AUTOSCALE_REQUESTS =
+      Setting.ofLong(
+          "autoscale.broker.requests.per.second",
+          60_000,
+          1,
+          Long.MAX_VALUE,
+          "The Produce and Fetch requests per second that one broker should serve.");
+  public static final Setting<Integer> AUTOSCALE_CPU_PERCENT =
+      Setting.ofInt(
+          "autoscale.broker.cpu.percent",
+          70,
+          1,
+          100,
+          "The percentage of its cores that one broker should use.");
   public static final Setting<Integer> AUTOSCALE_PARTITIONS =
       Setting.ofInt(
           "autoscale.broker.partitions",
@@ -126,6 +140,8 @@ public final class SupervisorSettings {
             AUTOSCALE_BYTES_OUT,
             AUTOSCALE_BATCHES,
             AUTOSCALE_PARTITIONS,
+            AUTOSCALE_REQUESTS,
+            AUTOSCALE_CPU_PERCENT,
             AUTOSCALE_DOWN_DELAY_MS)
         .forEach(settings::getValue);
     int minBrokerCount = settings.getValue(AUTOSCALE_MIN_BROKERS);

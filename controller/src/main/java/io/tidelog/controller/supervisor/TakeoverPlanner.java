@@ -1,22 +1,30 @@
 package io.tidelog.controller.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
-import io.tidelog.metadata.state.FleetTable;
 import io.tidelog.metadata.state.PartitionTable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Spreads the partitions of RETIRED and REVOKED WALs over all targets at once. They are not
- * writable, so nothing throttles these moves, and the cost depends only on that WAL's partitions.
- * Confined to the supervisor's scheduler.
+ * writable, so only the capacity of the targets limits these moves, and the cost depends only on
+ * that WAL's partitions. Confined to the supervisor's scheduler.
  */
 final class TakeoverPlanner {
   private static final int MAX_ATTEMPT_COUNT = 20_000;
@@ -24,42 +32,82 @@ final class TakeoverPlanner {
   /** How often a WAL begins attempts while its earlier ones keep being aborted. */
   private static final long RETRY_INTERVAL_MS = 100;
 
+  /**
+   * While most ACTIVE brokers are not targets, as after a restart of the fleet, a target takes at
+   * most twice an even share or this many partitions.
+   */
+  private static final int MIN_STARTUP_PARTITION_LIMIT = 600;
+
+  /** How long a WAL's partitions wait for those brokers before only capacity limits the targets. */
+  private static final long STARTUP_TIMEOUT_MS = 60_000;
+
   private record SourceKey(long walEpoch) {}
 
-  private record Candidate(long partitionId, Load load) {}
+  private record Candidate(long partitionId, Load load, boolean internal) {}
 
   private final LeaderContext context;
   private final FailureDetector detector;
   private final LoadTracker loads;
   private final AttemptMonitor attempts;
+  private final CapacityEstimator capacities;
+
+  /** Since when each WAL has had partitions for which its plans found no target. */
+  private final Map<Long, Long> unplacedTimeMsByWalEpoch = new HashMap<>();
+
   private final Map<Long, Long> lastPlanTimeMsByHolderEpoch = new HashMap<>();
 
   TakeoverPlanner(
-      LeaderContext context, FailureDetector detector, LoadTracker loads, AttemptMonitor attempts) {
+      LeaderContext context,
+      FailureDetector detector,
+      LoadTracker loads,
+      AttemptMonitor attempts,
+      CapacityEstimator capacities) {
+    this.capacities = capacities;
     this.context = context;
     this.detector = detector;
     this.loads = loads;
     this.attempts = attempts;
   }
 
+  boolean hasUnplacedPartitions(long walEpoch) {
+    return unplacedTimeMsByWalEpoch.containsKey(walEpoch);
+  }
+
+  boolean hasUnplacedPartitions() {
+    return !unplacedTimeMsByWalEpoch.isEmpty();
+  }
+
   void reconcileTakeovers() {
     long nowMs = context.getTimeMs();
     lastPlanTimeMsByHolderEpoch.values().removeIf(timeMs -> nowMs - timeMs >= RETRY_INTERVAL_MS);
+    unplacedTimeMsByWalEpoch
+        .keySet()
+        .removeIf(walEpoch -> context.getPartitions().getOwnedIds(walEpoch).isEmpty());
     List<Wal> sources = context.getFleet().getWals().stream().filter(this::needsAttempts).toList();
-    List<Wal> targetWals = sources.isEmpty() ? List.of() : chooseTargets();
-    if (targetWals.isEmpty()) {
+    if (sources.isEmpty()) {
       return;
     }
-    Load unit = loads.computeUnit(targetWals.size());
-    List<Bin> targets =
-        targetWals.stream()
-            .map(wal -> new Bin(wal.walEpoch(), getExpectedLoad(wal.walEpoch()).divideByUnit(unit)))
+    List<Wal> targetWals =
+        context.getFleet().getWals().stream()
+            .filter(wal -> wal.phase() == Wal.Phase.OPEN && detector.isHolderResponsive(wal))
             .toList();
+    Load unit = loads.computeUnit(Math.max(1, targetWals.size()));
+    List<WalLoad> targets = capacities.createTargets(targetWals);
+    long partitionLimit = computeStartupLimit(targets.size(), nowMs);
+    for (WalLoad target : targets) {
+      Load load = getExpectedLoad(target.walEpoch);
+      target.load = load.divideByUnit(unit);
+      target.freeCount = Math.min(target.freeCount, partitionLimit - (long) load.partitions());
+    }
     for (Wal source : sources) {
-      lastPlanTimeMsByHolderEpoch.put(source.holderEpoch(), nowMs);
-      context.submitCommand(
-          new SourceKey(source.walEpoch()),
-          new SupervisorCommand.BeginHandoffs(planMoves(source.walEpoch(), targets, unit)));
+      List<Move> moves = planMoves(source, targets, unit);
+      if (!targets.isEmpty()) {
+        lastPlanTimeMsByHolderEpoch.put(source.holderEpoch(), nowMs);
+      }
+      if (!moves.isEmpty()) {
+        context.submitCommand(
+            new SourceKey(source.walEpoch()), new SupervisorCommand.BeginHandoffs(moves));
+      }
     }
   }
 
@@ -73,23 +121,24 @@ final class TakeoverPlanner {
         && !lastPlanTimeMsByHolderEpoch.containsKey(wal.holderEpoch());
   }
 
-  /** Narrows the OPEN WALs of responsive brokers by each preference that leaves a choice. */
-  private List<Wal> chooseTargets() {
-    FleetTable fleet = context.getFleet();
-    List<Wal> targets =
-        fleet.getWals().stream()
-            .filter(wal -> wal.phase() == Wal.Phase.OPEN && detector.isHolderResponsive(wal))
-            .toList();
-    List<Predicate<Wal>> preferences =
-        List.of(
-            wal -> !attempts.isTargetBackedOff(wal.walEpoch()),
-            wal -> !attempts.hasTargetFailedRecently(wal.walEpoch()),
-            wal -> fleet.isHolderInPhase(wal, Broker.Phase.ACTIVE));
-    for (Predicate<Wal> preference : preferences) {
-      List<Wal> preferred = targets.stream().filter(preference).toList();
-      targets = preferred.isEmpty() ? targets : preferred;
-    }
-    return targets;
+  private long computeStartupLimit(int targetCount, long nowMs) {
+    int brokerCount = context.getFleet().getActiveBrokers().size();
+    boolean timedOut =
+        unplacedTimeMsByWalEpoch.values().stream()
+            .anyMatch(timeMs -> nowMs - timeMs > STARTUP_TIMEOUT_MS);
+    return timedOut || 2 * targetCount >= brokerCount
+        ? Long.MAX_VALUE
+        : Math.max(
+            MIN_STARTUP_PARTITION_LIMIT,
+            2L * context.getPartitions().getPartitionCount() / brokerCount);
+  }
+
+  /** A target is used only if all targets of a lower rank are full. */
+  private int computeRank(WalLoad target) {
+    Wal wal = requireNonNull(context.getFleet().findWal(target.walEpoch));
+    return (attempts.isTargetBackedOff(target.walEpoch) ? 4 : 0)
+        + (attempts.hasTargetFailedRecently(target.walEpoch) ? 2 : 0)
+        + (context.getFleet().isHolderInPhase(wal, Broker.Phase.ACTIVE) ? 0 : 1);
   }
 
   private Load getExpectedLoad(long walEpoch) {
@@ -98,27 +147,66 @@ final class TakeoverPlanner {
         .reduce(loads.getWalLoad(walEpoch), Load::addLoad);
   }
 
-  /** Assigns the heaviest partition first, each to its best fit. */
-  private List<Move> planMoves(long sourceWalEpoch, List<Bin> targets, Load unit) {
-    PartitionTable partitions = context.getPartitions();
+  private List<Move> planMoves(Wal source, List<WalLoad> targets, Load unit) {
+    Collection<List<WalLoad>> targetsByRank =
+        targets.stream()
+            .collect(Collectors.groupingBy(this::computeRank, TreeMap::new, Collectors.toList()))
+            .values();
+    long freeCount = targets.stream().mapToLong(target -> Math.max(0, target.freeCount)).sum();
+    // One candidate more than fits shows that the WAL has unplaced partitions.
     List<Candidate> candidates =
-        partitions.getOwnedIds(sourceWalEpoch).stream()
-            .filter(partitionId -> partitions.getPartition(partitionId).attempt() == null)
-            .limit(MAX_ATTEMPT_COUNT)
-            .map(
-                partitionId ->
-                    new Candidate(
-                        partitionId, loads.getPartitionLoad(partitionId).divideByUnit(unit)))
-            .sorted(
-                Comparator.comparingDouble(
-                    candidate -> -candidate.load().computeProduct(candidate.load())))
-            .toList();
+        listCandidates(source, unit, Math.min(MAX_ATTEMPT_COUNT, freeCount + 1));
     List<Move> moves = new ArrayList<>(candidates.size());
     for (Candidate candidate : candidates) {
-      Bin target = Bin.chooseBestFit(targets, candidate.load());
-      target.load = target.load.addLoad(candidate.load());
-      moves.add(new Move(candidate.partitionId(), sourceWalEpoch, target.walEpoch));
+      for (List<WalLoad> rankTargets : targetsByRank) {
+        WalLoad target = WalLoad.chooseBestFit(rankTargets, candidate.load(), candidate.internal());
+        if (target != null) {
+          target.addPartition(candidate.load());
+          moves.add(new Move(candidate.partitionId(), source.walEpoch(), target.walEpoch));
+          break;
+        }
+      }
+    }
+    if (moves.size() < candidates.size()) {
+      unplacedTimeMsByWalEpoch.putIfAbsent(source.walEpoch(), context.getTimeMs());
+    } else {
+      unplacedTimeMsByWalEpoch.remove(source.walEpoch());
     }
     return moves;
+  }
+
+  /**
+   * Returns the internal and {@code maxUserCount} other partitions without an attempt, heaviest
+   * first.
+   */
+  private List<Candidate> listCandidates(Wal source, Load unit, long maxUserCount) {
+    PartitionTable partitions = context.getPartitions();
+    Set<Long> ownedIds = partitions.getOwnedIds(source.walEpoch());
+    Predicate<Long> hasNoAttempt =
+        partitionId -> partitions.getPartition(partitionId).attempt() == null;
+    Stream<Long> internalIds =
+        context.listInternalTopics().stream()
+            .flatMap(
+                topic ->
+                    IntStream.range(0, topic.partitionCount())
+                        .mapToObj(index -> PartitionIds.of(topic.topicNumber(), index)))
+            .filter(ownedIds::contains)
+            .filter(hasNoAttempt);
+    Stream<Long> userIds =
+        ownedIds.stream()
+            .filter(hasNoAttempt)
+            .filter(partitionId -> !context.isInternalPartition(partitionId))
+            .limit(maxUserCount);
+    return Stream.concat(internalIds, userIds)
+        .map(
+            partitionId ->
+                new Candidate(
+                    partitionId,
+                    loads.getPartitionLoad(partitionId).divideByUnit(unit),
+                    context.isInternalPartition(partitionId)))
+        .sorted(
+            Comparator.comparingDouble(
+                candidate -> -candidate.load().computeProduct(candidate.load())))
+        .toList();
   }
 }

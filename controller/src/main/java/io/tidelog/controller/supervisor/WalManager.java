@@ -7,8 +7,10 @@ import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.state.FleetTable;
 import io.tidelog.metadata.state.PartitionTable;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Assigns WALs to brokers, retires and removes finished ones, and completes drains. Confined to the
@@ -16,13 +18,23 @@ import java.util.Map;
  */
 final class WalManager {
   private static final long OPEN_TIMEOUT_MS = 15_000;
+  private static final long STANDBY_TIMEOUT_MS = 15_000;
 
   private final LeaderContext context;
   private final FailureDetector detector;
+  private final TakeoverPlanner takeovers;
+  private final SlowVolumeServices slowServices;
   private final long capacityBytes;
+  private final Map<Long, Long> attachTimeMsByVolumeNumber = new HashMap<>();
   private final Map<Long, Long> assignmentTimeMsByWalEpoch = new HashMap<>();
 
-  WalManager(LeaderContext context, FailureDetector detector) {
+  WalManager(
+      LeaderContext context,
+      FailureDetector detector,
+      TakeoverPlanner takeovers,
+      SlowVolumeServices slowServices) {
+    this.takeovers = takeovers;
+    this.slowServices = slowServices;
     this.context = context;
     this.detector = detector;
     capacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
@@ -31,6 +43,8 @@ final class WalManager {
   void reconcileWals() {
     FleetTable fleet = context.getFleet();
     assignmentTimeMsByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);
+    attachTimeMsByVolumeNumber.keySet().removeIf(number -> fleet.findVolume(number) == null);
+    Set<Long> releasedVolumeNumbers = slowServices.releaseSlowSpares();
     fleet.getWals().forEach(this::reconcileWal);
     for (Broker broker : fleet.getBrokers()) {
       if (broker.phase() == Broker.Phase.DRAINING
@@ -40,17 +54,35 @@ final class WalManager {
             new SupervisorCommand.CompleteDrain(broker.brokerId(), broker.brokerEpoch()));
       } else if (broker.phase() == Broker.Phase.ACTIVE
           && detector.isResponsive(broker)
+          && !broker.isEvacuated()
           && !fleet.hasWritableWal(broker.brokerId())) {
         Volume spare = fleet.findSpareVolume(broker.hostId());
         if (spare != null
             && spare.isAttached(broker.hostId())
-            && spare.capacityBytes() == capacityBytes) {
+            && spare.capacityBytes() == capacityBytes
+            && !releasedVolumeNumbers.contains(spare.volumeNumber())
+            && !awaitsStandby(spare)) {
           context.submitCommand(
               new SupervisorCommand.AssignWal(
                   broker.brokerId(), broker.brokerEpoch(), spare.volumeNumber()));
         }
       }
     }
+  }
+
+  /**
+   * An OPEN WAL makes its broker ready and a target of moves, so its volume needs a standby first,
+   * unless the cluster has no partitions or they have no other WAL.
+   */
+  private boolean awaitsStandby(Volume spare) {
+    long nowMs = context.getTimeMs();
+    long attachTimeMs =
+        attachTimeMsByVolumeNumber.computeIfAbsent(spare.volumeNumber(), _ -> nowMs);
+    return Collections.frequency(spare.attachments().values(), Volume.Attachment.ATTACHED) == 1
+        && spare.attachments().containsValue(Volume.Attachment.ATTACHING)
+        && nowMs - attachTimeMs < STANDBY_TIMEOUT_MS
+        && context.getPartitions().getPartitionCount() > 0
+        && !takeovers.hasUnplacedPartitions();
   }
 
   private void reconcileWal(Wal wal) {
@@ -79,8 +111,8 @@ final class WalManager {
   /** A host that also runs an ACTIVE broker stays a standby through that broker. */
   private boolean isStandby(Broker broker) {
     FleetTable fleet = context.getFleet();
-    return fleet.getActiveBrokers().stream()
-            .noneMatch(other -> other.hostId().equals(broker.hostId()))
+    return fleet.getHostBrokers(broker.hostId()).stream()
+            .noneMatch(other -> other.phase() == Broker.Phase.ACTIVE)
         && fleet.getWals().stream()
             .anyMatch(wal -> !wal.isLost() && fleet.getVolume(wal).isAttached(broker.hostId()));
   }

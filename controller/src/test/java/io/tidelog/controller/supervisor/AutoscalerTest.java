@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AutoscalerTest {
   private static final int PARTITION_COUNT = 600;
@@ -61,6 +63,53 @@ class AutoscalerTest {
     fleet.scheduler.runFor(120_000);
 
     assertEquals(List.of(), fleet.provisionerCalls);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fullWal", "failedUpload", "stalledVolumes", "lostWal", "slowRequests"})
+  void neverShrinksDuringAFault(String fault) {
+    setTotalRate(140e6);
+    IntStream.range(3, 6).forEach(fleet::startBroker);
+    fleet.scheduler.runFor(90_000);
+    fleet.walUsedBytes = fault.equals("fullWal") ? 3L << 30 : 0;
+    fleet.volumesStalled = fault.equals("stalledVolumes");
+    fleet.writeLatencyMsByWal = _ -> fault.equals("slowRequests") ? 900 : 1;
+    if (fault.equals("lostWal")) {
+      fleet.volumes.destroyVolume(fleet.getWal(5).volumeId());
+      fleet.getBroker(5).killProcess();
+    }
+    setTotalRate(0);
+    for (int count = 0; count < 60; count++) {
+      fleet.failedUploadCount += fault.equals("failedUpload") ? 1 : 0;
+      fleet.scheduler.runFor(10_000);
+      assertEquals(6, fleet.describeCluster().desiredBrokerCount());
+    }
+  }
+
+  @Test
+  void shrinksByAtMostAQuarterPerDelay() {
+    setTotalRate(1e9);
+    fleet.scheduler.runFor(60_000);
+    setTotalRate(0);
+    int previousCount = 10;
+    while (previousCount > 3) {
+      int count = previousCount;
+      assertTrue(
+          fleet.runUntil(() -> fleet.describeCluster().desiredBrokerCount() != count) >= 59_000);
+      previousCount = fleet.describeCluster().desiredBrokerCount();
+      assertTrue(previousCount >= 0.75 * count && previousCount < count);
+    }
+  }
+
+  @Test
+  void growsForRequestsAndForCpuTime() {
+    setTotalRate(30e6);
+    fleet.getRunningBrokers().forEach(broker -> broker.maxBytesPerSecond = 10.2e6);
+    fleet.scheduler.runFor(120_000);
+    assertEquals(5, fleet.describeCluster().desiredBrokerCount());
+    fleet.requestSizeBytes = 75;
+    fleet.scheduler.runFor(120_000);
+    assertEquals(7, fleet.describeCluster().desiredBrokerCount());
   }
 
   private void setTotalRate(double bytesPerSecond) {

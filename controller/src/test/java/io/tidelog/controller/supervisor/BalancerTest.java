@@ -1,18 +1,23 @@
 package io.tidelog.controller.supervisor;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Planned moves. Reported rates have noise, and durations are simulated time. */
 class BalancerTest {
@@ -113,6 +118,70 @@ class BalancerTest {
 
     fleet.getBroker(0).storesNoState = false;
     fleet.runUntil(() -> fleet.getPartitionCount(0) == 40);
+  }
+
+  @Test
+  void drainsAndBalancesWhileAReassignmentCannotComplete() {
+    var fleet = new SimulatedFleet(1, 5, Map.of());
+    long partitionId = fleet.createTopic(1, 0).getFirst();
+    fleet.createTopic(499);
+    fleet.getBroker(1).storesNoState = true;
+    fleet.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, 1)));
+    fleet.scheduler.runFor(20_000);
+    fleet.drainBrokers(List.of(4));
+    assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(4) == 0) <= 1_000);
+    fleet.startBroker(5);
+    assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(5) >= 90) <= 30_000);
+    assertEquals(0, fleet.getOwnerId(partitionId));
+    fleet.getBroker(1).storesNoState = false;
+    fleet.runUntil(() -> fleet.getOwnerId(partitionId) == 1);
+  }
+
+  @Test
+  void refillsABrokerWhoseDrainIsCancelled() {
+    var fleet = new SimulatedFleet(1, 3, Map.of());
+    fleet.createTopic(60);
+    fleet.objectStoreAvailable = false;
+    fleet.drainBrokers(List.of(2));
+    fleet.scheduler.runFor(10_000);
+    fleet.submitCommand(new OperatorCommand.CancelDrains(List.of(2)));
+    fleet.runUntil(() -> fleet.getPartitionCount(2) == 20);
+    fleet.objectStoreAvailable = true;
+    fleet.runUntil(fleet::isSettled);
+    assertEquals(3, fleet.getRunningBrokers().size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, false", "4000, false", "20000, false", "60000, true"})
+  void movesPartitionsOnlyForASustainedReplay(int durationMs, boolean expectsMoves) {
+    var fleet = new SimulatedFleet(1, 3, Map.of());
+    Set<Long> replayedIds = Set.copyOf(fleet.createTopic(1000, 0, 0, 1));
+    fleet.createTopic(1000, 1, 2, 2);
+    fleet.scheduler.runFor(60_000);
+    fleet.loadSampler = id -> new PartitionLoad(id, 0, replayedIds.contains(id) ? 20_000 : 0, 0);
+    fleet.scheduler.runFor(durationMs);
+    fleet.loadSampler = id -> new PartitionLoad(id, 0, 0, 0);
+    fleet.scheduler.runFor(120_000);
+    assertEquals(expectsMoves, fleet.committedMoveCount > 0);
+  }
+
+  @Test
+  void sharesPartitionsBetweenTwoBrokersThroughoutARollingRestart() {
+    for (int seed = 0; seed < 10; seed++) {
+      var fleet = new SimulatedFleet(seed, 3, Map.of());
+      fleet.createTopic(300);
+      for (int brokerId : List.of(0, 1, 2)) {
+        fleet.drainBrokers(List.of(brokerId));
+        fleet.runUntil(
+            () -> {
+              assertTrue(IntStream.range(0, 3).allMatch(id -> fleet.getPartitionCount(id) <= 160));
+              return !fleet.getBroker(brokerId).isRunning();
+            });
+        fleet.startBroker(brokerId);
+        fleet.runUntil(() -> fleet.state.getFleet().findOpenWal(brokerId) != null);
+        assertFalse(fleet.getStandbyIds(brokerId).isEmpty());
+      }
+    }
   }
 
   @Test

@@ -12,10 +12,12 @@ import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.PartitionTable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** The controller's view of a broker process: it answers the state with commands, without data. */
 final class SimulatedBroker {
@@ -35,7 +37,23 @@ final class SimulatedBroker {
   /** Whether its volume is too slow for it to be the target of a handoff. */
   boolean storesNoState;
 
+  /** The round-trip time to every other broker. At MAX_ROUND_TRIP_MS, no handoff completes. */
+  int peerRoundTripMs;
+
+  /** The round-trip time to the clients. At MAX_ROUND_TRIP_MS, it has no traffic. */
+  int clientRoundTripMs;
+
+  /** Added to its mean Produce latency. */
+  int congestionMs;
+
+  /** The produced bytes per second that would use all its CPU time. */
+  double maxBytesPerSecond = Double.MAX_VALUE;
+
   private final SimulatedFleet fleet;
+
+  /** The registration that has client connections. A fence closes them. */
+  private long connectedEpoch;
+
   private long brokerEpoch;
   private boolean registering;
   private boolean running = true;
@@ -97,7 +115,9 @@ final class SimulatedBroker {
                 new UUID(0, fleet.random.nextLong()),
                 "host-" + brokerId,
                 address,
-                address)),
+                address,
+                fleet.getZone(brokerId),
+                fleet.partitionCapacity)),
         result -> {
           brokerEpoch = result.value();
           registering = false;
@@ -114,11 +134,52 @@ final class SimulatedBroker {
         loads.add(fleet.loadSampler.apply(partitionId));
       }
     }
-    return new BrokerLoad(loads, 0, 0, BrokerHealth.UNMEASURED);
+    if (clientRoundTripMs < BrokerHealth.MAX_ROUND_TRIP_MS) {
+      connectedEpoch = brokerEpoch;
+    }
+    boolean hasClients = connectedEpoch == brokerEpoch && !loads.isEmpty();
+    if (clientRoundTripMs == BrokerHealth.MAX_ROUND_TRIP_MS || fleet.volumesStalled) {
+      loads.clear();
+    }
+    long bytesPerSecond = loads.stream().mapToLong(PartitionLoad::bytesInPerSecond).sum();
+    int requestsPerSecond = (int) (bytesPerSecond / fleet.requestSizeBytes);
+    int latencyMs =
+        wals.stream().filter(Wal::isWritable).mapToInt(fleet.writeLatencyMsByWal).max().orElse(0);
+    return new BrokerLoad(
+        loads,
+        0,
+        fleet.walUsedBytes,
+        new BrokerHealth(
+            requestsPerSecond,
+            requestsPerSecond,
+            (int) Math.min(100, 100 * bytesPerSecond / maxBytesPerSecond),
+            latencyMs,
+            latencyMs + congestionMs,
+            fleet.failedUploadCount,
+            measurePeerRoundTrips(),
+            hasClients ? Map.of(1, clientRoundTripMs) : Map.of()));
+  }
+
+  private Map<Integer, Integer> measurePeerRoundTrips() {
+    return fleet.getRunningBrokers().stream()
+        .filter(peer -> peer != this)
+        .sorted(Comparator.comparingLong(peer -> Integer.toUnsignedLong(peer.brokerId - brokerId)))
+        .limit(3)
+        .collect(
+            Collectors.toMap(
+                peer -> peer.brokerId,
+                peer ->
+                    peer.paused
+                        ? BrokerHealth.MAX_ROUND_TRIP_MS
+                        : Math.max(peerRoundTripMs, peer.peerRoundTripMs)));
   }
 
   private void advanceWal(Wal wal, boolean newSecond) {
-    if (wal.phase() == Wal.Phase.ASSIGNED) {
+    if (fleet.volumesStalled) {
+      if (newSecond && wal.phase() == Wal.Phase.OPEN) {
+        fleet.submitCommand(new BrokerCommand.RetireSlowWal(wal.walEpoch()));
+      }
+    } else if (wal.phase() == Wal.Phase.ASSIGNED) {
       fleet.submitCommand(new BrokerCommand.OpenWal(wal.walEpoch()));
     } else if (!wal.awaitsRecovery()) {
       commitHandoffs(wal);
@@ -135,7 +196,10 @@ final class SimulatedBroker {
     for (Partition partition : fleet.getAttemptedPartitions(wal.walEpoch())) {
       Wal target = fleet.state.getFleet().findWal(partition.attempt().targetWalEpoch());
       SimulatedBroker targetBroker = fleet.getBroker(target.holderBrokerId());
-      if (targetBroker.isReachable() && !targetBroker.storesNoState) {
+      if (targetBroker.isReachable()
+          && !targetBroker.storesNoState
+          && Math.max(peerRoundTripMs, targetBroker.peerRoundTripMs)
+              < BrokerHealth.MAX_ROUND_TRIP_MS) {
         handoffs.add(
             new BrokerCommand.Handoff(
                 partition.partitionId(),

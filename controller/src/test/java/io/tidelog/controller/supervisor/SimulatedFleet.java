@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.service.FakeVolumeService;
+import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.PartitionLoad;
@@ -21,6 +23,7 @@ import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,8 +34,10 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -50,13 +55,21 @@ final class SimulatedFleet {
   final RandomGenerator random;
   final FakeVolumeService volumes;
   final List<Integer> provisionerCalls = new ArrayList<>();
+  final int partitionCapacity;
   boolean objectStoreAvailable = true;
+  boolean volumesStalled;
+  long walUsedBytes;
+  long failedUploadCount;
+  int requestSizeBytes = 1000;
+  ToIntFunction<Wal> writeLatencyMsByWal = _ -> 1;
   LongToDoubleFunction bytesPerSecondByPartitionId = _ -> 0;
   LongFunction<PartitionLoad> loadSampler = this::sampleLoad;
   long committedMoveCount;
   int fencedCount;
 
   private final Settings settings;
+  private final IntFunction<String> zoneByBrokerId;
+  private final boolean zonalVolumes;
   private final Map<Integer, SimulatedBroker> brokers = new TreeMap<>();
   private final Map<Long, List<Partition>> attemptedByWalEpoch = new HashMap<>();
   private long attemptedVersion;
@@ -65,12 +78,44 @@ final class SimulatedFleet {
 
   /** Starts the brokers, and returns once each has an OPEN WAL with its standbys. */
   SimulatedFleet(long seed, int brokerCount, Map<String, String> settings) {
+    this(seed, brokerCount, settings, 200_000, _ -> "", false);
+  }
+
+  SimulatedFleet(
+      long seed,
+      int brokerCount,
+      Map<String, String> settings,
+      int partitionCapacity,
+      IntFunction<String> zoneByBrokerId,
+      boolean zonalVolumes) {
+    this.partitionCapacity = partitionCapacity;
+    this.zoneByBrokerId = zoneByBrokerId;
+    this.zonalVolumes = zonalVolumes;
     this.settings = new Settings(settings);
     random = new SplittableRandom(seed);
     volumes = new FakeVolumeService(scheduler, random, settings);
     supervisor = startSupervisor();
     IntStream.range(0, brokerCount).forEach(this::startBroker);
     runUntil(this::isSettled);
+  }
+
+  String getZone(int brokerId) {
+    return zoneByBrokerId.apply(brokerId);
+  }
+
+  /** Divides the volumes between two services, as RemoteVolumeManager does. */
+  String getServiceId(String volumeId) {
+    return "service-"
+        + state.getFleet().getVolumes().stream()
+                .filter(volume -> volumeId.equals(volume.volumeId()))
+                .findAny()
+                .orElseThrow()
+                .volumeNumber()
+            % 2;
+  }
+
+  Degradation getDegradation(int brokerId) {
+    return state.getFleet().findBroker(brokerId).degradation();
   }
 
   Supervisor getSupervisor() {
@@ -250,7 +295,7 @@ final class SimulatedFleet {
   }
 
   @CanIgnoreReturnValue
-  private CommandResult applyCommand(Command command) {
+  CommandResult applyCommand(Command command) {
     CommandResult result = state.applyCommand(state.getVersion() + 1, command);
     committedMoveCount += command instanceof BrokerCommand.CommitHandoffs ? result.value() : 0;
     fencedCount += command instanceof SupervisorCommand.FenceBroker ? 1 : 0;
@@ -265,12 +310,26 @@ final class SimulatedFleet {
             scheduler,
             state,
             this::submitAsync,
-            volumes,
+            createVolumeManager(),
             this::probeBroker,
             this::resizeFleet,
             new SupervisorMetrics(new PrometheusRegistry()));
     started.startSupervision();
     return started;
+  }
+
+  /** Returns {@code volumes} with this fleet's services and zones. */
+  private VolumeManager createVolumeManager() {
+    return (VolumeManager)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {VolumeManager.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "getServiceId" -> getServiceId((String) arguments[0]);
+                  case "isZonal" -> zonalVolumes;
+                  default -> method.invoke(volumes, arguments);
+                });
   }
 
   private CompletableFuture<Boolean> probeBroker(Broker standby, Broker suspect) {

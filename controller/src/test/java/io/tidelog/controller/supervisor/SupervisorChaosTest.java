@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
 import io.tidelog.emulator.volume.model.FaultInjector;
 import io.tidelog.emulator.volume.model.VolumeFault;
+import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,7 +60,7 @@ class SupervisorChaosTest {
   }
 
   private static void injectFault(SimulatedFleet fleet, SimulatedBroker broker) {
-    switch (fleet.random.nextInt(12)) {
+    switch (fleet.random.nextInt(15)) {
       case 0 -> broker.killProcess();
       case 1 -> broker.paused = true;
       case 2 -> broker.cutOffFromController = true;
@@ -78,12 +80,15 @@ class SupervisorChaosTest {
               .filter(Wal::isWritable)
               .forEach(
                   wal -> fleet.submitCommand(new BrokerCommand.RetireWal(wal.walEpoch(), true)));
+      case 8 -> broker.peerRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+      case 9 -> fleet.submitCommand(new OperatorCommand.CancelDrains(List.of(broker.brokerId)));
       default -> repairBroker(fleet, broker);
     }
   }
 
   private static void repairBroker(SimulatedFleet fleet, SimulatedBroker broker) {
     broker.paused = false;
+    broker.peerRoundTripMs = 0;
     broker.cutOffFromController = false;
     if (!broker.isRunning()) {
       fleet.startBroker(broker.brokerId);

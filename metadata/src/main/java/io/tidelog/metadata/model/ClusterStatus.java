@@ -6,9 +6,11 @@ import java.util.List;
  * A summary of the cluster for operators. Load, events and {@code desiredBrokerCount} come from the
  * memory of the controller leader, and restart when the leader changes.
  *
- * @param unavailablePartitionCount partitions whose owning WAL is not OPEN
+ * @param unavailablePartitionCount partitions whose owning WAL is not OPEN, or whose owner has
+ *     exceeded its session timeout
  * @param movingPartitionCount partitions with a handoff attempt
  * @param events the most recent first
+ * @param warnings the conditions of the fleet on which an operator should act, as sentences
  */
 public record ClusterStatus(
     String clusterId,
@@ -21,7 +23,8 @@ public record ClusterStatus(
     List<BrokerStatus> brokers,
     List<WalStatus> wals,
     List<Volume> volumes,
-    List<Event> events) {
+    List<Event> events,
+    List<String> warnings) {
   /** A broker, the partitions of the WALs that it holds, and its last reported load. */
   public record BrokerStatus(
       Broker broker,

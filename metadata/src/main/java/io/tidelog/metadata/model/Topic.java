@@ -18,6 +18,10 @@ public record Topic(
    * Returns whether a coordinator writes this topic, whose partition state then has its records.
    */
   public boolean isInternal() {
+    return isInternalName(name);
+  }
+
+  public static boolean isInternalName(String name) {
     return name.equals(CONSUMER_OFFSETS) || name.equals(TRANSACTION_STATE);
   }
 }

@@ -9,12 +9,29 @@ import java.util.UUID;
 public sealed interface BrokerCommand extends Command {
   /**
    * Registers a broker and revokes every WAL of its previous registration. The result's value is
-   * the brokerEpoch. Repeating a {@code registrationId} changes nothing.
+   * the brokerEpoch. Repeating a {@code registrationId} changes nothing. A degradation is kept if
+   * {@code hostId} is unchanged.
    */
   @Tag(101)
   record RegisterBroker(
-      int brokerId, UUID registrationId, String hostId, Address kafkaAddress, Address rpcAddress)
-      implements BrokerCommand {}
+      int brokerId,
+      UUID registrationId,
+      String hostId,
+      Address kafkaAddress,
+      Address rpcAddress,
+      String zone,
+      int partitionCapacity)
+      implements BrokerCommand {
+    /** Registers a broker of unknown zone and capacity. */
+    public RegisterBroker(
+        int brokerId,
+        UUID registrationId,
+        String hostId,
+        Address kafkaAddress,
+        Address rpcAddress) {
+      this(brokerId, registrationId, hostId, kafkaAddress, rpcAddress, "", 0);
+    }
+  }
 
   /** Moves an ASSIGNED WAL to OPEN, once its writer holds the reservation. */
   @Tag(102)

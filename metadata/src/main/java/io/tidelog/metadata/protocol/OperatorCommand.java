@@ -5,7 +5,10 @@ import java.util.List;
 
 /** Commands behind the administrative command line and the console. */
 public sealed interface OperatorCommand extends Command {
-  /** Moves each ACTIVE broker to DRAINING. Refused if no ACTIVE broker would remain. */
+  /**
+   * Moves each ACTIVE broker to DRAINING. Refused unless ACTIVE brokers remain that can hold all
+   * partitions.
+   */
   @Tag(301)
   record DrainBrokers(List<Integer> brokerIds) implements OperatorCommand {}
 
@@ -15,4 +18,8 @@ public sealed interface OperatorCommand extends Command {
    */
   @Tag(302)
   record AbandonWal(long walEpoch) implements OperatorCommand {}
+
+  /** Moves each DRAINING broker back to ACTIVE. Refused if one of them has stopped running. */
+  @Tag(303)
+  record CancelDrains(List<Integer> brokerIds) implements OperatorCommand {}
 }

@@ -1,6 +1,7 @@
 package io.tidelog.metadata.protocol;
 
 import io.tidelog.common.codec.Tag;
+import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Volume;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,11 @@ public sealed interface SupervisorCommand extends Command {
   /** Moves a registration to FENCED and revokes every WAL that it holds. */
   @Tag(401)
   record FenceBroker(int brokerId, long brokerEpoch) implements SupervisorCommand {}
+
+  /** Sets or clears a broker's degradation. A weight of 0 also fences the registration. */
+  @Tag(413)
+  record SetDegradation(int brokerId, long brokerEpoch, @Nullable Degradation degradation)
+      implements SupervisorCommand {}
 
   /** Moves a DRAINING broker that holds no WAL to DRAINED. */
   @Tag(402)
@@ -37,7 +43,8 @@ public sealed interface SupervisorCommand extends Command {
 
   /**
    * Begins an attempt for each move whose partition has no attempt, whose source is the owner and
-   * has a holder, and whose target is OPEN. The result's value is the number begun.
+   * has a holder, and whose target is OPEN and has free capacity. The result's value is the number
+   * begun.
    */
   @Tag(407)
   record BeginHandoffs(List<Move> moves) implements SupervisorCommand {}

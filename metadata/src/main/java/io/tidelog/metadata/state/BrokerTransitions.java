@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.BrokerCommand.RegisterBroker;
 import io.tidelog.metadata.protocol.CommandResult.Status;
+import io.tidelog.metadata.protocol.SupervisorCommand;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
@@ -23,11 +24,13 @@ final class BrokerTransitions {
   private final FleetTable fleet;
   private final PartitionTable partitions;
   private final WalTransitions wals;
+  private final Placement placement;
 
   BrokerTransitions(Tables tables) {
     fleet = tables.fleet;
     partitions = tables.partitions;
     wals = new WalTransitions(tables);
+    placement = new Placement(tables);
   }
 
   long registerBroker(RegisterBroker command) {
@@ -71,7 +74,12 @@ final class BrokerTransitions {
             command.hostId(),
             command.kafkaAddress(),
             command.rpcAddress(),
-            Broker.Phase.ACTIVE));
+            Broker.Phase.ACTIVE,
+            command.zone(),
+            command.partitionCapacity(),
+            previous != null && previous.hostId().equals(command.hostId())
+                ? previous.degradation()
+                : null));
     return brokerEpoch;
   }
 
@@ -94,9 +102,50 @@ final class BrokerTransitions {
         Status.UNAVAILABLE,
         "Draining brokerIds=%s would leave no ACTIVE broker",
         drainedIds);
+    List<Broker> remainingBrokers =
+        activeBrokers.stream().filter(broker -> !drainedIds.contains(broker.brokerId())).toList();
+    requireCondition(
+        drainedBrokers.isEmpty() || placement.canHoldAllPartitions(remainingBrokers),
+        Status.INVALID,
+        "Draining brokerIds=%s would leave memory for %d of the %d partitions",
+        drainedIds,
+        Placement.sumCapacity(remainingBrokers),
+        partitions.getPartitionCount());
     for (Broker broker : drainedBrokers) {
       setPhase(broker, Broker.Phase.DRAINING);
       partitions.unpinBroker(broker.brokerId());
+    }
+  }
+
+  void cancelDrains(List<Integer> brokerIds) {
+    List<Broker> brokers =
+        brokerIds.stream()
+            .map(brokerId -> requireFound(fleet.findBroker(brokerId), "brokerId", brokerId))
+            .toList();
+    for (Broker broker : brokers) {
+      requireCondition(
+          broker.isRunning(),
+          Status.INVALID,
+          "brokerId=%d is already %s; start it again instead",
+          broker.brokerId(),
+          broker.phase());
+    }
+    brokers.forEach(broker -> setPhase(broker, Broker.Phase.ACTIVE));
+  }
+
+  void setDegradation(SupervisorCommand.SetDegradation command) {
+    Broker broker =
+        fleet
+            .requireBroker(command.brokerId(), command.brokerEpoch())
+            .withDegradation(command.degradation());
+    requireCondition(
+        broker.getWeight() >= 0 && broker.getWeight() <= 1,
+        Status.INVALID,
+        "degradation=%s has no weightPercent from 0 to 100",
+        command.degradation());
+    fleet.putBroker(broker);
+    if (broker.isEvacuated()) {
+      fenceBroker(broker.brokerId(), broker.brokerEpoch());
     }
   }
 
@@ -129,14 +178,7 @@ final class BrokerTransitions {
   }
 
   private void setPhase(Broker broker, Broker.Phase phase) {
-    fleet.putBroker(
-        new Broker(
-            broker.brokerId(),
-            broker.brokerEpoch(),
-            broker.hostId(),
-            broker.kafkaAddress(),
-            broker.rpcAddress(),
-            phase));
+    fleet.putBroker(broker.withPhase(phase));
   }
 
   /** Formats a random id as Kafka formats a cluster id. */

@@ -76,6 +76,7 @@ final class ClusterQueries {
         tables.fleet.getBrokers().stream().map(this::describeBroker).toList(),
         wals,
         List.copyOf(tables.fleet.getVolumes()),
+        List.of(),
         List.of());
   }
 

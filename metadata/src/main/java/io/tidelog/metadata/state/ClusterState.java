@@ -44,9 +44,18 @@ public final class ClusterState {
     return tables.partitions;
   }
 
+  /** Returns a view, valid until the next {@link #loadSnapshot}. */
+  public Placement getPlacement() {
+    return new Placement(tables);
+  }
+
   /** Returns the topics whose partitions have the group and transaction coordinators. */
   public List<Topic> listInternalTopics() {
-    return tables.topics.getTopics().stream().filter(Topic::isInternal).toList();
+    return tables.topics.listInternalTopics();
+  }
+
+  public boolean isInternalPartition(long partitionId) {
+    return tables.topics.isInternalPartition(partitionId);
   }
 
   /** Sets the id of a new cluster. Without this call, the first registration sets it. */
@@ -165,6 +174,8 @@ public final class ClusterState {
       }
       case SupervisorCommand.FenceBroker(int brokerId, long brokerEpoch) ->
           new BrokerTransitions(tables).fenceBroker(brokerId, brokerEpoch);
+      case SupervisorCommand.SetDegradation set ->
+          new BrokerTransitions(tables).setDegradation(set);
       case SupervisorCommand.CompleteDrain(int brokerId, long brokerEpoch) ->
           new BrokerTransitions(tables).completeDrain(brokerId, brokerEpoch);
       case SupervisorCommand.RemoveBroker(int brokerId, long brokerEpoch) ->
@@ -181,6 +192,8 @@ public final class ClusterState {
     switch (command) {
       case OperatorCommand.DrainBrokers(List<Integer> brokerIds) ->
           new BrokerTransitions(tables).drainBrokers(brokerIds);
+      case OperatorCommand.CancelDrains(List<Integer> brokerIds) ->
+          new BrokerTransitions(tables).cancelDrains(brokerIds);
       case OperatorCommand.AbandonWal(long walEpoch) ->
           new WalTransitions(tables).abandonWal(walEpoch);
     }

@@ -97,9 +97,21 @@ public final class FleetTable {
     return List.copyOf(walsByHolderId.getRows(brokerId));
   }
 
+  public @Nullable Wal findOpenWal(int brokerId) {
+    return getHeldWals(brokerId).stream()
+        .filter(wal -> wal.phase() == Wal.Phase.OPEN)
+        .findAny()
+        .orElse(null);
+  }
+
   /** Returns whether the broker has an ASSIGNED or OPEN WAL. */
   public boolean hasWritableWal(int brokerId) {
     return getHeldWals(brokerId).stream().anyMatch(Wal::isWritable);
+  }
+
+  /** Returns the holder of a WAL that has one. */
+  public Broker getHolder(Wal wal) {
+    return requireNonNull(brokers.get(wal.holderBrokerId()));
   }
 
   /** Returns whether the holder of {@code wal} is a broker in {@code phase}. */

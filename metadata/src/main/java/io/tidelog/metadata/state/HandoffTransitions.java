@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  * source has the holder that it had when the attempt began, so a current attempt may commit.
  */
 final class HandoffTransitions {
+  private final Tables tables;
   private final FleetTable fleet;
   private final PartitionTable partitions;
 
   HandoffTransitions(Tables tables) {
+    this.tables = tables;
     fleet = tables.fleet;
     partitions = tables.partitions;
   }
@@ -44,7 +46,9 @@ final class HandoffTransitions {
           && source.holderBrokerId() != Broker.NO_BROKER
           && target != null
           && target.phase() == Wal.Phase.OPEN
-          && target.walEpoch() != source.walEpoch()) {
+          && target.walEpoch() != source.walEpoch()
+          && (new Placement(tables).getFreeCount(target) > 0
+              || tables.topics.isInternalPartition(move.partitionId()))) {
         int leaderEpoch = partitions.getRow(move.partitionId()).lastLeaderEpoch() + 1;
         setAttempt(partition, new Attempt(leaderEpoch, target.walEpoch()));
         begunCount++;

@@ -1,15 +1,16 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The topics and the key-value entries. Only commands mutate. */
@@ -20,7 +21,7 @@ final class TopicTable {
   private final ChangeTracker changes;
   private final Map<Integer, Topic> topicsByNumber = new TreeMap<>();
   private final Map<UUID, Topic> topicsById = new HashMap<>();
-  private final Set<String> names = new HashSet<>();
+  private final Map<String, Topic> topicsByName = new HashMap<>();
   private Map<String, byte[]> entries = Map.of();
   private int lastTopicNumber;
 
@@ -40,8 +41,20 @@ final class TopicTable {
     return topicsById.get(topicId);
   }
 
+  List<Topic> listInternalTopics() {
+    return Stream.of(Topic.CONSUMER_OFFSETS, Topic.TRANSACTION_STATE)
+        .map(topicsByName::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  boolean isInternalPartition(long partitionId) {
+    Topic topic = findTopic(PartitionIds.getTopicNumber(partitionId));
+    return topic != null && topic.isInternal();
+  }
+
   boolean hasName(String name) {
-    return names.contains(name);
+    return topicsByName.containsKey(name);
   }
 
   int allocateTopicNumber() {
@@ -51,14 +64,14 @@ final class TopicTable {
   void putTopic(Topic topic) {
     topicsByNumber.put(topic.topicNumber(), topic);
     topicsById.put(topic.topicId(), topic);
-    names.add(topic.name());
+    topicsByName.put(topic.name(), topic);
     changes.recordTopicChange(topic.topicNumber());
   }
 
   void removeTopic(Topic topic) {
     topicsByNumber.remove(topic.topicNumber());
     topicsById.remove(topic.topicId());
-    names.remove(topic.name());
+    topicsByName.remove(topic.name());
     changes.recordTopicChange(topic.topicNumber());
   }
 

@@ -8,7 +8,6 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -22,12 +21,10 @@ import io.tidelog.metadata.protocol.TopicCommand.ReassignPartitions;
 import io.tidelog.metadata.protocol.TopicCommand.UpdateEntries;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.Collectors;
 
 /** Applies {@link TopicCommand}s. */
 final class TopicTransitions {
@@ -98,7 +95,8 @@ final class TopicTransitions {
         "The cluster has the maximum of %d topics",
         MAX_TOPIC_COUNT);
     Map<String, String> configs = mergeConfigs(Map.of(), newTopic.configs(), List.of());
-    List<Long> owners = chooseOwners(newTopic.partitionCount(), newTopic.brokerIds());
+    List<Long> owners =
+        chooseOwners(newTopic.partitionCount(), newTopic.brokerIds(), Topic.isInternalName(name));
     addPartitions(
         new Topic(
             topics.allocateTopicNumber(),
@@ -113,7 +111,10 @@ final class TopicTransitions {
     Topic topic = requireTopic(command.topicId());
     if (command.partitionCount() > topic.partitionCount()) {
       List<Long> owners =
-          chooseOwners(command.partitionCount() - topic.partitionCount(), command.brokerIds());
+          chooseOwners(
+              command.partitionCount() - topic.partitionCount(),
+              command.brokerIds(),
+              topic.isInternal());
       addPartitions(
           new Topic(
               topic.topicNumber(),
@@ -125,8 +126,8 @@ final class TopicTransitions {
     }
   }
 
-  /** Returns a walEpoch per new partition: round robin, from the WAL with the fewest partitions. */
-  private List<Long> chooseOwners(int count, List<Integer> preferredBrokerIds) {
+  /** Returns a walEpoch per new partition, or refuses the command. */
+  private List<Long> chooseOwners(int count, List<Integer> preferredBrokerIds, boolean internal) {
     requireCondition(
         count > 0 && count <= MAX_CREATED_PARTITION_COUNT - createdPartitionCount,
         Status.INVALID,
@@ -145,21 +146,7 @@ final class TopicTransitions {
         "%d brokerIds were given for %d new partitions",
         preferredBrokerIds.size(),
         count);
-    List<Wal> targets =
-        tables.fleet.getTargetWals().stream()
-            .sorted(Comparator.comparingInt(wal -> partitions.getOwnedIds(wal.walEpoch()).size()))
-            .toList();
-    requireCondition(!targets.isEmpty(), Status.UNAVAILABLE, "No ACTIVE broker has an OPEN WAL");
-    Map<Integer, Wal> targetsByBrokerId =
-        targets.stream().collect(Collectors.toMap(Wal::holderBrokerId, wal -> wal));
-    List<Long> owners = new ArrayList<>(count);
-    for (int index = 0; index < count; index++) {
-      int brokerId =
-          preferredBrokerIds.isEmpty() ? Broker.NO_BROKER : preferredBrokerIds.get(index);
-      owners.add(
-          targetsByBrokerId.getOrDefault(brokerId, targets.get(index % targets.size())).walEpoch());
-    }
-    return owners;
+    return NewPartitionOwners.chooseOwners(tables, count, preferredBrokerIds, internal);
   }
 
   /** Stores the topic and creates its last {@code owners.size()} partitions. */

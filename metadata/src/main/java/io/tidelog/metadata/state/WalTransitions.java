@@ -33,9 +33,11 @@ final class WalTransitions {
   long assignWal(AssignWal command) {
     Broker broker = fleet.requireBroker(command.brokerId(), command.brokerEpoch());
     requireCondition(
-        broker.phase() == Broker.Phase.ACTIVE && !fleet.hasWritableWal(broker.brokerId()),
+        broker.phase() == Broker.Phase.ACTIVE
+            && !broker.isEvacuated()
+            && !fleet.hasWritableWal(broker.brokerId()),
         Status.INVALID,
-        "brokerId=%d is not ACTIVE or already has a WAL",
+        "brokerId=%d is not ACTIVE, is evacuated or already has a WAL",
         broker.brokerId());
     Volume volume =
         requireFound(

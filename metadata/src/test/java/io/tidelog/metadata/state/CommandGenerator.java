@@ -2,6 +2,7 @@ package io.tidelog.metadata.state;
 
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Volume;
@@ -64,6 +65,13 @@ final class CommandGenerator {
       case 1 -> new OperatorCommand.DrainBrokers(List.of(broker.brokerId()));
       case 2, 3 -> new SupervisorCommand.CompleteDrain(broker.brokerId(), broker.brokerEpoch());
       case 4 -> new SupervisorCommand.RemoveBroker(broker.brokerId(), broker.brokerEpoch());
+      case 5 ->
+          random.nextBoolean()
+              ? new OperatorCommand.CancelDrains(List.of(broker.brokerId()))
+              : new SupervisorCommand.SetDegradation(
+                  broker.brokerId(),
+                  broker.brokerEpoch(),
+                  new Degradation(Degradation.Cause.PEER_NETWORK, 25 * random.nextInt(6)));
       default -> new SupervisorCommand.RequestVolume(broker.hostId(), 1 << 24);
     };
   }

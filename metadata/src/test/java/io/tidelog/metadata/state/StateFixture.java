@@ -25,7 +25,13 @@ final class StateFixture {
   static BrokerCommand.RegisterBroker createRegistration(int brokerId, long registrationNumber) {
     var address = new Address("127.0.0.1", 1000 + brokerId);
     return new BrokerCommand.RegisterBroker(
-        brokerId, new UUID(brokerId, registrationNumber), "host-" + brokerId, address, address);
+        brokerId,
+        new UUID(brokerId, registrationNumber),
+        "host-" + brokerId,
+        address,
+        address,
+        "",
+        100_000);
   }
 
   static TopicCommand.NewTopic createNewTopic(String name, int partitionCount, Integer... ids) {

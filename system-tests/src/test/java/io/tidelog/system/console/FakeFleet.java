@@ -93,7 +93,8 @@ final class FakeFleet implements ConsoleBackend {
                         100 + index * 7L,
                         index % BROKER_COUNT,
                         333))
-            .toList());
+            .toList(),
+        List.of());
   }
 
   @Override

@@ -1,0 +1,58 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.metadata.model.Volume;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.state.FleetTable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps new WALs off the volume services on which a WAL was recently slow. The back end chooses a
+ * volume's service, so a spare on such a service is released and requested again. Confined to the
+ * supervisor's scheduler.
+ */
+final class SlowVolumeServices {
+  private static final long AVOIDANCE_MS = 300_000;
+
+  private final LeaderContext context;
+  private final VolumeManager manager;
+  private final Map<String, Long> expiryMsByServiceId = new HashMap<>();
+
+  SlowVolumeServices(LeaderContext context, VolumeManager manager) {
+    this.context = context;
+    this.manager = manager;
+  }
+
+  void recordSlowWal(Wal wal) {
+    expiryMsByServiceId.put(
+        manager.getServiceId(wal.volumeId()), context.getTimeMs() + AVOIDANCE_MS);
+  }
+
+  /** Returns the numbers of the released volumes: none unless an OPEN WAL is on another service. */
+  Set<Long> releaseSlowSpares() {
+    expiryMsByServiceId.values().removeIf(expiryMs -> expiryMs <= context.getTimeMs());
+    FleetTable fleet = context.getFleet();
+    if (expiryMsByServiceId.isEmpty()
+        || fleet.getTargetWals().stream().allMatch(wal -> isAvoided(wal.volumeId()))) {
+      return Set.of();
+    }
+    Set<Long> volumeNumbers = new HashSet<>();
+    for (Volume volume : fleet.getVolumes()) {
+      if (volume.phase() == Volume.Phase.SPARE
+          && volume.volumeId() != null
+          && isAvoided(volume.volumeId())) {
+        volumeNumbers.add(volume.volumeNumber());
+        context.submitCommand(new SupervisorCommand.ReleaseVolume(volume.volumeNumber()));
+      }
+    }
+    return volumeNumbers;
+  }
+
+  private boolean isAvoided(String volumeId) {
+    return expiryMsByServiceId.containsKey(manager.getServiceId(volumeId));
+  }
+}

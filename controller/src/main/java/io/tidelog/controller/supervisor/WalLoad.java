@@ -1,0 +1,39 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.metadata.state.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A WAL and its normalized load during the planning of moves. */
+final class WalLoad extends Placement.Target {
+  Load load = Load.ZERO;
+
+  /** The sum of the normalized rates of its hot partitions. */
+  double hotLoad;
+
+  /** The WALs to which the plan moves partitions of this WAL. */
+  final List<WalLoad> receivers = new ArrayList<>();
+
+  WalLoad(long walEpoch, double weight, long freeCount) {
+    super(walEpoch, weight, freeCount);
+  }
+
+  /** Returns the target where a partition adds least to the sum of load² / weight, or null. */
+  static @Nullable WalLoad chooseBestFit(
+      List<WalLoad> targets, Load partitionLoad, boolean internal) {
+    double halfSquare = partitionLoad.computeProduct(partitionLoad) / 2;
+    return Placement.chooseTarget(
+        targets, internal, target -> target.load.computeProduct(partitionLoad) + halfSquare);
+  }
+
+  void addPartition(Load partitionLoad) {
+    load = load.addLoad(partitionLoad);
+    freeCount--;
+  }
+
+  void removePartition(Load partitionLoad) {
+    load = load.subtractLoad(partitionLoad);
+    freeCount++;
+  }
+}

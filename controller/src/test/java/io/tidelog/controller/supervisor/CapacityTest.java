@@ -1,0 +1,144 @@
+package io.tidelog.controller.supervisor;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.CommandResult.Status;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** No decision gives a broker more partitions than its memory holds. */
+class CapacityTest {
+  private static final int CAPACITY = 1000;
+
+  @Test
+  void refusesTopicsBeyondTheCapacityThatRemainsAfterOneFailure() {
+    SimulatedFleet fleet = createFleet(3, 212_992);
+    assertEquals(
+        Stream.concat(
+                Collections.nCopies(4, Status.OK).stream(),
+                Collections.nCopies(5, Status.INVALID).stream())
+            .toList(),
+        IntStream.range(0, 9)
+            .mapToObj(index -> createTopic(fleet, "large-" + index, 100_000))
+            .toList());
+    fleet.getBroker(2).killProcess();
+    fleet.runUntil(fleet::isAvailable);
+  }
+
+  @Test
+  void raisesTheLimitWithTheFleetAndAlwaysCreatesInternalTopics() {
+    SimulatedFleet fleet = createFleet(3, CAPACITY);
+    assertEquals(Status.OK, createTopic(fleet, "first", 1900));
+    assertEquals(Status.INVALID, createTopic(fleet, "second", 1));
+    assertEquals(
+        Status.INVALID,
+        fleet
+            .applyCommand(new TopicCommand.CreatePartitions(getTopicId("first"), 1901, List.of()))
+            .status());
+    assertEquals(Status.OK, createTopic(fleet, Topic.CONSUMER_OFFSETS, 50));
+    fleet.startBroker(3);
+    fleet.runUntil(fleet::isSettled);
+    assertEquals(Status.OK, createTopic(fleet, "second", CAPACITY));
+  }
+
+  @Test
+  void reservesCapacityForTheLossOfAZone() {
+    var fleet = new SimulatedFleet(1, 6, Map.of(), CAPACITY, id -> "zone-" + id % 3, false);
+    assertEquals(Status.INVALID, createTopic(fleet, "first", 3901));
+    assertEquals(Status.OK, createTopic(fleet, "first", 3900));
+  }
+
+  @Test
+  void ignoresAssignmentsAndReassignmentsToAFullBroker() {
+    SimulatedFleet fleet = createFleet(3, CAPACITY);
+    List<Long> partitionIds = fleet.createTopic(1500, 0);
+    assertEquals(CAPACITY, fleet.getPartitionCount(0));
+    fleet.submitCommand(
+        new TopicCommand.ReassignPartitions(
+            partitionIds.stream().collect(Collectors.toMap(id -> id, _ -> 1))));
+    fleet.scheduler.runFor(60_000);
+    assertEquals(CAPACITY, fleet.getPartitionCount(1));
+  }
+
+  @Test
+  void keepsTheBalancerWithinTheCapacityOfAFastBroker() {
+    SimulatedFleet fleet = createFleet(3, CAPACITY);
+    fleet.createTopic(1900);
+    fleet.bytesPerSecondByPartitionId = _ -> 10_000;
+    fleet
+        .getRunningBrokers()
+        .forEach(broker -> broker.maxBytesPerSecond = broker.brokerId == 0 ? 40e6 : 8e6);
+    fleet.scheduler.runFor(120_000);
+    assertEquals(CAPACITY, fleet.getPartitionCount(0));
+  }
+
+  @Test
+  void servesWhatFitsWithAllCoordinatorsAndReportsTheRest() {
+    SimulatedFleet fleet = createFleet(3, CAPACITY);
+    fleet.createTopic(1900);
+    List<Long> coordinatorIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 50);
+    fleet.getBroker(1).killProcess();
+    fleet.getBroker(2).killProcess();
+    fleet.scheduler.runFor(5_000);
+    List<Wal> wals = List.copyOf(fleet.state.getFleet().getWals());
+    fleet.scheduler.runFor(200_000);
+    assertEquals(wals, List.copyOf(fleet.state.getFleet().getWals()), "a WAL was recovered again");
+    Set<Long> servedIds = fleet.state.getPartitions().getOwnedIds(fleet.getWal(0).walEpoch());
+    assertTrue(servedIds.containsAll(coordinatorIds));
+    assertTrue(
+        servedIds.size() >= CAPACITY && servedIds.size() <= CAPACITY + 50,
+        () -> "servedCount=" + servedIds.size());
+    assertEquals(1950 - servedIds.size(), fleet.describeCluster().unavailablePartitionCount());
+    assertEquals(
+        List.of(
+            "The active brokers have memory for 1000 of the 1950 partitions. Start more brokers."),
+        fleet.describeCluster().warnings());
+    fleet.startBroker(3);
+    fleet.runUntil(fleet::isAvailable);
+  }
+
+  @Test
+  void refusesAScaleInThatCannotFit() {
+    SimulatedFleet fleet = createFleet(4, CAPACITY);
+    fleet.createTopic(2500);
+    CommandResult result = fleet.applyCommand(new OperatorCommand.DrainBrokers(List.of(2, 3)));
+    assertEquals(
+        "Draining brokerIds=[2, 3] would leave memory for 2000 of the 2500 partitions",
+        result.message());
+    fleet.drainBrokers(List.of(3));
+    fleet.runUntil(() -> !fleet.getBroker(3).isRunning());
+    assertEquals(
+        Status.INVALID, fleet.applyCommand(new OperatorCommand.DrainBrokers(List.of(2))).status());
+  }
+
+  private static SimulatedFleet createFleet(int brokerCount, int partitionCapacity) {
+    return new SimulatedFleet(1, brokerCount, Map.of(), partitionCapacity, _ -> "", false);
+  }
+
+  private static Status createTopic(SimulatedFleet fleet, String name, int partitionCount) {
+    var topic =
+        new TopicCommand.NewTopic(getTopicId(name), name, partitionCount, Map.of(), List.of());
+    return fleet
+        .applyCommand(new TopicCommand.CreateTopics(List.of(topic)))
+        .items()
+        .getFirst()
+        .status();
+  }
+
+  private static UUID getTopicId(String name) {
+    return new UUID(2, name.hashCode());
+  }
+}

@@ -1,0 +1,173 @@
+package io.tidelog.controller.supervisor;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
+import io.tidelog.metadata.model.Degradation;
+import io.tidelog.metadata.model.Degradation.Cause;
+import io.tidelog.metadata.model.Wal;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Brokers that send heartbeats but serve clients badly. Durations are simulated time. */
+class DegradationTest {
+  private static final int SHARE_COUNT = 100;
+  private static final int UNREACHABLE_MS = BrokerHealth.MAX_ROUND_TRIP_MS;
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 1000, 0, PEER_NETWORK",
+    "3, 0, 1000, CLIENT_NETWORK",
+    "3, 200, 200, PEER_NETWORK",
+    "12, 1000, 0, PEER_NETWORK",
+    "12, 0, 1000, CLIENT_NETWORK",
+    "12, 0, 200, CLIENT_NETWORK"
+  })
+  void evacuatesABrokerWithANetworkFaultAndRefillsItInSteps(
+      int brokerCount, int peerRoundTripMs, int clientRoundTripMs, Cause expectedCause) {
+    SimulatedFleet fleet = createLoadedFleet(brokerCount);
+    setRoundTrips(fleet.getBroker(1), peerRoundTripMs, clientRoundTripMs);
+    assertTrue(
+        fleet.runUntil(() -> fleet.getPartitionCount(1) == 0 && fleet.isAvailable()) <= 3_500);
+    assertEquals(new Degradation(expectedCause, 0), fleet.getDegradation(1));
+    setRoundTrips(fleet.getBroker(1), 0, 0);
+    fleet.runUntil(() -> fleet.getPartitionCount(1) > 0);
+    fleet.scheduler.runFor(8_000);
+    assertTrue(
+        fleet.getPartitionCount(1) <= SHARE_COUNT / 5, () -> "count=" + fleet.getPartitionCount(1));
+    assertTrue(fleet.runUntil(() -> fleet.computeImbalance() < 0.1) >= 20_000);
+    assertNull(fleet.getDegradation(1));
+  }
+
+  @Test
+  void keepsALossyBrokerEmptyAcrossARestartAndAnElection() {
+    SimulatedFleet fleet = createLoadedFleet(5);
+    setRoundTrips(fleet.getBroker(1), 200, 200);
+    fleet.runUntil(() -> fleet.getPartitionCount(1) == 0 && fleet.isAvailable());
+    fleet.getBroker(1).killProcess();
+    fleet.replaceLeader();
+    fleet.startBroker(1);
+    setRoundTrips(fleet.getBroker(1), 200, 200);
+    fleet.scheduler.runFor(300_000);
+    assertEquals(SHARE_COUNT, fleet.committedMoveCount);
+  }
+
+  @Test
+  void givesOnlyShortTrialsToABrokerThatClientsCannotConnectTo() {
+    SimulatedFleet fleet = createLoadedFleet(5);
+    fleet.getBroker(1).clientRoundTripMs = UNREACHABLE_MS;
+    fleet.runUntil(() -> fleet.getPartitionCount(1) == 0);
+    int trialSeconds = 0;
+    for (int second = 0; second < 600; second++) {
+      fleet.scheduler.runFor(1000);
+      assertTrue(fleet.getPartitionCount(1) <= SHARE_COUNT / 5);
+      trialSeconds += Integer.signum(fleet.getPartitionCount(1));
+    }
+    assertTrue(trialSeconds < 90, "trialSeconds=" + trialSeconds);
+  }
+
+  @Test
+  void usesAnEvacuatedBrokerIfNoOtherSurvives() {
+    SimulatedFleet fleet = createLoadedFleet(3);
+    setRoundTrips(fleet.getBroker(1), 200, 200);
+    fleet.scheduler.runFor(10_000);
+    fleet.getBroker(0).killProcess();
+    fleet.getBroker(2).killProcess();
+    assertTrue(fleet.runUntil(fleet::isAvailable) <= 10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 0, 1", "0, 1000, 1", "200, 200, 1", "0, 0, 900"})
+  void movesNothingForAFaultOfAllBrokers(
+      int peerRoundTripMs, int clientRoundTripMs, int writeLatencyMs) {
+    SimulatedFleet fleet = createLoadedFleet(6);
+    fleet
+        .getRunningBrokers()
+        .forEach(broker -> setRoundTrips(broker, peerRoundTripMs, clientRoundTripMs));
+    fleet.writeLatencyMsByWal = _ -> writeLatencyMs;
+    assertStateUnchangedFor(fleet, 120_000);
+  }
+
+  @Test
+  void movesNothingInThirtyMinutesOfOverloadWithUnevenLatencies() {
+    SimulatedFleet fleet = createLoadedFleet(6);
+    fleet.getRunningBrokers().forEach(broker -> broker.maxBytesPerSecond = 5e6);
+    fleet.writeLatencyMsByWal = _ -> fleet.random.nextInt(400, 2000);
+    assertStateUnchangedFor(fleet, 1_800_000);
+  }
+
+  @Test
+  void movesWalsOffASlowVolumeServiceAndCreatesNoneThere() {
+    SimulatedFleet fleet = createLoadedFleet(6);
+    String slowServiceId = fleet.getServiceId(fleet.getWal(0).volumeId());
+    Predicate<Wal> isSlow = wal -> fleet.getServiceId(wal.volumeId()).equals(slowServiceId);
+    List<Wal> slowWals = fleet.state.getFleet().getWals().stream().filter(isSlow).toList();
+    fleet.writeLatencyMsByWal = wal -> isSlow.test(wal) ? 200 : 1;
+    long durationMs =
+        fleet.runUntil(
+            () ->
+                fleet.isAvailable()
+                    && fleet.state.getFleet().getTargetWals().stream().noneMatch(isSlow));
+    assertTrue(
+        durationMs <= 5_000, "durationMs=" + durationMs + ", slowWalCount=" + slowWals.size());
+    long refillMs =
+        fleet.runUntil(
+            () -> {
+              assertTrue(fleet.state.getFleet().getTargetWals().stream().noneMatch(isSlow));
+              return fleet.computeImbalance() < 0.1;
+            });
+    assertTrue(refillMs >= 30_000, "refillMs=" + refillMs);
+  }
+
+  @Test
+  void takesLoadFromCongestedBrokersUntilTheyRecover() {
+    SimulatedFleet fleet = createLoadedFleet(6);
+    List.of(1, 2).forEach(id -> fleet.getBroker(id).congestionMs = 1800);
+    fleet.scheduler.runFor(30_000);
+    assertTrue(fleet.getPartitionCount(1) + fleet.getPartitionCount(2) <= SHARE_COUNT / 2);
+    assertStateUnchangedFor(fleet, 120_000);
+    fleet.getRunningBrokers().forEach(broker -> broker.congestionMs = 0);
+    fleet.runUntil(() -> fleet.computeImbalance() < 0.1);
+  }
+
+  @Test
+  void givesBrokersOfHalfTheSpeedHalfTheLoadAlsoAfterAnElection() {
+    SimulatedFleet fleet = createLoadedFleet(6);
+    fleet
+        .getRunningBrokers()
+        .forEach(broker -> broker.maxBytesPerSecond = broker.brokerId < 3 ? 24e6 : 12e6);
+    fleet.scheduler.runFor(180_000);
+    assertEquals(2, (double) fleet.getPartitionCount(0) / fleet.getPartitionCount(5), 0.25);
+    fleet.replaceLeader();
+    assertStateUnchangedFor(fleet, 300_000);
+  }
+
+  private static void assertStateUnchangedFor(SimulatedFleet fleet, long durationMs) {
+    long version = fleet.state.getVersion();
+    fleet.scheduler.runFor(durationMs);
+    assertFalse(
+        fleet.state.hasUpdate(Broker.NO_BROKER, version), () -> fleet.describeCluster().toString());
+  }
+
+  private static void setRoundTrips(
+      SimulatedBroker broker, int peerRoundTripMs, int clientRoundTripMs) {
+    broker.peerRoundTripMs = peerRoundTripMs;
+    broker.clientRoundTripMs = clientRoundTripMs;
+  }
+
+  private static SimulatedFleet createLoadedFleet(int brokerCount) {
+    var fleet = new SimulatedFleet(1, brokerCount, Map.of());
+    fleet.createTopic(SHARE_COUNT * brokerCount);
+    fleet.bytesPerSecondByPartitionId = _ -> 100_000;
+    fleet.scheduler.runFor(20_000);
+    return fleet;
+  }
+}

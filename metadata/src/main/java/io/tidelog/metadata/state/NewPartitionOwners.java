@@ -1,0 +1,83 @@
+package io.tidelog.metadata.state;
+
+import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.CommandResult.Status;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Chooses the WALs of new partitions. */
+final class NewPartitionOwners {
+  private static final class Candidate extends Placement.Target {
+    int turnCount;
+
+    Candidate(Tables tables, Wal wal) {
+      super(
+          wal.walEpoch(),
+          tables.fleet.getHolder(wal).getWeight(),
+          new Placement(tables).getFreeCount(wal));
+    }
+  }
+
+  private NewPartitionOwners() {}
+
+  /**
+   * Returns a walEpoch for each of {@code count} partitions, or refuses the command. A partition
+   * goes to its broker in {@code preferredBrokerIds} if that can take it. The others are assigned
+   * in a weighted round robin that starts at the WAL with the fewest partitions.
+   */
+  static List<Long> chooseOwners(
+      Tables tables, int count, List<Integer> preferredBrokerIds, boolean internal) {
+    Map<Integer, Candidate> candidatesByBrokerId = new LinkedHashMap<>();
+    tables.fleet.getTargetWals().stream()
+        .sorted(
+            Comparator.comparingInt(wal -> tables.partitions.getOwnedIds(wal.walEpoch()).size()))
+        .forEach(wal -> candidatesByBrokerId.put(wal.holderBrokerId(), new Candidate(tables, wal)));
+    List<Candidate> candidates = List.copyOf(candidatesByBrokerId.values());
+    requireCondition(!candidates.isEmpty(), Status.UNAVAILABLE, "No ACTIVE broker has an OPEN WAL");
+    if (!internal) {
+      requireCapacity(tables, count, candidates);
+    }
+    List<Long> owners = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      Candidate next =
+          requireNonNull(
+              Placement.chooseTarget(candidates, internal, candidate -> candidate.turnCount + 1));
+      next.turnCount++;
+      Candidate preferred =
+          preferredBrokerIds.isEmpty()
+              ? null
+              : candidatesByBrokerId.get(preferredBrokerIds.get(index));
+      Candidate owner =
+          preferred != null && preferred.canTakePartition(internal) ? preferred : next;
+      owner.freeCount--;
+      owners.add(owner.walEpoch);
+    }
+    return owners;
+  }
+
+  private static void requireCapacity(Tables tables, int count, List<Candidate> candidates) {
+    long creatableCount =
+        new Placement(tables)
+            .computeCreatableCount(
+                tables.topics.listInternalTopics().stream().mapToInt(Topic::partitionCount).sum());
+    requireCondition(
+        count <= creatableCount,
+        Status.INVALID,
+        "Cannot create %d partitions: with a reserve for one failure, the memory of the %d active brokers holds %d more. Add brokers or memory.",
+        count,
+        tables.fleet.getActiveBrokers().size(),
+        creatableCount);
+    requireCondition(
+        count <= candidates.stream().mapToLong(candidate -> candidate.freeCount).sum(),
+        Status.UNAVAILABLE,
+        "partitionCount=%d needs brokers that have no OPEN WAL yet",
+        count);
+  }
+}
