@@ -67,6 +67,7 @@ public final class ControlPlane implements AutoCloseable {
             settings,
             logAccess,
             scheduler,
+            clock,
             controller,
             rpcServer,
             rpcClient,

@@ -88,7 +88,7 @@ public final class ControlSettings {
           1 << 20,
           1 << 10,
           1 << 30,
-          "The limit for the transactional ids of each partition of __transaction_state. Above it, the least recently used ids without an open transaction expire early.");
+          "The limit for the transactional ids of each partition of __transaction_state, at about 150 bytes each. Their transactions may double it, at 8 bytes per partition. Above it, ids that have been idle for producer.retry.window.ms expire early, and otherwise new ones get a retriable error.");
 
   private ControlSettings() {}
 }

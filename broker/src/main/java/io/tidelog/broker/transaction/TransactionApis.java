@@ -5,6 +5,7 @@ import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.group.OffsetCommitVerifier;
 import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
@@ -16,55 +17,37 @@ import org.apache.kafka.common.protocol.ApiKeys;
 /** Assembles the transaction coordinator, and registers its Kafka and node RPC handlers. */
 public final class TransactionApis {
   private final LogAccess logAccess;
-  private final Scheduler scheduler;
-  private final MarkerWriter markerWriter;
-  private final TransactionCoordinator coordinator;
-  private final PartitionVerifier verifier;
+  private final ClusterClock clock;
+  private final TransactionService service;
 
   public TransactionApis(
       Settings settings,
       LogAccess logAccess,
       Scheduler scheduler,
+      ClusterClock clock,
       ControllerAccess controller,
       RpcServer rpcServer,
       RpcClient rpcClient,
       OffsetsMarkerWriter offsetsWriter) {
     this.logAccess = logAccess;
-    this.scheduler = scheduler;
-    int brokerId = settings.getValue(NodeSettings.NODE_ID);
-    markerWriter = new MarkerWriter(logAccess, scheduler::getWallTimeMs, offsetsWriter);
-    var markerSender =
-        new MarkerSender(
-            logAccess::getView,
-            scheduler,
-            TransactionRpc.bindMethod(
-                TransactionRpc.WRITE_MARKER,
-                markerWriter::writeMarkers,
-                brokerId,
-                rpcServer,
-                rpcClient));
-    coordinator =
-        new TransactionCoordinator(settings, logAccess, scheduler, controller, markerSender);
-    verifier =
-        new PartitionVerifier(
-            logAccess::getView,
-            TransactionRpc.bindMethod(
-                TransactionRpc.VERIFY_PARTITIONS,
-                coordinator::verifyPartitions,
-                brokerId,
-                rpcServer,
-                rpcClient));
+    this.clock = clock;
+    var transport =
+        new TransactionRpc.RpcTransport(
+            settings.getValue(NodeSettings.NODE_ID), rpcServer, rpcClient);
+    service =
+        new TransactionService(
+            settings, logAccess, scheduler, clock, controller, transport, offsetsWriter);
   }
 
   public OffsetCommitVerifier getOffsetCommitVerifier() {
-    return verifier;
+    return service.verifier;
   }
 
   public void registerHandlers(ApiRegistry registry, TopicCreator topicCreator, Executor executor) {
     registry.registerFeature("transaction.version", 2);
-    registry.setTransactionVerifier(verifier);
+    registry.setTransactionVerifier(service.verifier);
 
-    var producers = new ProducerHandlers(coordinator, logAccess, topicCreator);
+    var producers = new ProducerHandlers(service.coordinator, logAccess, topicCreator);
     registry.registerHandler(ApiKeys.INIT_PRODUCER_ID, 0, 5, producers::initProducerId);
     // Later versions of AddPartitionsToTxn are for Kafka's own brokers.
     registry.registerHandler(ApiKeys.ADD_PARTITIONS_TO_TXN, 0, 3, producers::addPartitions);
@@ -73,7 +56,7 @@ public final class TransactionApis {
 
     var admin =
         new TransactionAdminHandlers(
-            coordinator, markerWriter, logAccess, scheduler::getWallTimeMs, executor);
+            service.coordinator, service.markerWriter, logAccess, clock::getTimeMs, executor);
     registry.registerHandler(ApiKeys.LIST_TRANSACTIONS, 0, 2, admin::listTransactions);
     registry.registerHandler(ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, admin::describeTransactions);
     registry.registerHandler(ApiKeys.DESCRIBE_PRODUCERS, 0, 0, admin::describeProducers);

@@ -7,10 +7,14 @@ import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.ShardTable;
 import io.tidelog.broker.transaction.TransactionRpc.VerifyRequest;
 import io.tidelog.broker.transaction.TransactionRpc.VerifyResponse;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.log.LogSettings;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.CommandResult;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +28,8 @@ import org.apache.kafka.common.protocol.Errors;
  * Kafka exception; {@link CoordinatorTopic#toCoordinatorError} gives the error for clients.
  */
 final class TransactionCoordinator {
+  private static final int ALLOCATION_TIMEOUT_MS = 5000;
+
   private final LogAccess logAccess;
   private final ProducerIdPool producerIds;
   private final TransactionTransitions rules;
@@ -34,50 +40,54 @@ final class TransactionCoordinator {
       Settings settings,
       LogAccess logAccess,
       Scheduler scheduler,
+      ClusterClock clock,
       ControllerAccess controller,
       MarkerSender markerSender) {
     this.logAccess = logAccess;
     maxTimeoutMs = settings.getValue(ControlSettings.MAX_TRANSACTION_TIMEOUT_MS);
-    producerIds = new ProducerIdPool(controller, scheduler);
-    rules = new TransactionTransitions(producerIds::takeId, scheduler::getWallTimeMs);
+    producerIds =
+        new ProducerIdPool(
+            count ->
+                controller
+                    .submitCommand(
+                        new BrokerCommand.AllocateProducerIds(count), ALLOCATION_TIMEOUT_MS)
+                    .thenApply(CommandResult::value),
+            scheduler);
+    rules = new TransactionTransitions(producerIds::takeId, clock::getTimeMs);
     var context =
         new TransactionShard.Context(
             logAccess,
             scheduler,
+            clock,
             rules,
             producerIds,
             markerSender,
             settings.getValue(ControlSettings.TRANSACTIONAL_ID_EXPIRATION_MS),
+            settings.getValue(LogSettings.PRODUCER_RETRY_WINDOW_MS),
             settings.getValue(ControlSettings.TRANSACTION_STATE_MAX_BYTES));
     shards =
         new ShardTable<>(
             logAccess.getLog(),
             CoordinatorTopic.TRANSACTIONS,
             partition -> new TransactionShard(partition, context));
-    synchronized (logAccess.getLog().getLock()) {
-      logAccess.getLog().addListener(shards);
-      logAccess
-          .getLog()
-          .addListener(
-              new Log.Listener() {
-                @Override
-                public void onViewChanged(ClusterView view) {
-                  if (producerIds.isEmpty()) {
-                    producerIds.requestRefill();
-                  }
+    logAccess.getLog().addListener(shards);
+    logAccess
+        .getLog()
+        .addListener(
+            new Log.Listener() {
+              @Override
+              public void onViewChanged(ClusterView view) {
+                if (producerIds.isEmpty()) {
+                  producerIds.requestRefill();
                 }
-              });
-    }
+              }
+            });
   }
 
   /** Returns the identity of a new idempotent producer that has no transactional id. */
   CompletableFuture<ProducerIdentity> allocateProducer() {
-    synchronized (logAccess.getLog().getLock()) {
-      return producerIds.isEmpty()
-          ? producerIds.requestRefill().thenCompose(_ -> allocateProducer())
-          : CompletableFuture.completedFuture(
-              new ProducerIdentity(producerIds.takeId(), (short) 0));
-    }
+    return logAccess.callOnLogThread(
+        () -> producerIds.refreshBlock().thenCompose(_ -> takeProducerId()));
   }
 
   CompletableFuture<ProducerIdentity> initializeProducer(
@@ -85,8 +95,13 @@ final class TransactionCoordinator {
     if (timeoutMs <= 0 || timeoutMs > maxTimeoutMs) {
       return CompletableFuture.failedFuture(Errors.INVALID_TRANSACTION_TIMEOUT.exception());
     }
-    return applyTransition(
-            transactionalId, current -> rules.initializeProducer(current, expected, timeoutMs))
+    return logAccess
+        .callOnLogThread(producerIds::refreshBlock)
+        .thenCompose(
+            _ ->
+                applyTransition(
+                    transactionalId,
+                    current -> rules.initializeProducer(current, expected, timeoutMs)))
         .thenCompose(
             record ->
                 record.state().isPrepared()
@@ -158,15 +173,22 @@ final class TransactionCoordinator {
 
   /** Returns the transactional ids that this broker coordinates, with their records. */
   CompletableFuture<List<Map.Entry<String, TransactionRecord>>> listTransactions() {
-    synchronized (logAccess.getLog().getLock()) {
-      List<TransactionShard> owned = shards.getShards();
-      return logAccess.confirmListing(
-          owned,
-          owned.stream()
-              .flatMap(shard -> shard.getTable().getRecords().entrySet().stream())
-              .map(Map.Entry::copyOf)
-              .toList());
-    }
+    return logAccess.callOnLogThread(
+        () -> {
+          List<TransactionShard> owned = shards.getShards();
+          return logAccess.confirmListing(
+              owned,
+              owned.stream()
+                  .flatMap(shard -> shard.getTable().getRecords().entrySet().stream())
+                  .map(Map.Entry::copyOf)
+                  .toList());
+        });
+  }
+
+  private CompletableFuture<ProducerIdentity> takeProducerId() {
+    return producerIds.isEmpty()
+        ? producerIds.requestRefill().thenCompose(_ -> takeProducerId())
+        : CompletableFuture.completedFuture(new ProducerIdentity(producerIds.takeId(), (short) 0));
   }
 
   private CompletableFuture<TransactionRecord> applyTransition(

@@ -33,19 +33,25 @@ final class TransactionRpc {
   /** A Kafka error code, and if that is NONE, the partitions that are not in the transaction. */
   record VerifyResponse(short errorCode, List<Long> missingPartitionIds) {}
 
-  private TransactionRpc() {}
-
-  /** Registers {@code handler}, and returns a caller that uses it directly for this broker. */
-  static <Q, R> BiFunction<Broker, Q, CompletableFuture<R>> bindMethod(
-      RpcMethod<Q, R> method,
-      Function<Q, CompletableFuture<R>> handler,
-      int brokerId,
-      RpcServer server,
-      RpcClient client) {
-    server.addHandler(method, handler);
-    return (broker, request) ->
-        broker.brokerId() == brokerId
-            ? handler.apply(request)
-            : client.callMethod(broker.rpcAddress(), method, request, TIMEOUT_MS);
+  /** Connects the brokers. */
+  interface Transport {
+    /** Serves {@code method} with {@code handler}, and returns its caller. */
+    <Q, R> BiFunction<Broker, Q, CompletableFuture<R>> bindMethod(
+        RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);
   }
+
+  /** Node RPC, except that a call to this broker uses the handler directly. */
+  record RpcTransport(int brokerId, RpcServer server, RpcClient client) implements Transport {
+    @Override
+    public <Q, R> BiFunction<Broker, Q, CompletableFuture<R>> bindMethod(
+        RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+      server.addHandler(method, handler);
+      return (broker, request) ->
+          broker.brokerId() == brokerId
+              ? handler.apply(request)
+              : client.callMethod(broker.rpcAddress(), method, request, TIMEOUT_MS);
+    }
+  }
+
+  private TransactionRpc() {}
 }

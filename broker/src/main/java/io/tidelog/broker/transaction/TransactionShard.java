@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.ShardTable;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.LeaderPartition;
 import java.util.ArrayList;
@@ -21,23 +22,29 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Coordinates the transactional ids of one partition during one leader epoch. Guarded by the log's
- * lock. No answer leaves, and no marker is sent, before the state that it rests on is confirmed, so
- * a former owner can neither mislead a client nor end a transaction differently from its successor.
+ * Coordinates the transactional ids of one partition during one leader epoch. Confined to the log's
+ * scheduler. No answer leaves, and no marker is sent, before the state that it rests on is
+ * confirmed, so a former owner can neither mislead a client nor end a transaction differently from
+ * its successor.
  */
 final class TransactionShard implements ShardTable.Shard {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransactionShard.class);
   private static final long RETRY_DELAY_MS = 20;
   private static final long MAX_EXPIRY_INTERVAL_MS = 600_000;
 
+  /** A producer has one request in progress at each broker. */
+  private static final int MAX_WAITERS_PER_ID = 1024;
+
   /** What all shards of a broker share. */
   record Context(
       LogAccess logAccess,
       Scheduler scheduler,
+      ClusterClock clock,
       TransactionTransitions rules,
       ProducerIdPool producerIds,
       MarkerSender markerSender,
-      int idExpirationMs,
+      long idExpirationMs,
+      long retryWindowMs,
       long maxStateBytes) {}
 
   /** One of the {@link TransactionTransitions}, applied to a request. */
@@ -51,7 +58,7 @@ final class TransactionShard implements ShardTable.Shard {
   private final LogAccess logAccess;
   private final Scheduler scheduler;
   private final TransactionTable table;
-  // The timers are confined to the scheduler.
+
   private final Map<String, Scheduler.Timer> timeoutsById = new LinkedHashMap<>();
   private final Map<String, List<CompletableFuture<Void>>> completionWaitersById =
       new LinkedHashMap<>();
@@ -62,7 +69,7 @@ final class TransactionShard implements ShardTable.Shard {
     this.context = context;
     logAccess = context.logAccess();
     scheduler = context.scheduler();
-    table = new TransactionTable(partition, logAccess, scheduler::getWallTimeMs);
+    table = new TransactionTable(partition, logAccess, context.clock()::getTimeMs);
     // Loaded records are confirmed, so a prepared transaction continues at once.
     Map<String, TransactionRecord> loaded = new LinkedHashMap<>(table.getRecords());
     scheduler.execute(
@@ -87,6 +94,10 @@ final class TransactionShard implements ShardTable.Shard {
    */
   CompletableFuture<TransactionRecord> applyTransition(
       String transactionalId, Transition transition) {
+    if (context.clock().getAgreedTimeMs() == 0) {
+      // An update time from this broker's clock alone could expire the id.
+      return CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
+    }
     TransactionRecord current = table.findRecord(transactionalId);
     if (current != null && current.state().isPrepared()) {
       return repeatAfter(awaitCompletion(transactionalId), transactionalId, transition);
@@ -108,7 +119,11 @@ final class TransactionShard implements ShardTable.Shard {
     }
     return next.equals(current)
         ? logAccess.confirmAnswer(partition, next)
-        : Futures.captureApiException(() -> storeRecord(transactionalId, next));
+        : Futures.captureApiException(
+            () -> {
+              reserveSpace(current, next);
+              return storeRecord(transactionalId, next);
+            });
   }
 
   @Override
@@ -143,6 +158,9 @@ final class TransactionShard implements ShardTable.Shard {
     List<CompletableFuture<Void>> waiters =
         completionWaitersById.computeIfAbsent(transactionalId, _ -> new ArrayList<>());
     waiters.removeIf(CompletableFuture::isDone);
+    if (waiters.size() == MAX_WAITERS_PER_ID) {
+      return CompletableFuture.failedFuture(Errors.CONCURRENT_TRANSACTIONS.exception());
+    }
     waiters.add(waiter);
     scheduler.execute(
         () -> {
@@ -162,15 +180,26 @@ final class TransactionShard implements ShardTable.Shard {
     }
   }
 
+  /**
+   * Throws a retriable error if a new id or new partitions do not fit. Partitions may double the
+   * limit, so that known ids keep working. Ending a transaction always fits.
+   */
+  private void reserveSpace(@Nullable TransactionRecord current, TransactionRecord next) {
+    long addedBytes = current == null ? 1 : next.getSizeBytes() - current.getSizeBytes();
+    long maxSizeBytes = context.maxStateBytes() * (current == null ? 1 : 2) - addedBytes;
+    long cutoffTimeMs = context.clock().getAgreedTimeMs() - context.retryWindowMs();
+    while (addedBytes > 0 && table.getSizeBytes() > maxSizeBytes) {
+      if (!table.expireRecords(cutoffTimeMs, maxSizeBytes)) {
+        throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+            "Recently used transactional ids fill transaction.state.max.bytes="
+                + context.maxStateBytes());
+      }
+    }
+  }
+
   @CanIgnoreReturnValue
   private CompletableFuture<TransactionRecord> storeRecord(
       String transactionalId, TransactionRecord record) {
-    if (table.getSizeBytes() > context.maxStateBytes()
-        && !table.expireRecords(Long.MIN_VALUE, context.maxStateBytes())
-        && table.findRecord(transactionalId) == null) {
-      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
-          "Open transactions fill transaction.state.max.bytes=" + context.maxStateBytes());
-    }
     CompletableFuture<TransactionRecord> durability =
         logAccess.confirmTicket(table.storeRecord(transactionalId, record), record);
     if (!record.state().isIdle()) {
@@ -184,10 +213,10 @@ final class TransactionShard implements ShardTable.Shard {
     return durability;
   }
 
-  /** Only a loaded transaction's timeout depends on the wall clock, which may jump. */
+  /** Only a loaded transaction's timeout depends on the cluster's time, which may jump. */
   private long getRemainingMs(TransactionRecord loaded) {
     return Math.clamp(
-        loaded.startTimeMs() + loaded.timeoutMs() - scheduler.getWallTimeMs(),
+        loaded.startTimeMs() + loaded.timeoutMs() - context.clock().getTimeMs(),
         0,
         loaded.timeoutMs());
   }
@@ -227,7 +256,7 @@ final class TransactionShard implements ShardTable.Shard {
     try {
       // Nothing waits for this record: a later one confirms it, and without it markers are
       // repeated.
-      storeRecord(transactionalId, prepared.completeTransaction(scheduler.getWallTimeMs()));
+      storeRecord(transactionalId, prepared.completeTransaction(context.clock().getTimeMs()));
     } catch (ApiException e) {
       scheduler.scheduleMs(RETRY_DELAY_MS, () -> completeTransaction(transactionalId, prepared));
       return;
@@ -264,8 +293,7 @@ final class TransactionShard implements ShardTable.Shard {
     boolean unfinished;
     try {
       unfinished =
-          table.expireRecords(
-              scheduler.getWallTimeMs() - context.idExpirationMs(), context.maxStateBytes());
+          table.expireRecords(context.clock().getAgreedTimeMs() - context.idExpirationMs(), 0);
     } catch (ApiException e) {
       unfinished = true;
     }

@@ -18,14 +18,14 @@ import java.util.function.LongSupplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one partition of {@code __transaction_state}, by transactional id. A change
- * applies at once and is durable when its ticket is confirmed. Guarded by the log's lock.
+ * applies at once and is durable when its ticket is confirmed. Confined to the log's scheduler.
  */
 final class TransactionTable {
-  private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final int MAX_TOMBSTONE_BATCH_BYTES = 64 << 10;
 
   private final LeaderPartition partition;
@@ -66,9 +66,9 @@ final class TransactionTable {
   }
 
   /**
-   * Removes one batch of idle ids, oldest first: those last updated before {@code cutoffTimeMs},
-   * and others while the table exceeds {@code maxSizeBytes}. Returns whether it removed any, or
-   * throws as {@link LogAccess#appendBatch} does.
+   * Removes one batch of the idle ids that were last updated before {@code cutoffTimeMs}, oldest
+   * first, while the table exceeds {@code maxSizeBytes}. Returns whether it removed any, or throws
+   * as {@link LogAccess#appendBatch} does.
    */
   @CanIgnoreReturnValue
   boolean expireRecords(long cutoffTimeMs, long maxSizeBytes) {
@@ -76,8 +76,8 @@ final class TransactionTable {
     long freedBytes = 0;
     for (Map.Entry<String, TransactionRecord> entry : recordsById.entrySet()) {
       if (freedBytes >= MAX_TOMBSTONE_BATCH_BYTES
-          || (entry.getValue().updateTimeMs() >= cutoffTimeMs
-              && sizeBytes - freedBytes <= maxSizeBytes)) {
+          || entry.getValue().updateTimeMs() >= cutoffTimeMs
+          || sizeBytes - freedBytes <= maxSizeBytes) {
         break;
       }
       if (entry.getValue().state().isIdle()) {
@@ -118,8 +118,6 @@ final class TransactionTable {
   }
 
   private static long estimateSizeBytes(String transactionalId, TransactionRecord record) {
-    return ENTRY_OVERHEAD_BYTES
-        + transactionalId.length()
-        + (long) Long.BYTES * record.partitionIds().size();
+    return Utils.utf8Length(transactionalId) + record.getSizeBytes();
   }
 }

@@ -2,33 +2,45 @@ package io.tidelog.broker.transaction;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.transaction.TransactionRecord.State;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.common.ManualScheduler;
-import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.metadata.model.PartitionIds;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Transaction timeouts. The view has no partitions, so markers are durable at once. */
+/** Timeouts, expiry and limits. The view has no partitions, so markers are durable at once. */
 class TransactionShardTest {
   private static final String TRANSACTIONAL_ID = "orders";
   private static final int TIMEOUT_MS = 1000;
+  private static final long EXPIRATION_MS = 100_000;
+  private static final long RETRY_WINDOW_MS = 10_000;
+
+  /** Four ids fit. */
+  private static final long MAX_STATE_BYTES = 512;
+
   private static final ProducerIdentity PRODUCER = new ProducerIdentity(100, (short) 0);
   private static final List<Long> PARTITION_IDS = List.of(PartitionIds.of(1, 0));
 
   private final ManualScheduler tasks = new ManualScheduler();
-  private final Scheduler scheduler = new OffsetClockScheduler();
+  private final ClusterClock clock = new OffsetClock();
   private final TransactionTransitions rules =
-      new TransactionTransitions(PRODUCER::id, scheduler::getWallTimeMs);
+      new TransactionTransitions(PRODUCER::id, clock::getTimeMs);
   private final TransactionRecord empty =
       rules.initializeProducer(null, ProducerIdentity.NONE, TIMEOUT_MS);
   private long wallClockOffsetMs;
+  private long maxAgreedTimeMs = Long.MAX_VALUE;
   private FakeLog log;
   private TransactionShard shard;
 
@@ -82,6 +94,73 @@ class TransactionShardTest {
     assertAbortedAfter(expectedRemainingMs);
   }
 
+  @Test
+  void expiresIdsOnlyByTheAgreedTime() {
+    loadShard(empty);
+    maxAgreedTimeMs = clock.getTimeMs() + EXPIRATION_MS;
+    tasks.runFor(10 * EXPIRATION_MS);
+    assertEquals(List.of(TRANSACTIONAL_ID), listIds());
+
+    maxAgreedTimeMs++;
+    tasks.runFor(EXPIRATION_MS);
+    assertEquals(List.of(), listIds());
+  }
+
+  @Test
+  void storesNoTimeBeforeTheFirstAgreement() {
+    maxAgreedTimeMs = 0;
+    loadShard(empty);
+
+    assertRefused(initializeId("a"));
+  }
+
+  @Test
+  void refusesNewIdUntilTheOldestHasLeftTheRetryWindow() {
+    loadShard(empty);
+    tasks.runFor(RETRY_WINDOW_MS);
+    List.of("a", "b", "c").forEach(id -> assertFalse(initializeId(id).isCompletedExceptionally()));
+    assertRefused(initializeId("d"));
+
+    tasks.runFor(1);
+
+    assertFalse(initializeId("d").isCompletedExceptionally());
+    assertEquals(List.of("a", "b", "c", "d"), listIds());
+  }
+
+  @Test
+  void refusesPartitionsBeyondTheLimitButEndsTheTransaction() {
+    loadShard(empty);
+    beginTransaction();
+    List<Long> partitionIds =
+        LongStream.range(0, 2 * MAX_STATE_BYTES / Long.BYTES).boxed().toList();
+
+    assertRefused(
+        shard.applyTransition(
+            TRANSACTIONAL_ID, current -> rules.addPartitions(current, PRODUCER, partitionIds)));
+    applyTransition(current -> rules.endWithSameEpoch(current, PRODUCER, true));
+    assertEquals(State.PREPARE_COMMIT, getState());
+  }
+
+  private static void assertRefused(CompletableFuture<?> result) {
+    assertEquals(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.forException(result.exceptionNow()));
+  }
+
+  private CompletableFuture<?> initializeId(String transactionalId) {
+    return shard.applyTransition(
+        transactionalId,
+        current -> rules.initializeProducer(current, ProducerIdentity.NONE, TIMEOUT_MS));
+  }
+
+  private List<String> listIds() {
+    return List.copyOf(shard.getTable().getRecords().keySet());
+  }
+
+  private ProducerIdPool createProducerIdPool() {
+    var pool = new ProducerIdPool(_ -> CompletableFuture.completedFuture(0L), tasks);
+    pool.requestRefill();
+    return pool;
+  }
+
   private void loadShard(TransactionRecord record) {
     log =
         new FakeLog(
@@ -92,13 +171,15 @@ class TransactionShardTest {
         new TransactionShard(
             log.findPartition(0),
             new TransactionShard.Context(
-                new LogAccess(log, scheduler),
-                scheduler,
+                new LogAccess(log, tasks),
+                tasks,
+                clock,
                 rules,
-                new ProducerIdPool(/* controller= */ null, scheduler),
-                new MarkerSender(log::getView, scheduler, /* transport= */ null),
-                Integer.MAX_VALUE,
-                Long.MAX_VALUE));
+                createProducerIdPool(),
+                new MarkerSender(log::getView, tasks, /* transport= */ null),
+                EXPIRATION_MS,
+                RETRY_WINDOW_MS,
+                MAX_STATE_BYTES));
     tasks.runFor(0);
   }
 
@@ -121,26 +202,16 @@ class TransactionShardTest {
     return shard.getTable().findRecord(TRANSACTIONAL_ID).state();
   }
 
-  /** Adds {@link #wallClockOffsetMs} to the wall clock of {@link #tasks}. */
-  private final class OffsetClockScheduler implements Scheduler {
+  /** Is a year behind the broker's own clock, plus {@link #wallClockOffsetMs}. */
+  private final class OffsetClock implements ClusterClock {
     @Override
-    public long getTimeNs() {
-      return tasks.getTimeNs();
+    public long getTimeMs() {
+      return tasks.getWallTimeMs() - TimeUnit.DAYS.toMillis(365) + wallClockOffsetMs;
     }
 
     @Override
-    public long getWallTimeMs() {
-      return tasks.getWallTimeMs() + wallClockOffsetMs;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      tasks.execute(task);
-    }
-
-    @Override
-    public Timer scheduleNs(long delayNs, Runnable task) {
-      return tasks.scheduleNs(delayNs, task);
+    public long getAgreedTimeMs() {
+      return Math.min(getTimeMs(), maxAgreedTimeMs);
     }
   }
 }

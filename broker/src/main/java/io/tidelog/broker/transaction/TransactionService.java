@@ -1,0 +1,37 @@
+package io.tidelog.broker.transaction;
+
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.common.ClusterClock;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+
+/** One broker's part in transactions, as a coordinator and as an owner. It does no I/O itself. */
+final class TransactionService {
+  final MarkerWriter markerWriter;
+  final TransactionCoordinator coordinator;
+  final PartitionVerifier verifier;
+
+  /** Listens to the log, which must not have applied a view yet. */
+  TransactionService(
+      Settings settings,
+      LogAccess logAccess,
+      Scheduler scheduler,
+      ClusterClock clock,
+      ControllerAccess controller,
+      TransactionRpc.Transport transport,
+      OffsetsMarkerWriter offsetsWriter) {
+    markerWriter = new MarkerWriter(logAccess, clock::getTimeMs, offsetsWriter);
+    var markerSender =
+        new MarkerSender(
+            logAccess::getView,
+            scheduler,
+            transport.bindMethod(TransactionRpc.WRITE_MARKER, markerWriter::writeMarkers));
+    coordinator =
+        new TransactionCoordinator(settings, logAccess, scheduler, clock, controller, markerSender);
+    verifier =
+        new PartitionVerifier(
+            logAccess::getView,
+            transport.bindMethod(TransactionRpc.VERIFY_PARTITIONS, coordinator::verifyPartitions));
+  }
+}
