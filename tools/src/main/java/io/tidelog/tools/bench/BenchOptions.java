@@ -4,6 +4,7 @@ import static io.tidelog.cli.config.OptionChecks.checkOption;
 import static io.tidelog.cli.config.OptionChecks.checkRange;
 
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.tools.bench.traffic.Payload;
 import io.tidelog.tools.bench.traffic.RecordSizes;
 import io.tidelog.tools.bench.traffic.Shape;
 import io.tidelog.tools.bench.traffic.TelemetryRecord;
@@ -14,6 +15,8 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +24,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +40,14 @@ public final class BenchOptions {
     LIGHT
   }
 
+  private static final int DEFAULT_CONSUMERS_PER_GROUP = 4;
   private static final double DEFAULT_MB_PER_SECOND_PER_BROKER = 5;
 
   @Option(
       names = "--shape",
       paramLabel = "SHAPE",
-      description = "fleet, gateway or bulk. Default: fleet")
+      description =
+          "fleet, gateway, fanout (900 consumers per broker), trough (2,700) or bulk. Default: fleet")
   Shape shape = Shape.FLEET;
 
   @Option(
@@ -81,13 +86,13 @@ public final class BenchOptions {
       names = "--client",
       paramLabel = "CLIENT",
       description =
-          "java (Kafka's own clients), librdkafka or light (protocol-level, plaintext only). Default: light for gateway, else java")
+          "java (Kafka's own clients), librdkafka or light (protocol-level, plaintext only). Default: java for fleet and bulk, else light")
   @Nullable Client client;
 
   @Option(
       names = "--partitions",
       paramLabel = "N",
-      description = "Over all topics. Default: 333 per broker; 16 for bulk")
+      description = "Over all topics. Default: 333 per broker; 1333 for trough, 16 for bulk")
   @Nullable Integer partitionCount;
 
   @Option(
@@ -119,7 +124,7 @@ public final class BenchOptions {
   @Option(
       names = "--producers",
       paramLabel = "N",
-      description = "Default: 8 per broker for fleet, 1 per broker for bulk, 1000 for gateway")
+      description = "Default: 8 per broker for fleet, 1 per broker for bulk, else 1000")
   @Nullable Integer producerCount;
 
   @Option(
@@ -132,8 +137,23 @@ public final class BenchOptions {
   @Option(
       names = "--record-size",
       paramLabel = "BYTES",
-      description = "Default: 1024; 200 to 5000 for gateway")
+      description = "Default: 1024 for fleet and bulk, else 200 to 5000")
   @Nullable Integer recordBytes;
+
+  @Option(
+      names = "--payload",
+      paramLabel = "PAYLOAD",
+      description =
+          "What follows the 24-byte header of a value: digits, json or random. Default: digits")
+  Payload payload = Payload.DIGITS;
+
+  @Option(
+      names = "--brokers",
+      paramLabel = "ID",
+      split = ",",
+      description =
+          "Writes and reads only the partitions that these brokers lead at the start. Default: all")
+  List<Integer> brokerIds = new ArrayList<>();
 
   @Option(
       names = "--codec",
@@ -141,7 +161,10 @@ public final class BenchOptions {
       description = "none, gzip, snappy, lz4 or zstd. Default: none")
   CompressionType compression = CompressionType.NONE;
 
-  @Option(names = "--linger-ms", paramLabel = "MS", description = "Default: 5; 0 for gateway")
+  @Option(
+      names = "--linger-ms",
+      paramLabel = "MS",
+      description = "Default: 5 for fleet and bulk, else 0")
   @Nullable Integer lingerMs;
 
   @Option(
@@ -153,8 +176,9 @@ public final class BenchOptions {
   @Option(
       names = "--consumers",
       paramLabel = "N",
-      description = "Consumers in each group. Default: ${DEFAULT-VALUE}")
-  int consumersPerGroup = 4;
+      description =
+          "Consumers in each group. Default: 4; over all processes, 300 for fanout and 900 for trough")
+  @Nullable Integer consumersPerGroup;
 
   @Option(
       names = "--assign",
@@ -290,20 +314,32 @@ public final class BenchOptions {
         "--run-id and --topic-prefix take 1 to 100 letters, digits, dots, underscores or hyphens");
   }
 
-  /**
-   * Returns the partitions that this process consumes for a group. The groups read a partition from
-   * different processes, so that a hot one does not saturate one link.
-   */
-  List<Integer> listConsumedIndexes(TopicLayout layout, int groupIndex) {
-    int shift = groupIndex * Math.max(1, processCount / Math.max(1, groupCount));
-    return IntStream.range(0, layout.getPartitionCount())
-        .filter(index -> (index + shift) % processCount == processIndex)
-        .boxed()
-        .toList();
+  /** Returns the partitions that {@code --brokers} selects. */
+  BitSet selectPartitions(TopicLayout layout) {
+    var selectedIndexes = new BitSet();
+    var unusedIds = new TreeSet<>(brokerIds);
+    for (int index = 0; index < layout.getPartitionCount(); index++) {
+      int leaderId = layout.getInitialLeaderId(index);
+      selectedIndexes.set(index, brokerIds.isEmpty() || brokerIds.contains(leaderId));
+      unusedIds.remove(leaderId);
+    }
+    checkOption(
+        unusedIds.isEmpty(), "Invalid --brokers: " + unusedIds + " lead no partition of the run.");
+    return selectedIndexes;
+  }
+
+  int getConsumersPerGroup(ProcessShare share) {
+    return Objects.requireNonNullElse(
+        consumersPerGroup,
+        shape
+            .getConsumerCount()
+            .map(share::divideConsumerCount)
+            .orElse(DEFAULT_CONSUMERS_PER_GROUP));
   }
 
   Client getClient() {
-    return Objects.requireNonNullElse(client, shape == Shape.GATEWAY ? Client.LIGHT : Client.JAVA);
+    return Objects.requireNonNullElse(
+        client, shape.hasGatewayProducers() ? Client.LIGHT : Client.JAVA);
   }
 
   Traffic createWorkload(TopicLayout layout, int brokerCount) {
@@ -328,7 +364,9 @@ public final class BenchOptions {
     return new Traffic(
         new Random().nextInt(),
         layout,
+        selectPartitions(layout),
         sizes,
+        payload,
         topicSkew,
         rates,
         producers,

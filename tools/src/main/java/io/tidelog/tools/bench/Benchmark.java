@@ -9,6 +9,8 @@ import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.TopicLayout;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -67,7 +69,16 @@ public final class Benchmark {
               coordinator,
               listener);
       Traffic workload = options.createWorkload(layout, brokerCount);
-      checkFileLimit(options, workload, brokerCount);
+      List<BitSet> writtenIndexesByProcess =
+          options.replayStart == null
+              ? coordinator.exchangePartitions(
+                  workload.writtenIndexes(), layout.getPartitionCount())
+              : Collections.nCopies(options.processCount, workload.writtenIndexes());
+      var share =
+          new ProcessShare(writtenIndexesByProcess, options.processIndex, options.groupCount);
+      checkFileLimit(
+          workload.producerCount() + options.groupCount * options.getConsumersPerGroup(share),
+          options.brokerIds.isEmpty() ? brokerCount : options.brokerIds.size());
       if (options.idleProducerCount > 0) {
         listener.onStep(
             "Writing to every partition with " + options.idleProducerCount + " producer ids");
@@ -76,7 +87,7 @@ public final class Benchmark {
       }
       coordinator.waitForProcesses("idle producers");
       BenchResult result =
-          new LoadRun(cluster, options, workload, runId, coordinator, listener)
+          new LoadRun(cluster, options, workload, share, runId, coordinator, listener)
               .measureLoad(brokerCount, pidsByName);
       // A failed run keeps its topics for diagnosis.
       if (options.topicPrefix == null && options.processCount == 1 && result.verified()) {
@@ -103,10 +114,8 @@ public final class Benchmark {
     }
   }
 
-  private static void checkFileLimit(BenchOptions options, Traffic workload, int brokerCount) {
-    long connectionCount =
-        (long) brokerCount
-            * (workload.producerCount() + options.groupCount * options.consumersPerGroup);
+  private static void checkFileLimit(int clientCount, int brokerCount) {
+    long connectionCount = (long) brokerCount * clientCount;
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
         && connectionCount
             > system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount()) {

@@ -46,6 +46,7 @@ final class LoadRun {
   private final List<GroupLedger> groups;
 
   private final boolean isReplay;
+  private final int consumersPerGroup;
   private final int warmupSeconds;
   private volatile OptionalLong startTimeNs = OptionalLong.empty();
 
@@ -53,6 +54,7 @@ final class LoadRun {
       ClusterClient cluster,
       BenchOptions options,
       Traffic workload,
+      ProcessShare share,
       String runId,
       RunCoordinator coordinator,
       Benchmark.Listener listener) {
@@ -62,6 +64,7 @@ final class LoadRun {
     this.coordinator = coordinator;
     this.listener = listener;
     layout = workload.layout();
+    consumersPerGroup = options.getConsumersPerGroup(share);
     isReplay = options.replayStart != null;
     warmupSeconds = isReplay ? 0 : options.warmupSeconds;
     metrics =
@@ -70,7 +73,7 @@ final class LoadRun {
     List<Integer> consumedIndexes =
         IntStream.range(0, Math.max(1, options.groupCount))
             .boxed()
-            .flatMap(groupIndex -> options.listConsumedIndexes(layout, groupIndex).stream())
+            .flatMap(groupIndex -> share.listConsumedIndexes(groupIndex).stream())
             .distinct()
             .toList();
     if (isReplay) {
@@ -105,7 +108,7 @@ final class LoadRun {
                         index,
                         workload,
                         metrics,
-                        options.listConsumedIndexes(layout, index),
+                        share.listConsumedIndexes(index),
                         startOffsets))
             .toList();
     verifier =
@@ -119,7 +122,7 @@ final class LoadRun {
             workload,
             metrics,
             groups,
-            options.consumersPerGroup,
+            consumersPerGroup,
             options.commitIntervalMs,
             this::mayConsume);
     Timeline timeline;

@@ -50,12 +50,14 @@ record RunVerifier(
   /** Checks that the partitions and every group have exactly the acknowledged records. */
   void verifyRecords(RecordDigests acknowledged) {
     long[] endOffsets = cluster.listOffsets(layout, partitionIndexes, OffsetSpec.latest());
-    // A failed send may have been stored, and already fails the run.
+    // A failed send may have been stored, and already fails the run of its process.
     boolean hasFailedSend = violations.getCounts().containsKey(Violations.Kind.FAILED_SEND);
     for (int index : partitionIndexes) {
       long expectedEndOffset = getExpectedEndOffset(index, acknowledged);
+      boolean mayHaveMore =
+          hasFailedSend || acknowledged.getValue(index, RecordDigests.Field.FAILURE_COUNT) > 0;
       if (endOffsets[index] < expectedEndOffset
-          || (endOffsets[index] > expectedEndOffset && !hasFailedSend)) {
+          || (endOffsets[index] > expectedEndOffset && !mayHaveMore)) {
         violations.addViolation(
             endOffsets[index] < expectedEndOffset
                 ? Violations.Kind.UNDELIVERED
@@ -73,6 +75,7 @@ record RunVerifier(
   }
 
   private long getExpectedEndOffset(int partitionIndex, RecordDigests acknowledged) {
-    return initialEndOffsets[partitionIndex] + acknowledged.getRecordCount(partitionIndex);
+    return initialEndOffsets[partitionIndex]
+        + acknowledged.getValue(partitionIndex, RecordDigests.Field.RECORD_COUNT);
   }
 }

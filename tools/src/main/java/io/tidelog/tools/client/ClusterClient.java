@@ -117,7 +117,13 @@ public final class ClusterClient implements AutoCloseable {
     var layout = new TopicLayout();
     new TreeMap<>(topics)
         .forEach(
-            (name, topic) -> layout.addTopic(name, topic.topicId(), topic.partitions().size()));
+            (name, topic) ->
+                layout.addTopic(
+                    name,
+                    topic.topicId(),
+                    topic.partitions().stream()
+                        .map(partition -> partition.leader() == null ? -1 : partition.leader().id())
+                        .toList()));
     return layout;
   }
 

@@ -19,11 +19,14 @@ public final class TopicLayout {
 
   private final List<TopicRange> topics = new ArrayList<>();
   private final List<TopicRange> topicByIndex = new ArrayList<>();
+  private final List<Integer> initialLeaderIds = new ArrayList<>();
   private final Map<String, TopicRange> topicByName = new HashMap<>();
   private final Map<Uuid, TopicRange> topicById = new HashMap<>();
 
   /** Appends a topic. The layout must be complete before other threads read it. */
-  public void addTopic(String name, Uuid id, int partitionCount) {
+  public void addTopic(String name, Uuid id, List<Integer> leaderIds) {
+    int partitionCount = leaderIds.size();
+    initialLeaderIds.addAll(leaderIds);
     var topic = new TopicRange(name, id, topicByIndex.size(), partitionCount);
     topics.add(topic);
     topicByIndex.addAll(Collections.nCopies(partitionCount, topic));
@@ -60,6 +63,11 @@ public final class TopicLayout {
   public TopicPartition getPartition(int partitionIndex) {
     TopicRange topic = getTopic(partitionIndex);
     return new TopicPartition(topic.name(), partitionIndex - topic.firstIndex());
+  }
+
+  /** Returns the leader at the start of the run, or -1 if there was none. */
+  public int getInitialLeaderId(int partitionIndex) {
+    return initialLeaderIds.get(partitionIndex);
   }
 
   public int getIndex(TopicPartition partition) {

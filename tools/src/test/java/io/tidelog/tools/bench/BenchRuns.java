@@ -8,9 +8,14 @@ final class BenchRuns implements Benchmark.Listener {
 
   /** Later arguments override the defaults of a small, short run. */
   static BenchResult runBench(String bootstrap, String arguments) {
+    return runWithShapeDefaults(bootstrap, "--partitions 12 --topics 3 --consumers 1 " + arguments);
+  }
+
+  /** Keeps the partitions and the consumers of the shape. */
+  static BenchResult runWithShapeDefaults(String bootstrap, String arguments) {
     BenchOptions options =
         BenchOptions.parseArguments(
-            ("--assign --warmup 0 --duration 1 --rate 1 --partitions 12 --topics 3 --producers 2 --consumers 1 --light-threads 2 --timeout 20 "
+            ("--assign --warmup 0 --duration 1 --rate 1 --producers 2 --light-threads 2 --timeout 20 "
                     + arguments)
                 .split(" ", -1));
     return Benchmark.runLoad(bootstrap, options, Map.of(), new BenchRuns());

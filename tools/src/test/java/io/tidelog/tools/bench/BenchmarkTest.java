@@ -15,6 +15,7 @@ import io.tidelog.tools.bench.nullserver.RequestStatistics;
 import io.tidelog.tools.client.ClusterClient;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,8 @@ final class BenchmarkTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "--client java --codec lz4",
+        "--client java --codec lz4 --payload json",
+        "--client light --payload random",
         "--client light --shape bulk --codec zstd --idle-producers 5",
         "--shape gateway --producers 50 --light-fetch-interval-ms 20",
         "--client light --record-size 1000000 --rate 30"
@@ -80,6 +82,21 @@ final class BenchmarkTest {
                     .forEach(partition -> partition.setBaseOffset(partition.baseOffset() + 1)),
             "--client java");
     assertEquals(Set.of(Kind.MOVED), result.violationCounts().keySet());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java", "light"})
+  void acceptsDuplicateSequenceAsSuccessWithoutOffset(String client) {
+    assertVerified(
+        runAgainstNullServer(
+            (_, _, response) ->
+                listResults(response)
+                    .forEach(
+                        partition ->
+                            partition
+                                .setErrorCode(Errors.DUPLICATE_SEQUENCE_NUMBER.code())
+                                .setBaseOffset(-1)),
+            "--client " + client));
   }
 
   @Test
@@ -138,12 +155,13 @@ final class BenchmarkTest {
     assertEquals(Set.of(Kind.UNDELIVERED, Kind.LOST_COMMIT), result.violationCounts().keySet());
   }
 
-  @Test
-  void verifiesRunSharedBySeveralProcessesAndReplaysIt() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --brokers 1"})
+  void verifiesRunSharedBySeveralProcessesAndReplaysIt(String brokerOption) {
     try (var server = new NullServer(0, 2, (_, _, _) -> {});
         ExecutorService processes = Executors.newFixedThreadPool(2)) {
       List<BenchResult> results =
-          Stream.of("0 --client java", "1 --client light")
+          Stream.of("0 --client java", "1 --client light" + brokerOption)
               .map(
                   arguments ->
                       CompletableFuture.supplyAsync(
@@ -192,8 +210,9 @@ final class BenchmarkTest {
               () -> runBench(server.getBootstrap(), "--client light --processes 2 --run-id late"),
               executor);
 
-      List.of("listing", "topics", "idle producers", "clients")
-          .forEach(otherProcess::waitForProcesses);
+      List.of("listing", "topics").forEach(otherProcess::waitForProcesses);
+      var _ = otherProcess.exchangePartitions(new BitSet(), 12);
+      List.of("idle producers", "clients").forEach(otherProcess::waitForProcesses);
       RecordDigests _ = otherProcess.sumDigests(new RecordDigests(12));
 
       assertTrue(result.join().verified(), result.join().violationExamples().toString());

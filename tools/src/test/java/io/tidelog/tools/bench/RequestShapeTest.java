@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -18,6 +20,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the light clients' requests with those of Kafka's Java clients. */
 final class RequestShapeTest {
@@ -136,5 +140,38 @@ final class RequestShapeTest {
   void gatewaySendsOneRecordPerRequest() {
     ShapeRecorder gateway = recordShape("--shape gateway");
     assertEquals(gateway.recordCount, gateway.requestCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fanout, 333, 900", "trough, 1333, 2700"})
+  void fanoutShapesOpenTheirConsumersOnTheSelectedBrokerOnly(
+      String shape, int partitionsPerBroker, int expectedConsumerCount) {
+    var sessionCount = new AtomicInteger();
+    Set<Integer> usedPartitions = ConcurrentHashMap.newKeySet();
+    NullServer.ExchangeListener listener =
+        (_, request, _) -> {
+          if (request instanceof FetchRequestData fetch && fetch.sessionEpoch() == 0) {
+            sessionCount.incrementAndGet();
+            fetch
+                .topics()
+                .getFirst()
+                .partitions()
+                .forEach(data -> usedPartitions.add(data.partition()));
+          } else if (request instanceof ProduceRequestData produce) {
+            produce
+                .topicData()
+                .forEach(
+                    topic ->
+                        topic.partitionData().forEach(data -> usedPartitions.add(data.index())));
+          }
+        };
+    try (var server = new NullServer(0, 2, listener)) {
+      BenchResult result =
+          BenchRuns.runWithShapeDefaults(
+              server.getBootstrap(), "--brokers 1 --topics 1 --duration 3 --shape " + shape);
+      assertTrue(result.verified(), result.violationExamples()::toString);
+    }
+    assertEquals(expectedConsumerCount, sessionCount.get());
+    assertEquals(partitionsPerBroker, usedPartitions.size());
   }
 }

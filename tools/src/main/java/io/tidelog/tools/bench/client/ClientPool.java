@@ -4,6 +4,7 @@ import io.tidelog.tools.bench.measure.GroupLedger;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -22,12 +23,24 @@ public interface ClientPool extends AutoCloseable {
       int consumersPerGroup,
       int commitIntervalMs,
       BooleanSupplier mayConsume) {
-    /** Returns one consumer's share of the partitions under manual assignment. */
-    public List<Integer> getConsumerIndexes(GroupLedger group, int consumerNumber) {
-      List<Integer> consumedIndexes = group.getConsumedIndexes();
-      return IntStream.range(0, consumedIndexes.size())
-          .filter(index -> index % consumersPerGroup == consumerNumber)
-          .mapToObj(consumedIndexes::get)
+    /**
+     * Returns the partitions of each consumer under manual assignment. Each broker's partitions are
+     * spread over as many consumers as possible.
+     */
+    public List<List<Integer>> dividePartitions(GroupLedger group) {
+      List<Integer> indexes =
+          group.getConsumedIndexes().stream()
+              .sorted(Comparator.comparingInt(workload.layout()::getInitialLeaderId))
+              .toList();
+      return IntStream.range(0, Math.min(consumersPerGroup, indexes.size()))
+          .mapToObj(
+              first ->
+                  IntStream.iterate(
+                          first,
+                          index -> index < indexes.size(),
+                          index -> index + consumersPerGroup)
+                      .mapToObj(indexes::get)
+                      .toList())
           .toList();
     }
   }

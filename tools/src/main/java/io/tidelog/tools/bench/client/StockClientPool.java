@@ -76,13 +76,11 @@ public final class StockClientPool implements ClientPool {
     if (!manualAssignment) {
       cluster.commitOffsets(group.getGroupId(), group.getPositions());
     }
-    for (int number = 0;
-        number < Math.min(assignment.consumersPerGroup(), group.getConsumedIndexes().size());
-        number++) {
+    for (List<Integer> partitionIndexes : assignment.dividePartitions(group)) {
       var consumer =
           new StockConsumer(factory.createConsumer(group.getGroupId()), assignment, group);
       if (manualAssignment) {
-        consumer.assignPartitions(assignment.getConsumerIndexes(group, number));
+        consumer.assignPartitions(partitionIndexes);
       } else {
         consumer.joinGroup();
       }

@@ -3,6 +3,7 @@ package io.tidelog.tools.bench.control;
 import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.TopicLayout;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,7 +27,8 @@ final class TopicScenario {
 
     // The names suffice for ListOffsets, and describing the topics takes the client seconds.
     var layout = new TopicLayout();
-    partitionCountByName.forEach((name, count) -> layout.addTopic(name, Uuid.randomUuid(), count));
+    partitionCountByName.forEach(
+        (name, count) -> layout.addTopic(name, Uuid.randomUuid(), Collections.nCopies(count, -1)));
     run.measureStep("Create topics", () -> cluster.createTopics(partitionCountByName, Map.of()));
     run.measureStep(
         "Then ListOffsets of every new partition",

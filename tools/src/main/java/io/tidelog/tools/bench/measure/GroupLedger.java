@@ -1,5 +1,6 @@
 package io.tidelog.tools.bench.measure;
 
+import io.tidelog.tools.bench.measure.RecordDigests.Field;
 import io.tidelog.tools.bench.measure.Violations.Kind;
 import io.tidelog.tools.bench.traffic.TelemetryRecord;
 import io.tidelog.tools.bench.traffic.Traffic;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -124,8 +126,14 @@ public final class GroupLedger {
 
   /** Compares the content; a difference in the count is reported by the other checks. */
   public void verifyContent(int partitionIndex, RecordDigests acknowledged) {
-    if (delivered.getRecordCount(partitionIndex) == acknowledged.getRecordCount(partitionIndex)
-        && delivered.getHashSum(partitionIndex) != acknowledged.getHashSum(partitionIndex)) {
+    Predicate<Field> differs =
+        field ->
+            delivered.getValue(partitionIndex, field)
+                != acknowledged.getValue(partitionIndex, field);
+    boolean hasAllOffsets = acknowledged.getValue(partitionIndex, Field.UNKNOWN_OFFSET_COUNT) == 0;
+    if (!differs.test(Field.RECORD_COUNT)
+        && (differs.test(Field.CONTENT_HASH_SUM)
+            || (hasAllOffsets && differs.test(Field.POSITION_HASH_SUM)))) {
       addViolation(
           Kind.MOVED,
           partitionIndex,

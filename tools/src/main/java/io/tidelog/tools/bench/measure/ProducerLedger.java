@@ -20,6 +20,7 @@ public final class ProducerLedger {
 
   /**
    * Records an acknowledgement. Within a partition, {@code sendNumber} increases with each send.
+   * {@code offset} is negative if the broker reported none.
    */
   public void recordAcknowledgement(
       int partitionIndex,
@@ -29,6 +30,25 @@ public final class ProducerLedger {
       int sizeBytes,
       long intendedTimeNs,
       long nowNs) {
+    if (offset >= 0) {
+      checkOrder(partitionIndex, sendNumber, offset);
+    }
+    metrics.acknowledged().addRecord(partitionIndex, offset, checksum);
+    metrics.acknowledgements().recordLatency(nowNs - intendedTimeNs);
+    metrics.acknowledgements().addBytes(sizeBytes);
+    metrics.writePauses().recordCompletion(partitionIndex, intendedTimeNs, nowNs);
+  }
+
+  /** May be called from any thread. */
+  public void recordFailure(int partitionIndex, Object error) {
+    metrics.acknowledged().addFailure(partitionIndex);
+    metrics
+        .violations()
+        .addViolation(
+            Violations.Kind.FAILED_SEND, layout.getPartition(partitionIndex) + ": " + error);
+  }
+
+  private void checkOrder(int partitionIndex, long sendNumber, long offset) {
     int slot = 2 * partitionIndex;
     // A retried batch may be acknowledged after its successor.
     boolean isLatest = sendNumber > lastNumbersAndOffsets[slot];
@@ -49,17 +69,5 @@ public final class ProducerLedger {
       lastNumbersAndOffsets[slot] = sendNumber;
       lastNumbersAndOffsets[slot + 1] = offset;
     }
-    metrics.acknowledged().addRecord(partitionIndex, offset, checksum);
-    metrics.acknowledgements().recordLatency(nowNs - intendedTimeNs);
-    metrics.acknowledgements().addBytes(sizeBytes);
-    metrics.writePauses().recordCompletion(partitionIndex, intendedTimeNs, nowNs);
-  }
-
-  /** May be called from any thread. */
-  public void recordFailure(int partitionIndex, Object error) {
-    metrics
-        .violations()
-        .addViolation(
-            Violations.Kind.FAILED_SEND, layout.getPartition(partitionIndex) + ": " + error);
   }
 }

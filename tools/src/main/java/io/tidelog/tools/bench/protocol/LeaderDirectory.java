@@ -2,6 +2,7 @@ package io.tidelog.tools.bench.protocol;
 
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Address;
+import io.tidelog.tools.bench.traffic.Traffic;
 import io.tidelog.tools.client.TopicLayout;
 import java.time.Duration;
 import java.util.Collections;
@@ -35,16 +36,21 @@ final class LeaderDirectory {
   private final EventLoop loop;
   private final List<Address> bootstrap;
   private final TopicLayout layout;
+  private final Set<Integer> initialLeaderIds;
   private final AtomicReferenceArray<Leader> leaders;
   private final AtomicBoolean refreshPending = new AtomicBoolean();
   private final Random random = new Random();
   private volatile Map<Integer, Address> addressByBroker = Map.of();
   private @Nullable BrokerConnection connection;
 
-  LeaderDirectory(EventLoop loop, List<Address> bootstrap, TopicLayout layout) {
+  LeaderDirectory(EventLoop loop, List<Address> bootstrap, Traffic workload) {
     this.loop = loop;
     this.bootstrap = bootstrap;
-    this.layout = layout;
+    layout = workload.layout();
+    initialLeaderIds =
+        workload.writtenIndexes().stream()
+            .mapToObj(layout::getInitialLeaderId)
+            .collect(Collectors.toSet());
     leaders =
         new AtomicReferenceArray<>(
             Collections.nCopies(layout.getPartitionCount(), new Leader(-1, -1))
@@ -59,8 +65,12 @@ final class LeaderDirectory {
     return addressByBroker.get(brokerId);
   }
 
-  Set<Integer> getBrokerIds() {
-    return addressByBroker.keySet();
+  /** Returns the brokers that led the written partitions at the start, or all if none remains. */
+  Set<Integer> getSelectedBrokerIds() {
+    Set<Integer> currentIds = addressByBroker.keySet();
+    Set<Integer> selectedIds =
+        initialLeaderIds.stream().filter(currentIds::contains).collect(Collectors.toSet());
+    return selectedIds.isEmpty() ? currentIds : selectedIds;
   }
 
   /** Returns whether every partition has a leader, and requests a refresh if not. */

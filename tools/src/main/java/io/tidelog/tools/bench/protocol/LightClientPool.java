@@ -57,7 +57,7 @@ public final class LightClientPool implements ClientPool {
             .map(String::strip)
             .map(url -> new Address(Utils.getHost(url), Utils.getPort(url)))
             .toList();
-    directory = new LeaderDirectory(eventLoops.next(), bootstrap, assignment.workload().layout());
+    directory = new LeaderDirectory(eventLoops.next(), bootstrap, assignment.workload());
     committers =
         Executors.newScheduledThreadPool(
             Math.min(assignment.groups().size(), 16),
@@ -73,7 +73,9 @@ public final class LightClientPool implements ClientPool {
         new Traffic(
             ~workload.sourceId(),
             workload.layout(),
+            workload.writtenIndexes(),
             workload.recordSizes(),
+            workload.payload(),
             0,
             workload.bytesPerSecondFromSecond(),
             threadCount,
@@ -121,9 +123,8 @@ public final class LightClientPool implements ClientPool {
     waitForDrivers("Initializing the producers", drivers, ProducerDriver::initProducers);
     int consumerCount = 0;
     for (GroupLedger group : assignment.groups()) {
-      for (int number = 0; number < assignment.consumersPerGroup(); number++) {
+      for (List<Integer> partitionIndexes : assignment.dividePartitions(group)) {
         EventLoop loop = loops.get(loops.size() - 1 - consumerCount++ % loops.size());
-        List<Integer> partitionIndexes = assignment.getConsumerIndexes(group, number);
         loop.execute(
             () ->
                 new LightConsumer(loop, directory, assignment, group, fetchInterval)

@@ -194,9 +194,11 @@ final class LightProducer {
     nextSendNumbers = new long[workload.layout().getPartitionCount()];
   }
 
-  /** Connects to every broker, and completes {@code result} once it has a new producer id. */
+  /**
+   * Connects to every selected broker, and completes {@code result} once it has a new producer id.
+   */
   void initProducerId(CompletableFuture<Void> result) {
-    List<Integer> brokerIds = new ArrayList<>(directory.getBrokerIds());
+    List<Integer> brokerIds = new ArrayList<>(directory.getSelectedBrokerIds());
     brokerIds.forEach(brokerId -> getSender(brokerId).link.openConnection());
     Collections.shuffle(brokerIds);
     var request =
@@ -328,7 +330,8 @@ final class LightProducer {
               queue.leader.epoch());
       queue.retryDelayMs = hasNewLeader ? 0 : LeaderDirectory.RETRY_BACKOFF_MS;
     } else if (!followsFailedBatch) {
-      if (error == Errors.NONE) {
+      // As for the Java client, a duplicate sequence is a success whose baseOffset may be -1.
+      if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
         batch.recordAcknowledgements(ledger, queue.partitionIndex, response.baseOffset(), nowNs);
       } else {
         ledger.recordFailure(queue.partitionIndex, error);

@@ -97,7 +97,7 @@ final class ProducerBatch {
       ledger.recordAcknowledgement(
           partitionIndex,
           firstSendNumber + index,
-          baseOffset + index,
+          baseOffset < 0 ? -1 : baseOffset + index,
           (int) (entry >>> 32),
           (int) entry,
           entries[2 * index],

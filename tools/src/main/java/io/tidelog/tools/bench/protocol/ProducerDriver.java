@@ -79,9 +79,7 @@ final class ProducerDriver {
     loop.execute(
         () -> {
           for (LightProducer producer : producers) {
-            for (int partitionIndex = 0;
-                partitionIndex < workload.layout().getPartitionCount();
-                partitionIndex++) {
+            for (int partitionIndex : workload.writtenIndexes().stream().toArray()) {
               long nowNs = System.nanoTime();
               generator.generateRecord(nowNs, partitionIndex, TelemetryRecord.MIN_SIZE_BYTES);
               producer.appendRecord(generator, nowNs);

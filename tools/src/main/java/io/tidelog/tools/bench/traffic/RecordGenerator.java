@@ -34,8 +34,16 @@ public final class RecordGenerator {
     }
   }
 
-  /** Draws a topic and a key, and partitions by key as the Java client does. */
   public void generateRecord(long intendedTimeNs) {
+    int drawnIndex;
+    do {
+      drawnIndex = drawKey();
+    } while (!workload.writtenIndexes().get(drawnIndex));
+    generateRecord(intendedTimeNs, drawnIndex, workload.recordSizes().drawSize(random));
+  }
+
+  /** Draws a topic and a key, and returns the partition index that the Java client would choose. */
+  private int drawKey() {
     for (int index = 1, keyNumber = random.nextInt(KEY_COUNT);
         index <= KEY_DIGIT_COUNT;
         index++, keyNumber /= 10) {
@@ -46,10 +54,7 @@ public final class RecordGenerator {
             cumulativeWeights, random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]));
     TopicLayout.TopicRange topic =
         workload.layout().getTopics().get(searchResult < 0 ? -searchResult - 1 : searchResult);
-    generateRecord(
-        intendedTimeNs,
-        topic.firstIndex() + Utils.toPositive(Utils.murmur2(key)) % topic.partitionCount(),
-        workload.recordSizes().drawSize(random));
+    return topic.firstIndex() + Utils.toPositive(Utils.murmur2(key)) % topic.partitionCount();
   }
 
   public void generateRecord(long intendedTimeNs, int partitionIndex, int sizeBytes) {
@@ -57,7 +62,7 @@ public final class RecordGenerator {
     this.sizeBytes = sizeBytes;
     checksum =
         TelemetryRecord.writeValue(
-            key, value, sizeBytes, workload.sourceId(), partitionIndex, intendedTimeNs, random);
+            key, value, sizeBytes, workload, partitionIndex, intendedTimeNs, random);
   }
 
   public byte[] getKey() {

@@ -1,6 +1,7 @@
 package io.tidelog.tools.bench.traffic;
 
 import java.util.Locale;
+import java.util.Optional;
 
 /** The traffic shapes of the benchmark. */
 public enum Shape {
@@ -8,6 +9,10 @@ public enum Shape {
   FLEET(333, 8, 1024, 1024, 16 << 10, 5),
   /** Many connections, with one record per request. */
   GATEWAY(333, 0, 200, 5000, 0, 0),
+  /** {@link #GATEWAY}, read by 900 consumers per broker. */
+  FANOUT(333, 0, 200, 5000, 0, 0),
+  /** {@link #FANOUT} on a quarter of the brokers, which have 2,700 consumers each. */
+  TROUGH(1333, 0, 200, 5000, 0, 0),
   /** Few partitions and large batches. */
   BULK(16, 1, 1024, 1024, 256 << 10, 5);
 
@@ -48,7 +53,23 @@ public enum Shape {
 
   /** Each producer connects to every broker. */
   public int getProducerCount(int brokerCount) {
-    return this == GATEWAY ? GATEWAY_PRODUCER_COUNT : producersPerBroker * brokerCount;
+    return hasGatewayProducers() ? GATEWAY_PRODUCER_COUNT : producersPerBroker * brokerCount;
+  }
+
+  /** Returns whether the shape has more producers than Kafka's own clients can run in a process. */
+  public boolean hasGatewayProducers() {
+    return producersPerBroker == 0;
+  }
+
+  /**
+   * Returns the consumers of one group on each broker, over all processes, if the shape fixes it.
+   */
+  public Optional<Integer> getConsumerCount() {
+    return switch (this) {
+      case FANOUT -> Optional.of(300);
+      case TROUGH -> Optional.of(900);
+      case FLEET, GATEWAY, BULK -> Optional.empty();
+    };
   }
 
   public RecordSizes getRecordSizes() {

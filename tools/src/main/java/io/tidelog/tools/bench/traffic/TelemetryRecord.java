@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *      8     4  partitionIndex
  *     12     8  intendedTimeNs
  *     20     4  nonce
- *     24        JSON-like readings with random digits
+ *     24        {@link Payload}
  * </pre>
  */
 public final class TelemetryRecord {
@@ -35,26 +35,18 @@ public final class TelemetryRecord {
       byte[] key,
       byte[] value,
       int sizeBytes,
-      int sourceId,
+      Traffic workload,
       int partitionIndex,
       long intendedTimeNs,
       RandomGenerator random) {
     ByteBuffer buffer = ByteBuffer.wrap(value, 0, sizeBytes);
     buffer
-        .putInt(SOURCE_ID_OFFSET, sourceId)
+        .putInt(SOURCE_ID_OFFSET, workload.sourceId())
         .putInt(PARTITION_INDEX_OFFSET, partitionIndex)
         .putLong(INTENDED_TIME_OFFSET, intendedTimeNs)
         .putInt(NONCE_OFFSET, random.nextInt());
-    for (int position = MIN_SIZE_BYTES;
-        position + 2 * Long.BYTES <= sizeBytes;
-        position += 2 * Long.BYTES) {
-      buffer
-          .putLong(position, FIELD_NAME)
-          .putLong(
-              position + Long.BYTES,
-              (random.nextLong() & 0x0707070707070707L) | 0x3030303030303030L);
-    }
-    int checksum = computeChecksum(ByteBuffer.wrap(key), buffer);
+    workload.payload().writeContent(buffer.position(MIN_SIZE_BYTES), random);
+    int checksum = computeChecksum(ByteBuffer.wrap(key), buffer.rewind());
     buffer.putInt(0, checksum);
     return checksum;
   }

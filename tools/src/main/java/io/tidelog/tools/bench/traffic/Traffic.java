@@ -3,6 +3,7 @@ package io.tidelog.tools.bench.traffic;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.tools.client.TopicLayout;
+import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -11,13 +12,16 @@ import org.apache.kafka.common.record.internal.CompressionType;
  * The traffic of one generator process.
  *
  * @param sourceId a random number that marks this process's records
+ * @param writtenIndexes the partitions to which this process sends; never modified
  * @param topicSkew the Zipf exponent of topic popularity
  * @param bytesPerSecondFromSecond the offered rate of values, by the second at which it begins
  */
 public record Traffic(
     int sourceId,
     TopicLayout layout,
+    BitSet writtenIndexes,
     RecordSizes recordSizes,
+    Payload payload,
     double topicSkew,
     NavigableMap<Integer, Double> bytesPerSecondFromSecond,
     int producerCount,

@@ -3,11 +3,13 @@ package io.tidelog.tools.bench.measure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.tools.bench.measure.Violations.Kind;
+import io.tidelog.tools.bench.traffic.Payload;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.RecordSizes;
 import io.tidelog.tools.bench.traffic.Traffic;
 import io.tidelog.tools.client.TopicLayout;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,12 +26,14 @@ final class GroupLedgerTest {
   @BeforeEach
   void createLedger() {
     var layout = new TopicLayout();
-    layout.addTopic("t", Uuid.ONE_UUID, 2);
+    layout.addTopic("t", Uuid.ONE_UUID, List.of(0, 0));
     var workload =
         new Traffic(
             1,
             layout,
+            new BitSet(),
             new RecordSizes(100, 100),
+            Payload.DIGITS,
             0,
             new TreeMap<>(),
             1,
@@ -65,5 +69,16 @@ final class GroupLedgerTest {
     generator.getValue()[99]++;
     deliverRecord(0, 0);
     assertEquals(Map.of(Kind.CORRUPT, 2L), metrics.violations().getCounts());
+  }
+
+  @Test
+  void comparesTheContentOfARecordAcknowledgedWithoutOffset() {
+    deliverRecord(0, 0);
+    for (int checksumError : List.of(0, 1)) {
+      var acknowledged = new RecordDigests(2);
+      acknowledged.addRecord(0, -1, generator.getChecksum() + checksumError);
+      ledger.verifyContent(0, acknowledged);
+      assertEquals(checksumError, metrics.violations().getCounts().getOrDefault(Kind.MOVED, 0L));
+    }
   }
 }
