@@ -58,6 +58,7 @@ public final class VirtualNetwork {
     }
     // Nothing outside the sandbox can reach these addresses.
     cluster.setOverride("kafka.allow.unauthenticated", "true");
+    cluster.setOverride("cluster.allow.unencrypted", "true");
     cluster.setOverride(
         "controller.addresses", joinAddresses(cluster, Role.CONTROLLER, NodeSettings.RPC_PORT));
     cluster.setOverride(

@@ -1,7 +1,6 @@
 package io.tidelog.tools.bench.traffic;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,6 @@ public final class TelemetryRecord {
   private static final int PARTITION_INDEX_OFFSET = 8;
   private static final int INTENDED_TIME_OFFSET = 12;
   private static final int NONCE_OFFSET = 20;
-  private static final long FIELD_NAME =
-      ByteBuffer.wrap(",\"sens\":".getBytes(StandardCharsets.US_ASCII)).getLong();
 
   private TelemetryRecord() {}
 
