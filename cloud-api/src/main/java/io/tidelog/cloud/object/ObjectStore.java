@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bucket with S3's semantics. Thread-safe. Futures complete on any thread and fail with {@link
  * ObjectStoreException}. Each call makes one attempt; the caller retries and hedges. A failed put
- * may still take effect, at any later time.
+ * may still take effect, at any later time. The store verifies a checksum of each put, and refuses
+ * a body that was damaged in transit.
  */
 public interface ObjectStore extends AutoCloseable {
   /** The content of an object, which must stay readable until the put completes. */
@@ -38,6 +39,13 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Deletes at most 1,000 keys, and fails unless all are gone. */
   CompletableFuture<Void> deleteObjects(List<String> keys);
+
+  /**
+   * Deletes the content that puts have replaced under {@code key}, if the bucket keeps versions.
+   */
+  default CompletableFuture<Void> deleteReplacedVersions(String key) {
+    return CompletableFuture.completedFuture(null);
+  }
 
   CompletableFuture<ObjectPage> listObjects(String prefix, @Nullable String continuationToken);
 

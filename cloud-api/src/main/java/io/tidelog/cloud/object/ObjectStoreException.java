@@ -16,6 +16,10 @@ public final class ObjectStoreException extends RuntimeException {
     INVALID_RANGE,
     /** The store asked for a lower request rate. */
     THROTTLED,
+    /**
+     * The bucket is missing, or the credentials or permissions are wrong. An operator has to act.
+     */
+    DENIED,
     /** A timeout, a truncated response or any other error; the outcome is unknown. */
     UNAVAILABLE
   }

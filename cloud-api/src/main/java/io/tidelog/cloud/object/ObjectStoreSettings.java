@@ -45,6 +45,12 @@ public final class ObjectStoreSettings {
           600_000,
           "The longest time that an object request may make no progress. The whole request may take this long plus one second per 2 MiB.");
 
+  public static final Setting<Boolean> DELETE_VERSIONS =
+      Setting.ofBoolean(
+          "object.delete.versions",
+          true,
+          "Whether deleting or erasing an object in a versioned bucket also deletes its earlier versions. With false, deleted records stay until a lifecycle rule of the bucket removes them.");
+
   private ObjectStoreSettings() {}
 
   private static URI parseEndpoint(String text) {

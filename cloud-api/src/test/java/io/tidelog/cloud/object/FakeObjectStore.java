@@ -37,6 +37,8 @@ public final class FakeObjectStore implements ObjectStore {
     LATE_PUT,
     /** The request succeeds after 1 to 5 additional seconds. */
     STALL,
+    /** A put's body is damaged in transit, so that the store refuses its checksum. */
+    CORRUPT_PUT,
     /** A read returns the range with one bit inverted; the stored object is intact. */
     CORRUPT_READ
   }
@@ -123,6 +125,9 @@ public final class FakeObjectStore implements ObjectStore {
 
   private synchronized CompletableFuture<Void> submitPut(
       String key, ObjectBody body, boolean onlyIfAbsent) {
+    if (drawFault(Fault.CORRUPT_PUT)) {
+      return failAfter(maxLatencyMs, Kind.UNAVAILABLE, Fault.CORRUPT_PUT);
+    }
     if (drawFault(Fault.LATE_PUT)) {
       byte[] content = readBody(body);
       scheduler.scheduleMs(

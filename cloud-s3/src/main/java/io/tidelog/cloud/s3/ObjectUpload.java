@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tidelog.cloud.object.ObjectStore;
@@ -15,6 +16,11 @@ import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
+import software.amazon.awssdk.checksums.SdkChecksum;
 import software.amazon.awssdk.utils.IoUtils;
 
 /** A PUT, which reads the next chunk of its body once the socket has accepted the last. */
@@ -25,15 +31,46 @@ final class ObjectUpload extends Transfer<Void> {
   private static final ThreadLocal<byte[]> CHUNK =
       ThreadLocal.withInitial(() -> new byte[CHUNK_BYTES]);
 
+  private final ObjectStore.ObjectBody content;
   private final InputStream body;
   private final boolean onlyIfAbsent;
   private long remainingBytes;
+  private boolean sendsMd5;
 
-  ObjectUpload(String key, ObjectStore.ObjectBody body, boolean onlyIfAbsent) {
-    super(HttpMethod.PUT, key, body.getSizeBytes());
+  ObjectUpload(ServerTraits server, String key, ObjectStore.ObjectBody body, boolean onlyIfAbsent) {
+    super(server, HttpMethod.PUT, key, body.getSizeBytes());
+    content = body;
     this.body = body.openStream();
     this.onlyIfAbsent = onlyIfAbsent;
     remainingBytes = sizeBytes;
+  }
+
+  /**
+   * Adds Content-MD5, which every S3 server verifies but which costs 2 CPU seconds per GB, until
+   * the server has shown that it verifies CRC32C.
+   */
+  @Override
+  Map<String, String> computeSignedHeaders() throws IOException {
+    Map<String, SdkChecksum> checksums = new HashMap<>();
+    checksums.put(
+        ServerTraits.CHECKSUM_HEADER, SdkChecksum.forAlgorithm(DefaultChecksumAlgorithm.CRC32C));
+    sendsMd5 = !server.verifiesCrc32c();
+    if (sendsMd5) {
+      checksums.put("Content-MD5", SdkChecksum.forAlgorithm(DefaultChecksumAlgorithm.MD5));
+    }
+    byte[] chunk = CHUNK.get();
+    try (InputStream stream = content.openStream()) {
+      for (int count = stream.read(chunk); count >= 0; count = stream.read(chunk)) {
+        for (SdkChecksum checksum : checksums.values()) {
+          checksum.update(chunk, 0, count);
+        }
+      }
+    }
+    Map<String, String> headers = new HashMap<>();
+    checksums.forEach(
+        (name, checksum) ->
+            headers.put(name, Base64.getEncoder().encodeToString(checksum.getChecksumBytes())));
+    return headers;
   }
 
   @Override
@@ -57,6 +94,11 @@ final class ObjectUpload extends Transfer<Void> {
     if (!isRequestSent()) {
       failTransfer(
           Kind.UNAVAILABLE, "the server reported success with remainingBytes=" + remainingBytes);
+    } else if (message instanceof HttpResponse response) {
+      server.recordPutResponse(response.headers());
+      if (!sendsMd5 && !server.verifiesCrc32c()) {
+        failTransfer(Kind.UNAVAILABLE, "the response has no " + ServerTraits.CHECKSUM_HEADER);
+      }
     } else if (message instanceof LastHttpContent) {
       completeTransfer(null);
     }

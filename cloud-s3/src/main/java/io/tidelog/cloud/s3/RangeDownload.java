@@ -20,8 +20,8 @@ final class RangeDownload extends Transfer<ByteBuf> {
   private final long position;
   private @Nullable ByteBuf content;
 
-  RangeDownload(String key, long position, int sizeBytes) {
-    super(HttpMethod.GET, key, sizeBytes);
+  RangeDownload(ServerTraits server, String key, long position, int sizeBytes) {
+    super(server, HttpMethod.GET, key, sizeBytes);
     this.position = position;
   }
 

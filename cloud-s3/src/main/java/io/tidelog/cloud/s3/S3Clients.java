@@ -138,7 +138,7 @@ public final class S3Clients {
 
   private static AwsCredentialsProvider createCredentials(Settings settings) {
     if (settings.getValue(ObjectStoreSettings.SDK_CREDENTIALS)) {
-      return DefaultCredentialsProvider.builder().build();
+      return DefaultCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build();
     }
     AwsBasicCredentials keys = readAccessKeys(settings);
     return keys == null

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class S3ObjectStore implements ObjectStore {
   private static final int MAX_QUEUED_REQUEST_COUNT = 4096;
 
+  private final ServerTraits server = new ServerTraits();
+  private final boolean deletesVersions;
   private final TransferClient transfers;
   private final SdkRequestClient sdkRequests;
 
@@ -29,6 +31,7 @@ public final class S3ObjectStore implements ObjectStore {
   public S3ObjectStore(Settings settings, String name, int maxConcurrency) {
     var clients = new S3Clients(settings);
     String bucket = settings.getValue(ObjectStoreSettings.BUCKET);
+    deletesVersions = settings.getValue(ObjectStoreSettings.DELETE_VERSIONS);
     transfers = new TransferClient(clients, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
     sdkRequests =
         new SdkRequestClient(clients, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
@@ -36,12 +39,12 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
-    return transfers.startTransfer(new ObjectUpload(key, body, false));
+    return transfers.startTransfer(new ObjectUpload(server, key, body, false));
   }
 
   @Override
   public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
-    return transfers.startTransfer(new ObjectUpload(key, body, true));
+    return transfers.startTransfer(new ObjectUpload(server, key, body, true));
   }
 
   @Override
@@ -53,12 +56,19 @@ public final class S3ObjectStore implements ObjectStore {
                 Kind.INVALID_RANGE,
                 "Invalid range: position=" + position + ", sizeBytes=" + sizeBytes,
                 null))
-        : transfers.startTransfer(new RangeDownload(key, position, sizeBytes));
+        : transfers.startTransfer(new RangeDownload(server, key, position, sizeBytes));
   }
 
   @Override
   public CompletableFuture<Void> deleteObjects(List<String> keys) {
-    return sdkRequests.deleteObjects(keys);
+    return sdkRequests.deleteObjects(keys, deletesVersions);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteReplacedVersions(String key) {
+    return deletesVersions && server.isVersioned()
+        ? sdkRequests.deleteReplacedVersions(key)
+        : CompletableFuture.completedFuture(null);
   }
 
   @Override

@@ -16,11 +16,15 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.DeletedObject;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -54,14 +58,25 @@ final class SdkRequestClient implements AutoCloseable {
     executor.allowCoreThreadTimeOut(true);
   }
 
-  CompletableFuture<Void> deleteObjects(List<String> keys) {
+  CompletableFuture<Void> deleteObjects(List<String> keys, boolean deletesVersions) {
     List<String> copiedKeys = List.copyOf(keys);
     return submitRequest(
         "DELETE keyCount=" + keys.size(),
         () -> {
           copiedKeys.stream()
               .collect(Collectors.groupingBy(this::getClient))
-              .forEach(this::deleteFromEndpoint);
+              .forEach(
+                  (client, endpointKeys) ->
+                      deleteFromEndpoint(client, endpointKeys, deletesVersions));
+          return null;
+        });
+  }
+
+  CompletableFuture<Void> deleteReplacedVersions(String key) {
+    return submitRequest(
+        "DELETE of the versions of key=" + key,
+        () -> {
+          deleteVersions(getClient(key), key);
           return null;
         });
   }
@@ -102,24 +117,62 @@ final class SdkRequestClient implements AutoCloseable {
     }
   }
 
-  private void deleteFromEndpoint(S3Client client, List<String> keys) {
-    List<ObjectIdentifier> identifiers =
-        keys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList();
-    List<S3Error> errors =
+  private void deleteFromEndpoint(S3Client client, List<String> keys, boolean deletesVersions) {
+    for (DeletedObject deleted :
+        deleteIdentifiers(
+            client,
+            keys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList())) {
+      if (deletesVersions && Boolean.TRUE.equals(deleted.deleteMarker())) {
+        deleteVersions(client, deleted.key());
+      }
+    }
+  }
+
+  /**
+   * Deletes the delete markers of {@code key}, and each version that is not its current content.
+   */
+  private void deleteVersions(S3Client client, String key) {
+    for (ListObjectVersionsResponse page :
         client
-            .deleteObjects(
+            .listObjectVersionsPaginator(
                 request ->
-                    request
-                        .bucket(bucket)
-                        .overrideConfiguration(createDeadline())
-                        .delete(delete -> delete.objects(identifiers).quiet(true)))
-            .errors();
+                    request.bucket(bucket).prefix(key).overrideConfiguration(createDeadline()))
+            .stream()
+            .toList()) {
+      List<ObjectIdentifier> identifiers =
+          Stream.concat(
+                  page.versions().stream()
+                      .filter(version -> version.key().equals(key) && !version.isLatest())
+                      .map(version -> version.versionId()),
+                  page.deleteMarkers().stream()
+                      .filter(marker -> marker.key().equals(key))
+                      .map(marker -> marker.versionId()))
+              .map(versionId -> ObjectIdentifier.builder().key(key).versionId(versionId).build())
+              .toList();
+      if (!identifiers.isEmpty()) {
+        var _ = deleteIdentifiers(client, identifiers);
+      }
+    }
+  }
+
+  private List<DeletedObject> deleteIdentifiers(
+      S3Client client, List<ObjectIdentifier> identifiers) {
+    DeleteObjectsResponse response =
+        client.deleteObjects(
+            request ->
+                request
+                    .bucket(bucket)
+                    .overrideConfiguration(createDeadline())
+                    .delete(delete -> delete.objects(identifiers)));
+    List<S3Error> errors = response.errors();
     if (!errors.isEmpty()) {
       throw new ObjectStoreException(
-          Kind.UNAVAILABLE,
+          S3Errors.classifyError(
+              response.sdkHttpResponse().statusCode(), String.valueOf(errors.getFirst().code())),
           "DELETE failed for %d keys, first: %s".formatted(errors.size(), errors.getFirst()),
           null);
     }
+    return response.deleted();
   }
 
   /** Returns the first page that has a key or is the last: S3 may truncate an empty page. */
@@ -193,10 +246,17 @@ final class SdkRequestClient implements AutoCloseable {
     if (failure instanceof ObjectStoreException classified) {
       return classified;
     }
-    Kind kind =
-        failure instanceof AwsServiceException response && response.isThrottlingException()
-            ? Kind.THROTTLED
-            : Kind.UNAVAILABLE;
+    Kind kind = Kind.UNAVAILABLE;
+    if (failure instanceof AwsServiceException response) {
+      kind =
+          response.isThrottlingException()
+              ? Kind.THROTTLED
+              : S3Errors.classifyError(
+                  response.statusCode(),
+                  response.awsErrorDetails() == null
+                      ? ""
+                      : String.valueOf(response.awsErrorDetails().errorCode()));
+    }
     return new ObjectStoreException(
         kind, description + " failed: " + failure.getMessage(), failure);
   }

@@ -15,7 +15,9 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +36,9 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_ERROR_LENGTH = 4096;
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
 
+  private static final Pattern ERROR_MESSAGE = Pattern.compile("<Message>([^<]{1,1000})");
+
+  final ServerTraits server;
   final HttpMethod method;
   final String key;
   final long sizeBytes;
@@ -41,13 +46,20 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
   private FinishListener finishListener = _ -> {};
   private String errorText = "";
   private int statusCode;
+  private @Nullable Long serverTimeMs;
   private boolean keepAlive;
   private boolean finished;
 
-  Transfer(HttpMethod method, String key, long sizeBytes) {
+  Transfer(ServerTraits server, HttpMethod method, String key, long sizeBytes) {
+    this.server = server;
     this.method = method;
     this.key = key;
     this.sizeBytes = sizeBytes;
+  }
+
+  /** Returns the headers that the signature covers. Runs first, on a thread that may block. */
+  Map<String, String> computeSignedHeaders() throws IOException {
+    return Map.of();
   }
 
   /** Completes the signed {@code request}, and sends it with its body. */
@@ -97,6 +109,10 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
     if (message instanceof HttpResponse response) {
       statusCode = response.status().code();
       keepAlive = HttpUtil.isKeepAlive(response);
+      serverTimeMs =
+          statusCode == HttpResponseStatus.FORBIDDEN.code()
+              ? response.headers().getTimeMillis("Date")
+              : null;
     }
     if (HttpStatusClass.SUCCESS.contains(statusCode)) {
       readSuccess(context, message);
@@ -122,28 +138,20 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
     if (content instanceof LastHttpContent) {
       Matcher matcher = ERROR_CODE.matcher(errorText);
       String errorCode = matcher.find() ? matcher.group(1) : "";
+      Matcher message = ERROR_MESSAGE.matcher(errorText);
+      if (errorCode.equals(S3Errors.CLOCK_SKEW_CODE) && serverTimeMs != null) {
+        server.recordServerTime(serverTimeMs);
+      }
       finishWithFailure(
-          classifyError(errorCode),
-          "status " + statusCode + " " + errorCode,
+          S3Errors.classifyError(statusCode, errorCode),
+          "status "
+              + statusCode
+              + " "
+              + errorCode
+              + (message.find() ? ": " + message.group(1).replaceAll("\\p{Cntrl}", " ") : ""),
           null,
           statusCode >= HttpResponseStatus.OK.code());
     }
-  }
-
-  private Kind classifyError(String errorCode) {
-    if (errorCode.equals("NoSuchKey")) {
-      return Kind.NOT_FOUND;
-    }
-    if (statusCode == HttpResponseStatus.PRECONDITION_FAILED.code()) {
-      return Kind.ALREADY_EXISTS;
-    }
-    if (statusCode == HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE.code()) {
-      return Kind.INVALID_RANGE;
-    }
-    return errorCode.startsWith("SlowDown")
-            || statusCode == HttpResponseStatus.TOO_MANY_REQUESTS.code()
-        ? Kind.THROTTLED
-        : Kind.UNAVAILABLE;
   }
 
   private void finishWithFailure(

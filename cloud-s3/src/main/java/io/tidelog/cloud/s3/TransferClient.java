@@ -22,12 +22,17 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.rpc.Transport;
+import java.io.IOException;
 import java.net.URI;
 import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -39,6 +44,7 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  * (journal/cold-reads.md). Thread-safe.
  */
 final class TransferClient implements AutoCloseable {
+  private static final int BLOCKING_THREAD_COUNT = 2;
   private static final int MAX_HEAD_BYTES = 16 << 10;
   private static final int MAX_RECEIVE_BYTES = 256 << 10;
   private static final long MIN_BYTES_PER_SECOND = 2 << 20;
@@ -46,6 +52,10 @@ final class TransferClient implements AutoCloseable {
   private final S3Clients clients;
   private final String bucket;
   private final EventLoopGroup group;
+
+  /** Computes checksums, and resolves credentials and host names. */
+  private final ExecutorService blockingExecutor;
+
   private final Map<URI, ChannelPool> poolByEndpoint;
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
 
@@ -53,6 +63,14 @@ final class TransferClient implements AutoCloseable {
       S3Clients clients, String bucket, String name, int maxConnectionCount, int maxQueuedCount) {
     this.clients = clients;
     this.bucket = bucket;
+    blockingExecutor =
+        new ThreadPoolExecutor(
+            BLOCKING_THREAD_COUNT,
+            BLOCKING_THREAD_COUNT,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(maxQueuedCount),
+            Thread.ofPlatform().daemon().name(name + "-prepare-", 0).factory());
     group = Transport.createGroup(name + "-transfer", 1);
     poolByEndpoint =
         clients.getEndpoints().stream()
@@ -65,36 +83,49 @@ final class TransferClient implements AutoCloseable {
 
   /** Runs {@code transfer} on its key's endpoint. Its timeout starts once it has a connection. */
   <T> CompletableFuture<T> startTransfer(Transfer<T> transfer) {
+    try {
+      blockingExecutor.execute(() -> prepareTransfer(transfer));
+    } catch (RejectedExecutionException _) {
+      transfer.failTransfer(Kind.UNAVAILABLE, "the client is closed, or its queue is full");
+    }
+    return transfer.result;
+  }
+
+  private void prepareTransfer(Transfer<?> transfer) {
     URI endpoint = clients.getEndpoints().get(clients.getEndpointIndex(transfer.key));
     ChannelPool pool = requireNonNull(poolByEndpoint.get(endpoint));
     try {
+      HttpRequest request = createRequest(endpoint, transfer);
       group.execute(
           () ->
               pool.acquire()
                   .addListener(
                       acquisition -> {
                         if (acquisition.isSuccess()) {
-                          sendRequest(pool, (Channel) acquisition.getNow(), endpoint, transfer);
+                          sendRequest(pool, (Channel) acquisition.getNow(), request, transfer);
                         } else {
                           transfer.failTransfer(acquisition.cause());
                         }
                       }));
-    } catch (RejectedExecutionException _) {
-      transfer.failTransfer(Kind.UNAVAILABLE, "the client is closed");
+    } catch (SdkException e) {
+      transfer.failTransfer(Kind.DENIED, "no credentials: " + e.getMessage());
+    } catch (IOException | RuntimeException e) {
+      transfer.failTransfer(e);
     }
-    return transfer.result;
   }
 
   /** Fails the queued requests and those in flight. */
   @Override
   public void close() {
     if (!group.isShuttingDown()) {
+      blockingExecutor.shutdown();
       poolByEndpoint.values().forEach(ChannelPool::close);
       Transport.closeGroup(group);
     }
   }
 
-  private void sendRequest(ChannelPool pool, Channel channel, URI endpoint, Transfer<?> transfer) {
+  private void sendRequest(
+      ChannelPool pool, Channel channel, HttpRequest request, Transfer<?> transfer) {
     long timeoutMs =
         clients.getTimeout().toMillis() + transfer.sizeBytes * 1000 / MIN_BYTES_PER_SECOND;
     var deadline =
@@ -119,36 +150,38 @@ final class TransferClient implements AutoCloseable {
         });
     try {
       channel.pipeline().addBefore(ConnectionCloser.NAME, null, transfer);
-      transfer.sendRequest(channel, createRequest(endpoint, transfer));
+      transfer.sendRequest(channel, request);
     } catch (RuntimeException e) {
       transfer.failTransfer(e);
     }
   }
 
   /**
-   * Signs with UNSIGNED-PAYLOAD, since SHA-256 costs more than the transfer and blocks carry their
-   * own checksums. The SDK allows that only for https, so it is given that scheme.
+   * Signs with UNSIGNED-PAYLOAD, since SHA-256 costs more than the transfer and the signature
+   * covers the checksum headers. The SDK allows that only for https, so it is given that scheme.
    */
-  private HttpRequest createRequest(URI endpoint, Transfer<?> transfer) {
+  private HttpRequest createRequest(URI endpoint, Transfer<?> transfer) throws IOException {
     String path =
         SdkHttpUtils.appendUri(
             endpoint.getRawPath(),
             bucket + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(transfer.key));
-    SdkHttpRequest unsigned =
+    SdkHttpRequest.Builder unsigned =
         SdkHttpRequest.builder()
             .method(SdkHttpMethod.fromValue(transfer.method.name()))
             .protocol("https")
             .host(endpoint.getHost())
             .port(endpoint.getPort())
-            .encodedPath(path)
-            .build();
+            .encodedPath(path);
+    transfer.computeSignedHeaders().forEach(unsigned::putHeader);
     SdkHttpRequest signed =
         signer
             .sign(
                 request ->
                     request
                         .identity(clients.getCredentials().resolveCredentials())
-                        .request(unsigned)
+                        .request(unsigned.build())
+                        .putProperty(
+                            AwsV4HttpSigner.SIGNING_CLOCK, transfer.server.getSigningClock())
                         .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                         .putProperty(AwsV4HttpSigner.REGION_NAME, clients.getRegion().id())
                         .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
@@ -172,6 +205,7 @@ final class TransferClient implements AutoCloseable {
     return new FixedChannelPool(
         new Bootstrap()
             .group(group)
+            .resolver(new HostResolvers(blockingExecutor))
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
             .option(

@@ -16,6 +16,11 @@ public enum ObjectFault {
   STALLED_BODY,
   /** One bit of a GET's body is inverted; the stored object is intact. */
   CORRUPT_BODY,
+  /**
+   * One bit of a PUT's body is inverted in transit. The object is stored unless a checksum reveals
+   * it.
+   */
+  CORRUPT_PUT,
   /** The request takes effect, and the connection closes without a response. */
   LOST_RESPONSE,
   /** A PUT's connection closes without a response, and the object appears 1 to 5 seconds later. */

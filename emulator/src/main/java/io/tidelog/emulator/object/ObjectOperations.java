@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ final class ObjectOperations {
     long sizeBytes = payload.getDeclaredBytes(MAX_OBJECT_BYTES);
     model.admitWrites(1);
     meter.addCount(Counter.PUT_COUNT, 1);
+    if (model.drawFault(ObjectFault.CORRUPT_PUT)) {
+      payload.corruptByte(ThreadLocalRandom.current().nextLong(Math.max(1, sizeBytes)));
+    }
     Path uploadFile = bucket.allocateUploadPath();
     try {
       long startTimeNs = System.nanoTime();
@@ -58,7 +62,9 @@ final class ObjectOperations {
       bucket.commitUpload(uploadFile, metadata, current -> checkPreconditions(request, current));
       meter.addCount(Counter.WRITTEN_BYTES, sizeBytes);
       drawLostResponse();
-      connection.sendResponse(HttpResponseStatus.OK, createObjectHeaders(metadata), new byte[0]);
+      HttpHeaders headers = createObjectHeaders(metadata);
+      payload.getVerifiedChecksums().forEach(headers::set);
+      connection.sendResponse(HttpResponseStatus.OK, headers, new byte[0]);
     } finally {
       Files.deleteIfExists(uploadFile);
     }

@@ -33,6 +33,10 @@ final class RequestPayload implements ReadableByteChannel {
   private final long declaredBytes;
   private final Map<String, SdkChecksum> checksumByHeader = new HashMap<>();
 
+  private final Map<String, String> verifiedChecksums = new HashMap<>();
+  private long position;
+  private long corruptPosition = -1;
+
   RequestPayload(S3Request request, ReadableByteChannel body, @Nullable SignatureChain signatures) {
     this.request = request;
     String contentHash = request.headers().get(CONTENT_HASH, "UNSIGNED-PAYLOAD");
@@ -74,6 +78,16 @@ final class RequestPayload implements ReadableByteChannel {
     return declaredBytes;
   }
 
+  /** Inverts one bit of the content at {@code contentPosition}, before any checksum covers it. */
+  void corruptByte(long contentPosition) {
+    corruptPosition = contentPosition;
+  }
+
+  /** Returns the x-amz-checksum headers, which S3 repeats in its response. */
+  Map<String, String> getVerifiedChecksums() {
+    return verifiedChecksums;
+  }
+
   boolean hasChecksum() {
     return ALGORITHM_BY_HEADER.keySet().stream().anyMatch(checksumByHeader::containsKey);
   }
@@ -93,7 +107,14 @@ final class RequestPayload implements ReadableByteChannel {
     int count = content.read(output);
     if (count < 0) {
       checksumByHeader.forEach(this::verifyChecksum);
-    } else if (!checksumByHeader.isEmpty()) {
+      return count;
+    }
+    if (corruptPosition >= position && corruptPosition < position + count) {
+      int index = startIndex + (int) (corruptPosition - position);
+      output.put(index, (byte) (output.get(index) ^ 1));
+    }
+    position += count;
+    if (!checksumByHeader.isEmpty()) {
       byte[] bytes = new byte[count];
       output.get(startIndex, bytes);
       checksumByHeader.values().forEach(checksum -> checksum.update(bytes, 0, count));
@@ -121,6 +142,9 @@ final class RequestPayload implements ReadableByteChannel {
           400,
           isContentHash ? "XAmzContentSHA256Mismatch" : "BadDigest",
           "The content does not match " + header);
+    }
+    if (header.startsWith("x-amz-checksum-")) {
+      verifiedChecksums.put(header, expected);
     }
   }
 

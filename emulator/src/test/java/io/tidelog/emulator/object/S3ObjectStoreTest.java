@@ -151,7 +151,7 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
             Map.of("object.access.key", "wrong"),
             Map.of("object.access.key", "", "object.secret.key", ""))) {
       replaceStore(overrides);
-      assertFailure(Kind.UNAVAILABLE, () -> putObject("a", createContent(10)));
+      assertFailure(Kind.DENIED, () -> putObject("a", createContent(10)));
       try (var unauthorizedAdmin = new ObjectServiceAdmin(service.getSettings(overrides))) {
         assertTrue(
             assertThrows(
@@ -230,6 +230,24 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
   @Test
   void doesNotReportMissingBucketAsMissingKey() {
     replaceStore(Map.of("object.bucket", "other"));
-    assertFailure(Kind.UNAVAILABLE, () -> readRange("a", 0, 1));
+    assertFailure(Kind.DENIED, () -> readRange("a", 0, 1));
+  }
+
+  @Test
+  void storesNoPutThatWasDamagedInTransit() {
+    // The first round sends MD5 and CRC32C, and the second only CRC32C.
+    for (int round = 0; round < 2; round++) {
+      admin.setFaultProbability(ObjectFault.CORRUPT_PUT, 1);
+      assertFailure(Kind.UNAVAILABLE, () -> putObject("damaged", createContent(3_000_000)));
+      assertFailure(
+          Kind.UNAVAILABLE,
+          () ->
+              awaitResult(
+                  store.putObjectIfAbsent(
+                      prefix + "damaged", new ByteArrayBody(createContent(1)))));
+      assertEquals(List.of(), listAllObjects("damaged"));
+      admin.setFaultProbability(ObjectFault.CORRUPT_PUT, 0);
+      putObject("intact", createContent(10));
+    }
   }
 }

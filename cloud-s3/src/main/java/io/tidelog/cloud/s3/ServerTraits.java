@@ -1,0 +1,40 @@
+package io.tidelog.cloud.s3;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Clock;
+import java.time.Duration;
+
+/** What the responses have revealed about the S3 server. Thread-safe. */
+final class ServerTraits {
+  static final String CHECKSUM_HEADER = "x-amz-checksum-crc32c";
+
+  private volatile boolean verifiesCrc32c;
+  private volatile boolean versioned;
+  private volatile Clock clock = Clock.systemUTC();
+
+  /** Returns whether the latest PUT's response had its CRC32C. Some servers ignore that header. */
+  boolean verifiesCrc32c() {
+    return verifiesCrc32c;
+  }
+
+  /** Returns whether a PUT has created a version. */
+  boolean isVersioned() {
+    return versioned;
+  }
+
+  /** Returns the clock for signatures, which S3 refuses if they are 15 minutes off. */
+  Clock getSigningClock() {
+    return clock;
+  }
+
+  void recordPutResponse(HttpHeaders headers) {
+    verifiesCrc32c = headers.contains(CHECKSUM_HEADER);
+    if (headers.contains("x-amz-version-id")) {
+      versioned = true;
+    }
+  }
+
+  void recordServerTime(long timeMs) {
+    clock = Clock.offset(Clock.systemUTC(), Duration.ofMillis(timeMs - System.currentTimeMillis()));
+  }
+}
