@@ -26,6 +26,11 @@
       <version>${kafka.version}</version>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-17</version>
+    </dependency>
+    <dependency>
       <groupId>io.tidelog</groupId>
       <artifactId>tidelog-common</artifactId>
       <version>${project.version}</version>

@@ -1,6 +1,7 @@
 package io.tidelog.history;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.History;
@@ -8,11 +9,15 @@ import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TailSlice;
 import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.StoreAccess;
+import io.tidelog.history.io.AccessProbe;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.history.maintenance.MaintenanceRunner;
 import io.tidelog.history.read.ColdReader;
 import io.tidelog.history.read.OffsetRange;
 import io.tidelog.history.upload.FlushUploader;
+import io.tidelog.history.upload.SliceValidator;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.ControllerClient;
 import java.util.List;
@@ -25,18 +30,28 @@ import java.util.function.Supplier;
 /** The {@link History} of a broker: uploads, cold reads and its share of the maintenance jobs. */
 public final class ObjectHistory implements History, AutoCloseable {
   private final Scheduler scheduler;
+  private final StoreAccess access;
+  private final AccessProbe probe;
   private final FlushUploader uploader;
   private final ColdReader reader;
   private final MaintenanceRunner maintenance;
 
-  private ObjectHistory(HistoryContext context, HistoryStores stores, LongSupplier brokerEpoch) {
+  private ObjectHistory(
+      HistoryContext context, HistoryStores stores, LongSupplier brokerEpoch, ClusterClock clock) {
+    access = context.access();
+    probe = new AccessProbe(context, stores.maintenance());
     scheduler = context.scheduler();
-    uploader = new FlushUploader(context, stores.upload());
+    uploader = new FlushUploader(context, stores.upload(), clock, SliceValidator::validateSlice);
     reader = new ColdReader(context, stores.read());
     var blockReader = new BlockReader(context, stores.maintenance(), MaintenanceRunner.PURPOSE);
     maintenance =
         new MaintenanceRunner(
-            context, stores.maintenance(), blockReader, blockReader::readExtents, brokerEpoch);
+            context,
+            stores.maintenance(),
+            blockReader,
+            blockReader::readExtents,
+            brokerEpoch,
+            clock);
   }
 
   /**
@@ -54,11 +69,19 @@ public final class ObjectHistory implements History, AutoCloseable {
       ControllerClient controller,
       Supplier<ClusterView> view,
       LongSupplier brokerEpoch,
+      ClusterClock clock,
       PrometheusRegistry registry) {
     var context = new HistoryContext(settings, scheduler, executor, controller, view, registry);
-    var history = new ObjectHistory(context, stores, brokerEpoch);
+    var history = new ObjectHistory(context, stores, brokerEpoch, clock);
     history.maintenance.startPolling();
+    scheduler.execute(history.probe::sendProbes);
+    scheduler.execute(history.reader::startIndexRefresh);
     return history;
+  }
+
+  /** Returns false while the bucket is missing or the store denies requests. Thread-safe. */
+  public boolean hasStoreAccess() {
+    return access.findDenial() == null;
   }
 
   @Override
@@ -96,6 +119,7 @@ public final class ObjectHistory implements History, AutoCloseable {
   /** Stops retries and maintenance, and empties the cache. The caller closes the stores. */
   @Override
   public void close() {
+    probe.close();
     uploader.close();
     maintenance.close();
     scheduler.execute(reader::close);

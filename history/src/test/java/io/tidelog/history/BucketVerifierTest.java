@@ -3,7 +3,6 @@ package io.tidelog.history;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.inspect.BucketVerifier;
 import java.util.List;
@@ -21,16 +20,9 @@ class BucketVerifierTest {
     fixture.appendBatches(model, 20_000, 1000);
     fixture.uploadFlush();
     fixture.scheduler.runFor(5000);
-    var context =
-        new HistoryContext(
-            fixture.settings,
-            fixture.scheduler,
-            fixture.scheduler,
-            fixture.controller,
-            fixture.controller::getView,
-            new PrometheusRegistry());
 
-    var verification = new BucketVerifier(context, fixture.store, true).verifyBucket();
+    var verification =
+        new BucketVerifier(fixture.createContext(), fixture.store, true).verifyBucket();
     fixture.scheduler.runUntil(verification::isDone, 3_600_000);
 
     assertEquals(List.of(), verification.join().problems());

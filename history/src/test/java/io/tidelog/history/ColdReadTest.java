@@ -1,6 +1,7 @@
 package io.tidelog.history;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +10,8 @@ import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.history.HistoryFixture.Member;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.history.CorruptDataException;
+import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.model.AbortedTransaction;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +118,9 @@ class ColdReadTest {
   @Test
   void readsAcrossOffsetsThatExceed32Bits() {
     for (int round = 0; round < 40; round++) {
-      model.endOffset += round == 0 ? 0 : 3L << 32;
+      for (int index = 0; index < 6; index++) {
+        model.appendEmptyBatch(Integer.MAX_VALUE);
+      }
       fixture.appendBatches(model, 10, 200);
     }
     fixture.uploadFlush();
@@ -211,5 +216,53 @@ class ColdReadTest {
     fixture.appendBatches(recreated, 5, 100);
     fixture.uploadFlush();
     fixture.verifyPartition(recreated);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void reportsOffsetsThatNoExtentCovers(int removedIndex) {
+    fixture.appendBatches(model, 4, 1500);
+    fixture.uploadFlush();
+    HistorySnapshot snapshot = fixture.controller.createSnapshot();
+    List<Extent> extents = snapshot.partitions().getFirst().decodeRecentExtents();
+    extents.remove(removedIndex);
+    fixture.controller.loadSnapshot(
+        new HistorySnapshot(
+            snapshot.shards(),
+            List.of(snapshot.partitions().getFirst().withRecentExtents(extents)),
+            snapshot.objects(),
+            snapshot.jobs()));
+    Member restarted = fixture.startMember(1);
+    assertInstanceOf(
+        CorruptDataException.class,
+        assertThrows(
+                CompletionException.class,
+                () ->
+                    fixture.scheduler.awaitResult(
+                        fixture.startRead(restarted, model, removedIndex, 10_000)))
+            .getCause());
+  }
+
+  @Test
+  void readsWithEmptyCachesWhileNoControllerLeads() {
+    fixture.appendBatches(model, 1000, 200);
+    fixture.uploadFlush();
+    fixture.scheduler.runFor(30_000);
+    fixture.controller.stopLeading();
+    fixture.scheduler.runFor(600_000);
+    fixture.verifyPartition(model);
+    assertEquals(
+        model.findOffset(0, 0, 1000),
+        fixture.scheduler.awaitResult(reader.history().findOffset(model.partitionId, 0, 0, 1000)));
+  }
+
+  @Test
+  void reportsDeniedAccessUntilItIsGranted() {
+    fixture.store.setAccessDenied(true);
+    fixture.scheduler.runFor(1000);
+    assertFalse(reader.history().hasStoreAccess());
+    fixture.store.setAccessDenied(false);
+    fixture.scheduler.runFor(6000);
+    assertTrue(reader.history().hasStoreAccess());
   }
 }

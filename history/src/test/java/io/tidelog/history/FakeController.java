@@ -7,7 +7,7 @@ import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.HistorySnapshot;
-import io.tidelog.metadata.history.HistoryState;
+import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
@@ -22,12 +22,15 @@ import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.metadata.protocol.Query;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +51,9 @@ final class FakeController implements ControllerClient, HistoryHost {
   private final Map<Integer, TopicView> topics = new LinkedHashMap<>();
   private final Map<Integer, Broker> brokers = new TreeMap<>();
   private final Map<Long, Wal> wals = new TreeMap<>();
+  private final Map<Integer, List<Long>> partitionIdsByTopic = new HashMap<>();
+  private boolean leaderless;
+  private final Set<Long> crashedEpochs = new HashSet<>();
   private HistoryState state = new HistoryState(this, HistorySnapshot.EMPTY);
   private Consumer<Command> commandListener = _ -> {};
   private long lastEpoch;
@@ -64,6 +70,27 @@ final class FakeController implements ControllerClient, HistoryHost {
   /** Sets how often a command is delayed, repeated later, or followed by a snapshot restore. */
   void setFaultProbability(double probability) {
     faultProbability = probability;
+  }
+
+  /** Makes every later request wait forever. */
+  void stopLeading() {
+    leaderless = true;
+  }
+
+  void loadSnapshot(HistorySnapshot snapshot) {
+    state = new HistoryState(this, snapshot);
+  }
+
+  List<String> listJobProblems() {
+    return state.answerQuery(new HistoryQuery.ListJobProblems()).problems();
+  }
+
+  CommandResult applyUncheckedCommand(HistoryCommand command) {
+    return state.applyCommand(command, ++version);
+  }
+
+  void dropJobReports(long brokerEpoch) {
+    crashedEpochs.add(brokerEpoch);
   }
 
   void setCommandListener(Consumer<Command> listener) {
@@ -117,7 +144,8 @@ final class FakeController implements ControllerClient, HistoryHost {
     topics.put(
         topicNumber,
         new TopicView(
-            new Topic(topicNumber, new UUID(0, topicNumber), name, 0, configs), List.of()));
+            new Topic(topicNumber, new UUID(0, topicNumber), name, 0, configs),
+            createPartitionList(topicNumber)));
   }
 
   void deleteTopic(int topicNumber) {
@@ -128,6 +156,7 @@ final class FakeController implements ControllerClient, HistoryHost {
   }
 
   void createPartition(long partitionId, long walEpoch) {
+    partitionIdsByTopic.get(PartitionIds.getTopicNumber(partitionId)).add(partitionId);
     partitions.put(
         partitionId,
         new Partition(
@@ -146,6 +175,10 @@ final class FakeController implements ControllerClient, HistoryHost {
 
   @Override
   public CompletableFuture<CommandResult> submitCommand(Command command) {
+    if (command instanceof HistoryCommand.FinishJob finish
+        && crashedEpochs.contains(finish.attemptId().writerEpoch())) {
+      return new CompletableFuture<>();
+    }
     commandListener.accept(command);
     byte[] encoded = COMMANDS.encodeValue(command);
     maxCommandSizeBytes = Math.max(maxCommandSizeBytes, encoded.length);
@@ -238,6 +271,9 @@ final class FakeController implements ControllerClient, HistoryHost {
 
   private <T> CompletableFuture<T> scheduleResponse(Supplier<T> operation) {
     var response = new CompletableFuture<T>();
+    if (leaderless) {
+      return response;
+    }
     scheduler.scheduleMs(
         drawDelayMs(),
         () -> {
@@ -253,5 +289,21 @@ final class FakeController implements ControllerClient, HistoryHost {
 
   private boolean drawFault() {
     return faultProbability > 0 && random.nextDouble() < faultProbability;
+  }
+
+  private List<Partition> createPartitionList(int topicNumber) {
+    List<Long> partitionIds =
+        partitionIdsByTopic.computeIfAbsent(topicNumber, _ -> new ArrayList<>());
+    return new AbstractList<>() {
+      @Override
+      public Partition get(int index) {
+        return partitions.get(partitionIds.get(index));
+      }
+
+      @Override
+      public int size() {
+        return partitionIds.size();
+      }
+    };
   }
 }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.ByteBuf;
 import io.tidelog.history.HistoryFixture.Member;
 import io.tidelog.history.api.TailSlice;
 import io.tidelog.history.format.BlockPayload;
@@ -12,6 +13,7 @@ import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.format.ObjectContent;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.PendingExtent;
+import io.tidelog.history.inspect.BucketVerifier;
 import io.tidelog.metadata.history.ObjectId;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FlushUploadTest {
   private final HistoryFixture fixture =
@@ -149,5 +153,49 @@ class FlushUploadTest {
 
   private static CompletableFuture<Long> startUpload(Member member, TailSlice slice) {
     return member.history().uploadFlush(member.walEpoch(), member.walEpoch(), List.of(slice));
+  }
+
+  /**
+   * Position 7 is in the base offset, 11 in the length, 26 in the last offset delta and 100 in the
+   * value.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 11, 26, 100})
+  void haltsInsteadOfUploadingADamagedBatch(int position) {
+    fixture.appendBatches(model, 5, 100);
+    ByteBuf batch = model.batches.get(3);
+    batch.setByte(position, batch.getByte(position) ^ 4);
+    var _ = startUpload(writer, model.createSlice(0, 0, 100));
+    assertTrue(
+        assertThrows(IllegalStateException.class, () -> fixture.scheduler.runFor(1000))
+            .getMessage()
+            .endsWith("at offset=3"));
+    fixture.scheduler.runFor(10_000);
+    assertEquals(List.of(), fixture.store.getKeys());
+  }
+
+  @Test
+  void compressesJsonButNotRandomBytesAndReportsTheOriginalSize() {
+    var large =
+        new HistoryFixture(
+            1, 1, Map.of("history.extent.bytes", "131072", "history.object.bytes", "4194304"));
+    List<PartitionModel> models = large.createTopic(2, Map.of());
+    large.appendJsonBatches(models.getFirst(), 2000, 20);
+    large.uploadFlush();
+    BucketVerifier.Report json = large.verifyBucket();
+    assertEquals(models.getFirst().createSlice(0, 0, 2000).getSizeBytes(), json.dataBytes());
+    assertTrue(json.storedBytes() < json.dataBytes() / 4, json.toString());
+    large.appendBatches(models.getLast(), 200, 1000);
+    large.uploadFlush();
+    large.controller.createSnapshot().partitions().stream()
+        .filter(history -> history.partitionId() == models.getLast().partitionId)
+        .findFirst()
+        .orElseThrow()
+        .decodeRecentExtents()
+        .forEach(
+            extent ->
+                assertEquals(extent.dataSizeBytes(), extent.location().getPayloadSizeBytes()));
+    large.scheduler.runFor(30_000);
+    models.forEach(large::verifyPartition);
   }
 }

@@ -5,17 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.Unpooled;
-import io.tidelog.history.format.Ledger;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.ObjectKeys;
+import io.tidelog.history.format.UsageTable;
 import io.tidelog.history.inspect.ObjectInspection;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.IndexEntry;
-import io.tidelog.metadata.history.LedgerEntry;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.ShardHeader;
+import io.tidelog.metadata.history.UsageEntry;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -36,9 +36,9 @@ class FormatFuzzTest {
   private final HistoryFixture fixture = createPopulatedFixture();
 
   @ParameterizedTest
-  @EnumSource(ObjectFooter.Kind.class)
+  @EnumSource(names = {"DATA", "STAGED_DATA", "LEAF_PAGES", "ROOT_PAGES"})
   void detectsEveryMutationOfAnObject(ObjectFooter.Kind kind) {
-    List<String> keys = listKeys(kind);
+    List<String> keys = fixture.listKeys(kind);
     var random = new SplittableRandom(kind.ordinal());
     for (int iteration = 0; iteration < ITERATION_COUNT / 4; iteration++) {
       String key = keys.get(random.nextInt(keys.size()));
@@ -53,7 +53,7 @@ class FormatFuzzTest {
 
   @Test
   void rejectsAnObjectUnderAnotherKey() {
-    String key = listKeys(ObjectFooter.Kind.DATA).getFirst();
+    String key = fixture.listKeys(ObjectFooter.Kind.DATA).getFirst();
     ObjectId objectId = ObjectKeys.parseKey(key);
     assertTrue(isIntact(objectId, fixture.store.getContent(key)));
     assertFalse(
@@ -66,7 +66,7 @@ class FormatFuzzTest {
   void decodesAMutatedPageToOrderedEntriesOrRejectsIt() {
     List<byte[]> pages =
         Stream.of(ObjectFooter.Kind.ROOT_PAGES, ObjectFooter.Kind.LEAF_PAGES)
-            .flatMap(kind -> listKeys(kind).stream())
+            .flatMap(kind -> fixture.listKeys(kind).stream())
             .flatMap(
                 key ->
                     fixture.readFooter(key).entriesByPartitionId().values().stream()
@@ -107,19 +107,20 @@ class FormatFuzzTest {
   }
 
   @Test
-  void decodesAMutatedLedgerToValidEntriesOrRejectsIt() {
-    List<byte[]> ledgers =
+  void decodesAMutatedUsageTableToValidEntriesOrRejectsIt() {
+    List<byte[]> usageTables =
         fixture.controller.createSnapshot().shards().stream()
-            .map(ShardHeader::ledger)
+            .map(ShardHeader::usageTable)
             .filter(Objects::nonNull)
             .map(this::copyPayload)
             .filter(payload -> payload.length > 0)
             .toList();
     fuzzDecoder(
-        ledgers,
+        usageTables,
         payload -> {
           ObjectId previousId = new ObjectId(0, 0);
-          for (LedgerEntry entry : new Ledger(payload)) {
+          for (UsageTable.Row row : new UsageTable(payload)) {
+            UsageEntry entry = row.usage();
             assertTrue(entry.objectId().compareTo(previousId) >= 0, entry.toString());
             assertTrue(
                 entry.liveBytes() >= 0 && entry.liveBytes() <= entry.sizeBytes(), entry.toString());
@@ -192,12 +193,6 @@ class FormatFuzzTest {
             && location.getPayloadSizeBytes() >= 0
             && location.getEndPosition() > location.position(),
         entry::toString);
-  }
-
-  private List<String> listKeys(ObjectFooter.Kind kind) {
-    return fixture.store.getKeys().stream()
-        .filter(key -> fixture.readFooter(key).kind() == kind)
-        .toList();
   }
 
   private byte[] copyPayload(BlockLocation location) {

@@ -13,7 +13,9 @@ import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.ReadResult;
+import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TailSlice;
+import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.ObjectKeys;
 import io.tidelog.history.inspect.BucketVerifier;
@@ -25,12 +27,15 @@ import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.Query;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -87,9 +92,17 @@ final class HistoryFixture {
             controller,
             controller::getView,
             () -> brokerEpoch,
+            new SchedulerClock(scheduler),
             registry),
         controller.createWal(brokerId),
         registry);
+  }
+
+  /** Replaces a broker's process, which sends no further report of a job. */
+  void restartMember(long brokerEpoch) {
+    int brokerId = controller.findRegistration(brokerEpoch).brokerId();
+    controller.dropJobReports(brokerEpoch);
+    members.set(brokerId, startMember(brokerId)).history().close();
   }
 
   /** Creates a topic whose partitions are on the first member. */
@@ -128,6 +141,34 @@ final class HistoryFixture {
     for (int index = 0; index < batchCount; index++) {
       model.appendRecords(Compression.NONE, createRecord(valueSizeBytes));
     }
+  }
+
+  /** Appends one-record batches of JSON with random numbers, which zstd compresses. */
+  void appendJsonBatches(PartitionModel model, int batchCount, int fieldCount) {
+    for (int index = 0; index < batchCount; index++) {
+      String json =
+          IntStream.range(0, fieldCount)
+              .mapToObj(
+                  field ->
+                      "{\"signal\":\"sensor_"
+                          + field
+                          + "\",\"unit\":\"percent\",\"value\":"
+                          + random.nextInt(1000)
+                          + "}")
+              .collect(Collectors.joining(",", "[", "]"));
+      model.appendRecords(
+          Compression.NONE,
+          new SimpleRecord(scheduler.getWallTimeMs(), json.getBytes(StandardCharsets.UTF_8)));
+    }
+  }
+
+  HistoryContext createContext() {
+    return new HistoryContext(
+        settings, scheduler, scheduler, controller, controller::getView, new PrometheusRegistry());
+  }
+
+  List<String> listKeys(ObjectFooter.Kind kind) {
+    return store.getKeys().stream().filter(key -> readFooter(key).kind() == kind).toList();
   }
 
   /** Returns what the WAL has not uploaded yet. */
@@ -173,10 +214,17 @@ final class HistoryFixture {
   static long verifyRead(
       PartitionModel model, long offset, long uploadedOffset, ReadResult result) {
     assertTrue(result.nextOffset() > offset);
+    List<ByteBuf> expected = model.getBatches(offset, result.nextOffset());
+    if (RecordBatches.getBaseOffset(expected.getFirst(), 0) < model.deletedOffset) {
+      // Erasure may have removed the deleted records of this batch.
+      assertEquals(
+          listRecords(expected.getFirst(), model.deletedOffset),
+          listRecords(result.batches(), model.deletedOffset));
+      result.batches().skipBytes(RecordBatches.getSizeBytes(result.batches(), 0));
+      expected = expected.subList(1, expected.size());
+    }
     assertEquals(
-        Unpooled.wrappedUnmodifiableBuffer(
-            model.getBatches(offset, result.nextOffset()).toArray(ByteBuf[]::new)),
-        result.batches());
+        Unpooled.wrappedUnmodifiableBuffer(expected.toArray(ByteBuf[]::new)), result.batches());
     result.batches().release();
     List<AbortedTransaction> overlapping =
         model.aborted.stream()
@@ -272,5 +320,12 @@ final class HistoryFixture {
                         .containsAll(List.of(labelValues)))
             .mapToDouble(point -> ((CounterSnapshot.CounterDataPointSnapshot) point).getValue())
             .sum();
+  }
+
+  private static Map<Long, SimpleRecord> listRecords(ByteBuf batch, long startOffset) {
+    var records = new TreeMap<Long, SimpleRecord>();
+    RecordBatches.wrapBatch(batch, 0)
+        .forEach(record -> records.put(record.offset(), new SimpleRecord(record)));
+    return records.tailMap(startOffset);
   }
 }

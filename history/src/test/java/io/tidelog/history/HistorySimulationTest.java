@@ -11,7 +11,6 @@ import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.inspect.BucketVerifier;
 import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.CorruptDataException;
-import io.tidelog.metadata.history.Shards;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +40,15 @@ class HistorySimulationTest {
   @ParameterizedTest
   @MethodSource("getSeeds")
   void servesEveryRecordAndFinallyDeletesEveryDataObject(int seed) {
-    fixture = new HistoryFixture(seed, 3, Map.of());
+    fixture =
+        new HistoryFixture(
+            seed,
+            3,
+            Map.of(
+                "history.erase.deadline.ms",
+                seed % 2 == 0 ? "120000" : "86400000",
+                "history.index.shard.count",
+                seed % 4 < 2 ? "32" : "128"));
     random = fixture.random;
     fixture.members.forEach(member -> holdersByWalEpoch.put(member.walEpoch(), member));
     fixture.createTopic(3, Map.of());
@@ -72,8 +79,11 @@ class HistorySimulationTest {
     fixture.scheduler.runFor(900_000);
     BucketVerifier.Report report = fixture.verifyBucket();
     assertEquals(0, report.dataBytes());
+    assertEquals(seed % 4 < 2 ? 32 : 128, fixture.controller.createSnapshot().shards().size());
     assertEquals(0, report.unreferencedObjectCount());
-    assertTrue(report.objectCount() <= Shards.COUNT, report.toString());
+    assertTrue(
+        report.objectCount() <= fixture.controller.createSnapshot().shards().size(),
+        report.toString());
   }
 
   private void runStep(PartitionModel model) {
@@ -91,8 +101,8 @@ class HistorySimulationTest {
       replaceMember(fixture.members.indexOf(member));
     } else if (choice < 71) {
       long startOffset = fixture.getPartition(model).logStartOffset();
-      fixture.controller.advanceLogStartOffset(
-          model.partitionId, Math.min(model.endOffset, startOffset + random.nextInt(30)));
+      model.deletedOffset = Math.min(model.endOffset, startOffset + random.nextInt(30));
+      fixture.controller.advanceLogStartOffset(model.partitionId, model.deletedOffset);
     } else if (fixture.getPartition(model).logStartOffset() < fixture.getUploadedOffset(model)) {
       startLookup(member, model, choice < 92);
     }
@@ -106,6 +116,8 @@ class HistorySimulationTest {
       } else if (choice < 3) {
         model.appendMarker(
             random.nextInt(3), random.nextBoolean(), fixture.scheduler.getWallTimeMs());
+      } else if (choice > 12) {
+        fixture.appendJsonBatches(model, 1, 10);
       } else {
         model.appendRecords(
             Compression.NONE,

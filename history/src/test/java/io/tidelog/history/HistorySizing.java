@@ -10,6 +10,7 @@ import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.TailSlice;
+import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.inspect.BucketVerifier;
 import io.tidelog.history.io.BlockReader;
@@ -21,6 +22,7 @@ import io.tidelog.metadata.model.PartitionIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -108,7 +110,11 @@ public final class HistorySizing {
   private boolean stopped;
 
   HistorySizing(Map<String, String> arguments) {
-    settings = new Settings(arguments);
+    Map<String, String> values =
+        new HashMap<>(arguments); // Erasure reads the data objects, which have no content here.
+    values.put("history.erase.deadline.ms", "" + TimeUnit.DAYS.toMillis(3650));
+    values.put("history.compression.enabled", "false");
+    settings = new Settings(values);
   }
 
   public static void main(String[] arguments) {
@@ -290,7 +296,8 @@ public final class HistorySizing {
                     extents.stream()
                         .map(extent -> blankPayload.slice(0, (int) extent.dataSizeBytes()))
                         .toList()),
-            () -> brokerEpoch));
+            () -> brokerEpoch,
+            new SchedulerClock(scheduler)));
     runners.getLast().startPolling();
     long intervalMs =
         Math.min(
@@ -298,7 +305,7 @@ public final class HistorySizing {
             (long)
                 (settings.getValue(FLUSH_BYTES)
                     / owned.stream().mapToDouble(partition -> partition.bytesPerMs).sum()));
-    var uploader = new FlushUploader(context, store);
+    var uploader = new FlushUploader(context, store, new SchedulerClock(scheduler), _ -> {});
     long startTimeMs = scheduler.getWallTimeMs();
     scheduler.scheduleMs(
         random.nextLong(intervalMs),

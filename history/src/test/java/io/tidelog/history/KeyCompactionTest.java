@@ -1,14 +1,22 @@
 package io.tidelog.history;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.metadata.history.JobKey;
+import io.tidelog.metadata.history.Shards;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,12 +24,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,7 +142,15 @@ class KeyCompactionTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void convergesToTheLatestCommittedValuesWithASmallMap(int seed) {
-    fixture = new HistoryFixture(seed, 2, Map.of("history.cleaner.map.bytes", "1024"));
+    fixture =
+        new HistoryFixture(
+            seed,
+            2,
+            Map.of(
+                "history.cleaner.map.bytes",
+                "1024",
+                "history.erase.deadline.ms",
+                seed % 2 == 0 ? "60000" : "86400000"));
     PartitionModel model = fixture.createPartition(EAGER);
     fixture.controller.setFaultProbability(0.02);
     Arrays.stream(FakeObjectStore.Fault.values())
@@ -247,5 +267,153 @@ class KeyCompactionTest {
       }
     }
     return records;
+  }
+
+  @Test
+  void filtersABatchOfTenMillionHeadersInBoundedMemory() {
+    PartitionModel model = fixture.createPartition(EAGER);
+    var headers = new Header[100];
+    Arrays.fill(headers, new RecordHeader("h", new byte[1]));
+    long timeMs = fixture.scheduler.getWallTimeMs();
+    model.appendRecords(
+        Compression.zstd().build(),
+        IntStream.range(0, 100_000)
+            .mapToObj(
+                index ->
+                    new SimpleRecord(
+                        timeMs, Utils.utf8("k" + Math.max(1, index)), new byte[1], headers))
+            .toArray(SimpleRecord[]::new));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    flushAndRun(20_000);
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+    // Kafka's filter allocates more than 1 GB for this batch, and keeps it.
+    assertTrue(allocatedBytes < 128 << 20, "allocatedBytes=" + allocatedBytes);
+    ReadResult result =
+        fixture.scheduler.awaitResult(fixture.startRead(fixture.members.getLast(), model, 0, 1));
+    RecordBatch batch = RecordBatches.wrapBatch(result.batches(), 0);
+    assertEquals(99_999, batch.countOrNull());
+    try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
+      assertArrayEquals(headers, records.next().headers());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void keepsTheTimestampsOfABatchThatGetsADeleteHorizon(String codec) {
+    PartitionModel model = fixture.createPartition(EAGER);
+    List<SimpleRecord> retained =
+        List.of(
+            new SimpleRecord(7, Utils.utf8("a"), new byte[10_000]),
+            new SimpleRecord(5, new byte[9000], null));
+    model.appendRecords(
+        Compression.of(codec).build(),
+        createRecord("a", "superseded"),
+        retained.getFirst(),
+        retained.getLast());
+    flushAndRun(40_000);
+    RecordBatch batch =
+        RecordBatches.wrapBatch(
+            fixture
+                .scheduler
+                .awaitResult(fixture.startRead(fixture.members.getLast(), model, 0, 1))
+                .batches(),
+            0);
+    batch.ensureValid();
+    List<SimpleRecord> actual = new ArrayList<>();
+    batch.forEach(record -> actual.add(new SimpleRecord(record)));
+    assertEquals(retained, actual);
+    assertEquals(7, batch.maxTimestamp());
+    assertTrue(batch.deleteHorizonMs().isPresent());
+  }
+
+  @Test
+  void compactsWithinTheMaximumLagWhateverTheTimestamps() {
+    PartitionModel model =
+        fixture.createPartition(
+            Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "90000"));
+    for (int round = 0; round < 9; round++) {
+      model.appendRecords(
+          Compression.NONE,
+          new SimpleRecord(
+              fixture.scheduler.getWallTimeMs() + 3_000_000, Utils.utf8("a"), Utils.utf8("v")));
+      flushAndRun(10_000);
+      assertTrue(round > 3 || readCommitted(model).getFirst().offset() == 0);
+    }
+    assertTrue(readCommitted(model).getFirst().offset() > 0);
+  }
+
+  @Test
+  void skipsAndReportsAJobThatEndsItsWorkerTwice() {
+    PartitionModel fatal = fixture.createPartition(EAGER);
+    PartitionModel harmless = fixture.createPartition(EAGER);
+    List<Long> crashedEpochs = new ArrayList<>();
+    fixture.controller.setCommandListener(
+        command -> {
+          if (command instanceof HistoryCommand.StartJob start
+              && start
+                  .inputs()
+                  .key()
+                  .equals(new JobKey(JobKey.Kind.KEY_COMPACTION, fatal.partitionId))) {
+            crashedEpochs.add(start.attemptId().writerEpoch());
+            fixture.scheduler.scheduleMs(
+                10, () -> fixture.restartMember(start.attemptId().writerEpoch()));
+          }
+        });
+    List.of(fatal, harmless)
+        .forEach(
+            model ->
+                model.appendRecords(
+                    Compression.NONE, createRecord("a", "1"), createRecord("a", "2")));
+    flushAndRun(600_000);
+    assertEquals(2, crashedEpochs.size());
+    assertEquals(2, readCommitted(fatal).size());
+    assertEquals(1, readCommitted(harmless).size());
+    assertTrue(
+        fixture
+            .controller
+            .listJobProblems()
+            .getFirst()
+            .startsWith("The job KEY_COMPACTION of topic-1-0 is skipped"));
+
+    fixture.controller.setCommandListener(_ -> {});
+    fixture.scheduler.awaitResult(fixture.controller.submitCommand(new HistoryCommand.RetryJobs()));
+    fixture.scheduler.runFor(30_000);
+    assertEquals(1, readCommitted(fatal).size());
+    assertEquals(List.of(), fixture.controller.listJobProblems());
+  }
+
+  @Test
+  void appliesRetentionToTheShardDuringALongPass() {
+    fixture = new HistoryFixture(1, 1, Map.of("history.object.bytes", "4096"));
+    PartitionModel compacted = fixture.createPartition(Map.of());
+    PartitionModel expiring =
+        fixture.createTopic(64, Map.of("retention.ms", "1000")).stream()
+            .filter(
+                model ->
+                    Shards.getShard(model.partitionId, 32)
+                        == Shards.getShard(compacted.partitionId, 32))
+            .findFirst()
+            .orElseThrow();
+    for (int index = 0; index < 2000; index++) {
+      compacted.appendRecords(
+          Compression.NONE,
+          new SimpleRecord(
+              fixture.scheduler.getWallTimeMs(),
+              ByteBuffer.wrap(Utils.utf8("k" + index / 2)),
+              fixture.createRecord(1500).value()));
+    }
+    flushAndRun(60_000);
+    fixture.controller.putTopic(1, "topic-1", EAGER);
+    fixture.scheduler.runFor(10_000);
+    fixture.appendBatches(expiring, 50, 200);
+    flushAndRun(30_000);
+    assertEquals(50, fixture.getPartition(expiring).logStartOffset());
+    assertEquals(0, HistoryFixture.getCounter(fixture.members.getFirst(), "jobs", "KeyCompaction"));
+    fixture.verifyBucket();
+    fixture.scheduler.runFor(300_000);
+    assertEquals(1000, readCommitted(compacted).size());
+    assertEquals(0, HistoryFixture.getCounter(fixture.members.getFirst(), "jobs", "failed"));
+    fixture.verifyBucket();
   }
 }

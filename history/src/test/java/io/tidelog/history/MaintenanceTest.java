@@ -124,7 +124,7 @@ class MaintenanceTest {
   }
 
   @Test
-  void deletesNothingWhileTheLedgersAreUnreadable() {
+  void deletesNothingWhileTheUsageTablesAreUnreadable() {
     for (PartitionModel model : fixture.createTopic(200, Map.of())) {
       fixture.appendBatches(model, 80, 200);
     }
@@ -137,8 +137,8 @@ class MaintenanceTest {
         .forEach(
             shard ->
                 fixture.store.corruptObject(
-                    ObjectKeys.formatKey("test-cluster", shard.ledger().objectId()),
-                    shard.ledger().position()));
+                    ObjectKeys.formatKey("test-cluster", shard.usageTable().objectId()),
+                    shard.usageTable().position()));
     List<String> keys = fixture.store.getKeys();
     fixture.scheduler.runFor(400_000);
     assertEquals(keys, fixture.store.getKeys());
@@ -164,7 +164,7 @@ class MaintenanceTest {
   }
 
   @Test
-  void makesOneQueryPerPollAndNoWriteWhenIdle() {
+  void makesTwoQueriesPerPollAndNoWriteWhenIdle() {
     PartitionModel model = fixture.createPartition(Map.of());
     fixture.appendBatches(model, 300, 200);
     fixture.uploadFlush();
@@ -173,7 +173,8 @@ class MaintenanceTest {
     long queryCount = fixture.controller.getQueryCount();
     fixture.scheduler.runFor(50_000);
     assertEquals(counters, fixture.store.getCounters());
-    assertTrue(fixture.controller.getQueryCount() - queryCount <= 2 * 50);
+    // Each of the 2 brokers sends one FindJob and one refresh of its indexes per second.
+    assertTrue(fixture.controller.getQueryCount() - queryCount <= 2 * 2 * 50);
   }
 
   private String putObject(ObjectId objectId) {

@@ -25,6 +25,7 @@ final class PartitionModel {
   final List<AbortedTransaction> aborted = new ArrayList<>();
   final Map<Long, Long> openTransactions = new TreeMap<>();
   long endOffset;
+  long deletedOffset;
 
   PartitionModel(long partitionId) {
     this.partitionId = partitionId;
@@ -91,5 +92,10 @@ final class PartitionModel {
   private void appendBatch(MemoryRecords records) {
     batches.add(Unpooled.wrappedBuffer(records.buffer()));
     endOffset = RecordBatches.getEndOffset(batches.getLast(), 0);
+  }
+
+  void appendEmptyBatch(int offsetCount) {
+    batches.add(RecordBatches.createEmptyBatch(endOffset, endOffset + offsetCount, 0));
+    endOffset += offsetCount;
   }
 }

@@ -4,7 +4,7 @@ import static io.tidelog.simulation.Violation.checkInvariant;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.controller.backup.BackupStore;
-import io.tidelog.history.HistoryContext;
+import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.inspect.BucketVerifier;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;

@@ -16,7 +16,7 @@ import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.emulator.object.ObjectServiceSettings;
 import io.tidelog.emulator.volume.model.VolumeModelSettings;
-import io.tidelog.history.HistorySettings;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.log.LogSettings;
 import io.tidelog.rpc.RpcSettings;
 import java.lang.reflect.Field;

@@ -96,7 +96,7 @@ final class InspectObjectCommand implements Runnable {
             + ", blocks: "
             + (rows.size() - 1)
             + (footer.kind() == ObjectFooter.Kind.ROOT_PAGES
-                ? ", ledger entries: " + inspection.ledgerEntryCount()
+                ? ", usage table entries: " + inspection.usageEntryCount()
                 : ""));
     HistoryCommands.reportProblems(inspection.problems(), inspection.problems().size());
   }

@@ -1,19 +1,9 @@
 package io.tidelog.cli.history;
 
-import io.netty.channel.EventLoopGroup;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.TextFormats;
 import io.tidelog.cli.command.TargetOptions;
-import io.tidelog.cloud.s3.S3ObjectStore;
-import io.tidelog.common.settings.Settings;
-import io.tidelog.history.HistoryContext;
 import io.tidelog.history.inspect.BucketVerifier;
-import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.rpc.EventLoopScheduler;
-import io.tidelog.rpc.Transport;
 import java.util.List;
-import java.util.concurrent.ForkJoinPool;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,25 +23,10 @@ final class VerifyIndexCommand implements Runnable {
 
   @Override
   public void run() {
-    Settings settings = target.loadRunningClusterSettings();
-    EventLoopGroup group = Transport.createGroup("verify", 1);
-    try (var admin = new ClusterAdmin(settings);
-        var store = new S3ObjectStore(settings, "verify", HistoryCommands.REQUEST_CONCURRENCY)) {
-      ClusterView view = admin.fetchView();
-      var context =
-          new HistoryContext(
-              settings,
-              new EventLoopScheduler(group.next(), new Object()),
-              ForkJoinPool.commonPool(),
-              admin.getClient(),
-              () -> view,
-              new PrometheusRegistry());
-      printReport(
-          HistoryCommands.awaitResult(
-              new BucketVerifier(context, store, readsData).verifyBucket()));
-    } finally {
-      Transport.closeGroup(group);
-    }
+    printReport(
+        HistoryCommands.runWithContext(
+            target.loadRunningClusterSettings(),
+            (context, store) -> new BucketVerifier(context, store, readsData).verifyBucket()));
   }
 
   private static void printReport(BucketVerifier.Report report) {

@@ -4,7 +4,7 @@ import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.StartupCache;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.history.HistorySettings;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.log.LogSettings;
 import java.util.ArrayList;
 import java.util.List;

@@ -61,6 +61,7 @@ public final class FakeObjectStore implements ObjectStore {
   private final double[] probabilityByFault = new double[Fault.values().length];
   private long minLatencyMs = 50;
   private long maxLatencyMs = 200;
+  private boolean accessDenied;
   private long putCount;
   private long getCount;
   private long deleteCount;
@@ -85,6 +86,10 @@ public final class FakeObjectStore implements ObjectStore {
 
   public void setUnavailable(boolean unavailable) {
     setFaultProbability(Fault.OUTAGE, unavailable ? 1 : 0);
+  }
+
+  public synchronized void setAccessDenied(boolean denied) {
+    accessDenied = denied;
   }
 
   public synchronized void clearFaults() {
@@ -240,6 +245,9 @@ public final class FakeObjectStore implements ObjectStore {
 
   private synchronized <T> CompletableFuture<T> submitRequest(Supplier<T> operation) {
     long latencyMs = random.nextLong(minLatencyMs, maxLatencyMs + 1);
+    if (accessDenied) {
+      return failAfter(latencyMs, Kind.DENIED, Fault.OUTAGE);
+    }
     if (drawFault(Fault.OUTAGE)) {
       return failAfter(latencyMs, Kind.UNAVAILABLE, Fault.OUTAGE);
     }

@@ -57,7 +57,12 @@ final class S3ServerVariantsTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::handleRequest);
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            this::handleRequest);
     server.start();
     store = createStore(getEndpoint(), false);
   }

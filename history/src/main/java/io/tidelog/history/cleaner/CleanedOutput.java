@@ -1,7 +1,7 @@
 package io.tidelog.history.cleaner;
 
 import io.tidelog.common.settings.Settings;
-import io.tidelog.history.HistorySettings;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.format.ObjectContent;
 import io.tidelog.history.format.PendingExtent;
@@ -42,10 +42,12 @@ public final class CleanedOutput {
     return writer.apply(content);
   }
 
-  CompletableFuture<Void> writeObjectIfFull() {
-    return builder != null && builder.getSizeBytes() >= objectBytes
-        ? writePendingObject()
-        : CompletableFuture.completedFuture(null);
+  boolean isFull() {
+    return builder != null && builder.getSizeBytes() >= objectBytes;
+  }
+
+  public CompletableFuture<Void> writeObjectIfFull() {
+    return isFull() ? writePendingObject() : CompletableFuture.completedFuture(null);
   }
 
   Extent addExtent(PendingExtent extent) {

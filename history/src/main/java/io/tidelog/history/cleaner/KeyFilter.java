@@ -1,13 +1,13 @@
 package io.tidelog.history.cleaner;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The second pass of key compaction, with Kafka's rules. It removes aborted batches, records
@@ -15,17 +15,17 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  * transaction that has no record left, gets a delete horizon, and is removed by the first pass
  * after that time.
  */
-final class KeyFilter extends MemoryRecords.RecordFilter {
-  private static final int SCRATCH_SIZE_BYTES = 64 << 10;
+final class KeyFilter {
 
   private final OffsetMap offsets;
   private final AbortedRanges aborted;
   private final long limitOffset;
   private final long endOffset;
-  private final BufferSupplier buffers = BufferSupplier.create();
+  private final long timeMs;
+  private final long newDeleteHorizonMs;
+  private final BatchRewriter rewriter = new BatchRewriter();
   private final Set<Long> producersWithRecords = new HashSet<>();
-  private ByteBuffer scratch = ByteBuffer.allocate(SCRATCH_SIZE_BYTES);
-  private boolean emptyTransaction;
+  private boolean batchNeedsHorizon;
   private long deleteHorizonMs = Long.MAX_VALUE;
 
   /**
@@ -42,7 +42,8 @@ final class KeyFilter extends MemoryRecords.RecordFilter {
       long endOffset,
       long timeMs,
       long deleteRetentionMs) {
-    super(timeMs, Math.min(deleteRetentionMs, Long.MAX_VALUE - timeMs));
+    this.timeMs = timeMs;
+    newDeleteHorizonMs = timeMs + Math.min(deleteRetentionMs, Long.MAX_VALUE - timeMs);
     this.offsets = offsets;
     this.aborted = aborted;
     this.limitOffset = limitOffset;
@@ -54,48 +55,52 @@ final class KeyFilter extends MemoryRecords.RecordFilter {
     return deleteHorizonMs;
   }
 
-  /** Returns what remains of the one batch in {@code source}. It is valid until the next call. */
-  ByteBuffer filterBatch(ByteBuffer source) {
-    MemoryRecords records = MemoryRecords.readableRecords(source);
-    RecordBatch batch = records.firstBatch();
-    if (batch.baseOffset() >= limitOffset && !aborted.isAborted(batch)) {
-      return source;
-    }
-    scratch = records.filterTo(this, scratch.clear(), buffers, Integer.MAX_VALUE).outputBuffer();
-    return scratch.flip();
-  }
-
-  @Override
-  protected BatchRetentionResult checkBatchRetention(RecordBatch batch) {
-    emptyTransaction = batch.isControlBatch() && !producersWithRecords.remove(batch.producerId());
-    return new BatchRetentionResult(
-        batch.nextOffset() == endOffset ? BatchRetention.RETAIN_EMPTY : BatchRetention.DELETE_EMPTY,
-        emptyTransaction);
-  }
-
-  @Override
-  protected boolean shouldRetainRecord(RecordBatch batch, Record record) {
+  /** Returns what remains of {@code batch}, whose bytes are {@code source}, or null. */
+  @Nullable ByteBuffer filterBatch(RecordBatch batch, ByteBuffer source) {
+    batchNeedsHorizon = false;
+    BitSet retained;
     if (batch.isControlBatch()) {
-      return !emptyTransaction || retainUntilHorizon(batch);
+      boolean kept =
+          batch.baseOffset() >= limitOffset || producersWithRecords.remove(batch.producerId());
+      retained = rewriter.selectRecords(batch, source, _ -> kept || retainUntilHorizon(batch));
+    } else if (aborted.isAborted(batch)) {
+      retained = new BitSet();
+    } else if (batch.baseOffset() >= limitOffset) {
+      return source;
+    } else {
+      retained = rewriter.selectRecords(batch, source, cursor -> retainsRecord(batch, cursor));
+      if (batch.isTransactional() && !retained.isEmpty()) {
+        producersWithRecords.add(batch.producerId());
+      }
     }
-    boolean retained =
-        !aborted.isAborted(batch)
-            && (record.offset() >= limitOffset
-                || (record.hasKey()
-                    && record.offset() >= offsets.getOffset(record.key())
-                    && (record.hasValue() || retainUntilHorizon(batch))));
-    if (retained && batch.isTransactional()) {
-      producersWithRecords.add(batch.producerId());
+    return retained.isEmpty() && batch.nextOffset() != endOffset
+        ? null
+        : rewriter.rewriteBatch(
+            batch,
+            source,
+            retained,
+            batchNeedsHorizon ? OptionalLong.of(newDeleteHorizonMs) : OptionalLong.empty());
+  }
+
+  private boolean retainsRecord(RecordBatch batch, RecordCursor cursor) throws IOException {
+    if (cursor.getOffset() >= limitOffset) {
+      return true;
     }
-    return retained;
+    ByteBuffer hash = cursor.readKeyHash();
+    if (hash == null || cursor.getOffset() < offsets.getOffset(hash)) {
+      return false;
+    }
+    // A horizon covers the whole batch, so it starts only once every key of the batch is mapped.
+    return cursor.hasValue() || batch.nextOffset() > limitOffset || retainUntilHorizon(batch);
   }
 
   private boolean retainUntilHorizon(RecordBatch batch) {
     OptionalLong horizonMs = batch.deleteHorizonMs();
-    if (horizonMs.isPresent() && horizonMs.getAsLong() <= currentTime) {
+    if (horizonMs.isPresent() && horizonMs.getAsLong() <= timeMs) {
       return false;
     }
-    deleteHorizonMs = Math.min(deleteHorizonMs, horizonMs.orElse(currentTime + deleteRetentionMs));
+    batchNeedsHorizon = horizonMs.isEmpty();
+    deleteHorizonMs = Math.min(deleteHorizonMs, horizonMs.orElse(newDeleteHorizonMs));
     return true;
   }
 }

@@ -1,10 +1,11 @@
 package io.tidelog.history.cleaner;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**
  * The first pass of key compaction. It maps the keys of the committed records from a start offset,
@@ -14,7 +15,7 @@ final class KeyScanner {
   private final OffsetMap offsets;
   private final AbortedRanges aborted;
   private final long startOffset;
-  private final BufferSupplier buffers = BufferSupplier.create();
+  private final RecordCursor cursor = new RecordCursor();
   private final Map<Long, Long> undecidedOffsetsByProducerId = new HashMap<>();
   private long limitOffset;
   private long scannedOffset;
@@ -41,7 +42,7 @@ final class KeyScanner {
     return scannedOffset < limitOffset || !undecidedOffsetsByProducerId.isEmpty();
   }
 
-  void scanBatch(RecordBatch batch) {
+  void scanBatch(RecordBatch batch, ByteBuffer source) {
     scannedOffset = Math.max(scannedOffset, batch.nextOffset());
     if (batch.nextOffset() <= startOffset) {
       return;
@@ -53,21 +54,21 @@ final class KeyScanner {
         undecidedOffsetsByProducerId.putIfAbsent(
             batch.producerId(), Math.max(startOffset, batch.baseOffset()));
       }
-      mapKeys(batch);
+      mapKeys(batch, source);
     }
   }
 
-  private void mapKeys(RecordBatch batch) {
-    try (var records = batch.streamingIterator(buffers)) {
-      while (records.hasNext()) {
-        Record record = records.next();
-        if (record.hasKey()
-            && record.offset() >= startOffset
-            && record.offset() < limitOffset
-            && !offsets.putOffset(record.key(), record.offset())) {
-          limitOffset = record.offset();
+  private void mapKeys(RecordBatch batch, ByteBuffer source) {
+    try (cursor) {
+      cursor.openBatch(batch, source);
+      while (cursor.advanceRecord() && cursor.getOffset() < limitOffset) {
+        ByteBuffer hash = cursor.getOffset() >= startOffset ? cursor.readKeyHash() : null;
+        if (hash != null && !offsets.putOffset(hash, cursor.getOffset())) {
+          limitOffset = cursor.getOffset();
         }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -1,8 +1,6 @@
 package io.tidelog.history.cleaner;
 
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
 /**
@@ -14,8 +12,6 @@ final class OffsetMap {
 
   private static final int SLOT_LONG_COUNT = 3;
   private static final double MAX_LOAD_FACTOR = 0.8;
-
-  private final MessageDigest digest;
 
   /** Each slot has the two halves of a hash, and the offset plus one, which is 0 in a free slot. */
   private final long[] slots;
@@ -31,16 +27,10 @@ final class OffsetMap {
                 maxBytes / (SLOT_LONG_COUNT * Long.BYTES),
                 (long) ((double) maxKeyCount / MAX_LOAD_FACTOR) + 2);
     slots = new long[slotCount * SLOT_LONG_COUNT];
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every JDK provides SHA-256", e);
-    }
   }
 
   /** Returns false, and changes nothing, if the key is new and the map is full. */
-  boolean putOffset(ByteBuffer key, long offset) {
-    ByteBuffer hash = hashKey(key);
+  boolean putOffset(ByteBuffer hash, long offset) {
     int index = findSlot(hash);
     if (slots[index + 2] == 0) {
       if (keyCount + 1 > MAX_LOAD_FACTOR * slotCount) {
@@ -55,18 +45,13 @@ final class OffsetMap {
   }
 
   /** Returns the key's offset, or {@link #ABSENT}. */
-  long getOffset(ByteBuffer key) {
-    return slots[findSlot(hashKey(key)) + 2] + ABSENT;
+  long getOffset(ByteBuffer hash) {
+    return slots[findSlot(hash) + 2] + ABSENT;
   }
 
   void clearKeys() {
     Arrays.fill(slots, 0);
     keyCount = 0;
-  }
-
-  private ByteBuffer hashKey(ByteBuffer key) {
-    digest.update(key.duplicate());
-    return ByteBuffer.wrap(digest.digest());
   }
 
   private int findSlot(ByteBuffer hash) {

@@ -3,30 +3,23 @@ package io.tidelog.history.cleaner;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tidelog.common.Completions;
-import io.tidelog.history.AsyncLoops;
-import io.tidelog.history.HistoryContext;
-import io.tidelog.history.HistorySettings;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.format.BlockPayload;
 import io.tidelog.history.format.PendingExtent;
 import io.tidelog.history.io.BlockReader;
-import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexEntries;
 import io.tidelog.metadata.history.IndexRoot.CleanerState;
+import io.tidelog.metadata.history.IndexRoot.PassOutcome;
 import io.tidelog.metadata.history.RetentionPolicy;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compacts the indexed extents of one partition by key. It maps the keys above the cleanOffset, as
@@ -39,13 +32,9 @@ public final class PartitionCleaner {
    * The outcome of one run.
    *
    * @param extents all extents of the partition's index afterwards
-   * @param releasedExtents those that were replaced, or were written and are not used
+   * @param releasedExtents those that were replaced
    */
   public record Result(List<Extent> extents, List<Extent> releasedExtents, CleanerState state) {}
-
-  private static final Logger LOG = LoggerFactory.getLogger(PartitionCleaner.class);
-  private static final int MAX_READ_BYTES = 16 << 20;
-  private static final int MAX_READ_EXTENT_COUNT = 256;
 
   private final HistoryContext context;
   private final BlockReader reader;
@@ -56,6 +45,7 @@ public final class PartitionCleaner {
   private final int extentBytes;
   private final List<Extent> cleanedExtents = new ArrayList<>();
   private final ByteBuf pendingBatches = Unpooled.buffer();
+  private boolean mapFull;
   private long pendingEndOffset;
   private long pendingMaxTimestamp = -1;
 
@@ -75,14 +65,13 @@ public final class PartitionCleaner {
     extentBytes = context.settings().getValue(HistorySettings.EXTENT_BYTES);
   }
 
-  /** Runs both passes. An unreadable extent leaves the partition as it is. */
+  /** Runs both passes. */
   public CompletableFuture<Result> cleanPartition(
       RetentionPolicy policy, CleanerState state, long timeMs) {
     long cleanOffset = Math.max(state.cleanOffset(), extents.getFirst().startOffset());
     long limitOffset = cleanOffset;
     for (Extent extent : IndexEntries.listEndingAfter(extents, cleanOffset)) {
-      if (policy.minCompactionLagMs() > 0
-          && timeMs - extent.maxTimestamp() < policy.minCompactionLagMs()) {
+      if (policy.isWithinMinCompactionLag(extent.maxTimestamp(), timeMs)) {
         break;
       }
       limitOffset = extent.endOffset();
@@ -93,33 +82,32 @@ public final class PartitionCleaner {
             context.settings().getValue(HistorySettings.CLEANER_MAP_BYTES));
     return mapKeys(offsets, cleanOffset, limitOffset)
         .thenCompose(
-            mappedOffset ->
-                mappedOffset == cleanOffset && timeMs < state.deleteHorizonMs()
-                    ? CompletableFuture.completedFuture(
-                        createResult(extents, List.of(), cleanOffset, state.deleteHorizonMs()))
-                    : rewriteExtents(offsets, mappedOffset, policy, timeMs))
-        .exceptionallyCompose(
-            failure -> {
-              if (!ReadFailures.isMissingOrCorrupt(failure)) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              LOG.error(
-                  "Key compaction skips partitionId={}: {}",
-                  partitionId,
-                  Completions.unwrapFailure(failure).getMessage());
-              return CompletableFuture.completedFuture(new Result(extents, cleanedExtents, state));
+            mappedOffset -> {
+              PassOutcome outcome =
+                  mappedOffset == cleanOffset
+                      ? PassOutcome.NO_PROGRESS
+                      : mapFull ? PassOutcome.MAP_FULL : PassOutcome.COMPLETE;
+              return outcome == PassOutcome.NO_PROGRESS && timeMs < state.deleteHorizonMs()
+                  ? CompletableFuture.completedFuture(
+                      createResult(
+                          extents,
+                          List.of(),
+                          cleanOffset,
+                          state.deleteHorizonMs(),
+                          timeMs,
+                          outcome))
+                  : rewriteExtents(offsets, mappedOffset, policy, timeMs, outcome);
             });
   }
 
   /** Returns the offset below which the keys are mapped and every transaction is decided. */
   private CompletableFuture<Long> mapKeys(OffsetMap offsets, long startOffset, long limitOffset) {
     var scanner = new KeyScanner(offsets, aborted, startOffset, limitOffset);
-    return visitBatches(
-            IndexEntries.listEndingAfter(extents, startOffset),
-            scanner::needsMoreBatches,
-            (batches, index) -> scanner.scanBatch(RecordBatches.wrapBatch(batches, index)))
+    return new BatchScan(reader, output, IndexEntries.listEndingAfter(extents, startOffset))
+        .visitBatches(context.executor(), scanner::needsMoreBatches, scanner::scanBatch)
         .thenCompose(
             _ -> {
+              mapFull |= scanner.getLimitOffset() < limitOffset;
               if (scanner.getDecidedOffset() == scanner.getLimitOffset()) {
                 return CompletableFuture.completedFuture(scanner.getLimitOffset());
               }
@@ -131,7 +119,11 @@ public final class PartitionCleaner {
 
   /** The second pass, over the extents that have an offset below {@code mappedOffset}. */
   private CompletableFuture<Result> rewriteExtents(
-      OffsetMap offsets, long mappedOffset, RetentionPolicy policy, long timeMs) {
+      OffsetMap offsets,
+      long mappedOffset,
+      RetentionPolicy policy,
+      long timeMs,
+      PassOutcome outcome) {
     int rewrittenCount =
         Math.min(extents.size(), IndexEntries.findFirstEndingAfter(extents, mappedOffset - 1) + 1);
     List<Extent> rewritten = extents.subList(0, rewrittenCount);
@@ -143,13 +135,11 @@ public final class PartitionCleaner {
             rewritten.getLast().endOffset(),
             timeMs,
             policy.deleteRetentionMs());
-    ObjIntConsumer<ByteBuf> visitor =
-        (batches, index) ->
-            addBatch(
-                filter.filterBatch(
-                    batches.nioBuffer(index, RecordBatches.getSizeBytes(batches, index))),
-                timeMs);
-    return visitBatches(rewritten, () -> true, visitor)
+    return new BatchScan(reader, output, rewritten)
+        .visitBatches(
+            context.executor(),
+            () -> true,
+            (batch, source) -> addBatch(filter.filterBatch(batch, source), timeMs))
         .thenApply(
             _ -> {
               finishExtent(timeMs);
@@ -158,52 +148,14 @@ public final class PartitionCleaner {
                       .toList(),
                   rewritten,
                   mappedOffset,
-                  filter.getDeleteHorizonMs());
+                  filter.getDeleteHorizonMs(),
+                  timeMs,
+                  outcome);
             });
   }
 
-  /** Passes each batch to {@code visitor}, as a buffer and an index, while {@code continues}. */
-  private CompletableFuture<Void> visitBatches(
-      List<Extent> source, BooleanSupplier continues, ObjIntConsumer<ByteBuf> visitor) {
-    Deque<Extent> remaining = new ArrayDeque<>(source);
-    return AsyncLoops.repeatWhile(
-        context.executor(),
-        () -> {
-          if (remaining.isEmpty() || !continues.getAsBoolean()) {
-            return CompletableFuture.completedFuture(false);
-          }
-          List<Extent> group = new ArrayList<>();
-          for (long sizeBytes = 0;
-              !remaining.isEmpty()
-                  && sizeBytes < MAX_READ_BYTES
-                  && group.size() < MAX_READ_EXTENT_COUNT;
-              sizeBytes += group.getLast().dataSizeBytes()) {
-            group.add(remaining.removeFirst());
-          }
-          return reader
-              .readExtents(group)
-              .thenAcceptAsync(payloads -> consumeBatches(payloads, visitor), context.executor())
-              .thenCompose(_ -> output.writeObjectIfFull())
-              .thenApply(_ -> true);
-        });
-  }
-
-  private static void consumeBatches(List<ByteBuf> payloads, ObjIntConsumer<ByteBuf> visitor) {
-    try {
-      for (ByteBuf batches : payloads) {
-        for (int index = 0;
-            index < batches.readableBytes();
-            index += RecordBatches.getSizeBytes(batches, index)) {
-          visitor.accept(batches, index);
-        }
-      }
-    } finally {
-      payloads.forEach(ByteBuf::release);
-    }
-  }
-
-  private void addBatch(ByteBuffer batch, long timeMs) {
-    if (!batch.hasRemaining()) {
+  private void addBatch(@Nullable ByteBuffer batch, long timeMs) {
+    if (batch == null) {
       return;
     }
     if (pendingBatches.isReadable()
@@ -237,7 +189,12 @@ public final class PartitionCleaner {
   }
 
   private static Result createResult(
-      List<Extent> extents, List<Extent> releasedExtents, long cleanOffset, long deleteHorizonMs) {
+      List<Extent> extents,
+      List<Extent> releasedExtents,
+      long cleanOffset,
+      long deleteHorizonMs,
+      long timeMs,
+      PassOutcome outcome) {
     List<Extent> dirty = IndexEntries.listEndingAfter(extents, cleanOffset);
     return new Result(
         extents,
@@ -246,6 +203,8 @@ public final class PartitionCleaner {
             cleanOffset,
             IndexEntries.sumDataSizeBytes(dirty),
             dirty.isEmpty() ? 0 : dirty.getFirst().maxTimestamp(),
-            deleteHorizonMs));
+            deleteHorizonMs,
+            timeMs,
+            outcome));
   }
 }

@@ -17,7 +17,33 @@ public interface BlockPayload {
 
   int getSizeBytes();
 
+  /** Returns the size after decompression, which differs only if the payload is a zstd frame. */
+  default int getDataSizeBytes() {
+    return getSizeBytes();
+  }
+
   Cursor openCursor();
+
+  /** Returns this payload as the stored form of {@code dataSizeBytes}. */
+  default BlockPayload withDataSize(int dataSizeBytes) {
+    BlockPayload stored = this;
+    return new BlockPayload() {
+      @Override
+      public int getSizeBytes() {
+        return stored.getSizeBytes();
+      }
+
+      @Override
+      public int getDataSizeBytes() {
+        return dataSizeBytes;
+      }
+
+      @Override
+      public Cursor openCursor() {
+        return stored.openCursor();
+      }
+    };
+  }
 
   static BlockPayload wrapBytes(byte[] bytes) {
     return concatenateBuffers(List.of(Unpooled.wrappedBuffer(bytes)));

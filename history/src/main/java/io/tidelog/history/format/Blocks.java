@@ -1,21 +1,26 @@
 package io.tidelog.history.format;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.CorruptDataException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/// The framing of every extent, index page, ledger and footer. Big-endian.
+/// The framing of every extent, index page, usage table and footer. Big-endian.
 ///
 ///     size  field
 ///        n  payload
-///        1  version
-///        4  checksum  CRC32C of writerEpoch (8), sequence (8), position (4), payload and version
+///        1  encoding  1 for plain bytes, 2 for a zstd frame
+///        4  checksum  CRC32C of writerEpoch (8), sequence (8), position (4), payload and encoding
 ///
 /// The checksum includes the block's location, so a block from elsewhere does not pass.
 public final class Blocks {
-  static final byte VERSION = 1;
+  private static final byte PLAIN_ENCODING = 1;
+  private static final byte ZSTD_ENCODING = 2;
 
   private Blocks() {}
 
@@ -31,18 +36,20 @@ public final class Blocks {
     return checksum;
   }
 
-  static byte[] createTrailer(CRC32C payloadChecksum) {
-    payloadChecksum.update(VERSION);
+  static byte[] createTrailer(BlockPayload payload, CRC32C payloadChecksum) {
+    byte encoding =
+        payload.getDataSizeBytes() == payload.getSizeBytes() ? PLAIN_ENCODING : ZSTD_ENCODING;
+    payloadChecksum.update(encoding);
     return ByteBuffer.allocate(BlockLocation.TRAILER_SIZE_BYTES)
-        .put(VERSION)
+        .put(encoding)
         .putInt((int) payloadChecksum.getValue())
         .array();
   }
 
   /**
-   * Returns the payload of the block that starts at {@code index}, as an unretained slice.
+   * Returns the stored payload of the block that starts at {@code index}, as an unretained slice.
    *
-   * @throws CorruptDataException if the checksum or the version is wrong
+   * @throws CorruptDataException if the checksum or the encoding is wrong
    */
   public static ByteBuf verifyBlock(ByteBuf buffer, int index, BlockLocation location) {
     int payloadSizeBytes = location.getPayloadSizeBytes();
@@ -51,10 +58,40 @@ public final class Blocks {
     if ((int) checksum.getValue() != buffer.getInt(index + payloadSizeBytes + 1)) {
       throw new CorruptDataException("Checksum mismatch in " + location);
     }
-    byte version = buffer.getByte(index + payloadSizeBytes);
-    if (version != VERSION) {
-      throw new CorruptDataException("Unsupported version=" + version + " in " + location);
+    byte encoding = buffer.getByte(index + payloadSizeBytes);
+    if (encoding != PLAIN_ENCODING && encoding != ZSTD_ENCODING) {
+      throw new CorruptDataException("Unsupported encoding=" + encoding + " in " + location);
     }
     return buffer.slice(index, payloadSizeBytes);
+  }
+
+  /** Like {@link #verifyBlock}, but returns the decompressed payload, which the caller releases. */
+  public static ByteBuf decodeBlock(ByteBuf buffer, int index, BlockLocation location) {
+    ByteBuf stored = verifyBlock(buffer, index, location);
+    if (buffer.getByte(index + stored.readableBytes()) == PLAIN_ENCODING) {
+      return stored.retain();
+    }
+    try {
+      return stored.isDirect()
+          ? decompressDirectBuffer(stored)
+          : Unpooled.wrappedBuffer(decompressArray(ByteBufUtil.getBytes(stored)));
+    } catch (ZstdException | IllegalArgumentException e) {
+      throw new CorruptDataException("Invalid zstd frame in " + location + ": " + e.getMessage());
+    }
+  }
+
+  private static byte[] decompressArray(byte[] frame) {
+    return Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame));
+  }
+
+  private static ByteBuf decompressDirectBuffer(ByteBuf frame) {
+    int sizeBytes = (int) Zstd.getFrameContentSize(frame.nioBuffer());
+    ByteBuf data = frame.alloc().directBuffer(sizeBytes, sizeBytes);
+    try {
+      return data.writerIndex(Zstd.decompress(data.nioBuffer(0, sizeBytes), frame.nioBuffer()))
+          .retain();
+    } finally {
+      data.release();
+    }
   }
 }

@@ -5,23 +5,31 @@ import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.IndexEntry;
-import io.tidelog.metadata.history.LedgerEntry;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.PageReference;
+import io.tidelog.metadata.history.UsageEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Lays out the blocks of one object without copying their payloads. Not thread-safe. */
+/** Lays out the blocks of one object without copying their plain payloads. Not thread-safe. */
 public final class ObjectBuilder {
   private final ObjectId objectId;
   private final ObjectFooter.Kind kind;
   private final List<ObjectContent.Block> blocks = new ArrayList<>();
   private final Map<Long, List<IndexEntry>> entriesByPartitionId = new LinkedHashMap<>();
+  private final List<ObjectLayout.Hole> holes = new ArrayList<>();
+  private final ExtentCompressor compressor;
   private int sizeBytes;
 
+  /** Creates a builder that stores each payload as it is. */
   public ObjectBuilder(ObjectId objectId, ObjectFooter.Kind kind) {
+    this(objectId, kind, new ExtentCompressor(0));
+  }
+
+  public ObjectBuilder(ObjectId objectId, ObjectFooter.Kind kind, ExtentCompressor compressor) {
+    this.compressor = compressor;
     this.objectId = objectId;
     this.kind = kind;
   }
@@ -31,16 +39,28 @@ public final class ObjectBuilder {
     return sizeBytes;
   }
 
+  /**
+   * Omits the positions up to {@code position}, so that a rewritten object's blocks keep their
+   * locations.
+   */
+  public void skipTo(int position) {
+    if (position > sizeBytes) {
+      holes.add(new ObjectLayout.Hole(sizeBytes, position - sizeBytes));
+      sizeBytes = position;
+    }
+  }
+
   /** Appends an extent, which must follow the partition's earlier ones in this object. */
   @CanIgnoreReturnValue
   public Extent addExtent(PendingExtent pending) {
     var extent =
         new Extent(
-            addBlock(pending.payload()),
+            addBlock(compressor.compressPayload(pending.payload())),
             pending.startOffset(),
             pending.endOffset(),
             pending.maxTimestamp(),
-            pending.abortedTransactions());
+            pending.abortedTransactions(),
+            pending.payload().getDataSizeBytes());
     listEntry(pending.partitionId(), extent);
     return extent;
   }
@@ -71,9 +91,14 @@ public final class ObjectBuilder {
     BlockLocation footer =
         addBlock(
             BlockPayload.wrapBytes(new ObjectFooter(kind, entriesByPartitionId).encodeFooter()));
+    int storedBytes =
+        sizeBytes
+            + ObjectFooter.SUFFIX_SIZE_BYTES
+            - new ObjectLayout(0, holes).computeEndPosition(0);
     return new ObjectContent(
-        new LedgerEntry(objectId, sizeBytes + (long) ObjectFooter.SUFFIX_SIZE_BYTES, liveBytes),
+        new UsageEntry(objectId, storedBytes, liveBytes, 0),
         kind,
+        new ObjectLayout(storedBytes, holes).encodeHeader(),
         blocks,
         ObjectFooter.createSuffix(footer));
   }

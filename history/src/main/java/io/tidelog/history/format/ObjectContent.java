@@ -3,7 +3,7 @@ package io.tidelog.history.format;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.metadata.history.BlockLocation;
-import io.tidelog.metadata.history.LedgerEntry;
+import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,12 +15,15 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectContent {
   record Block(BlockLocation location, BlockPayload payload) {}
 
-  private final LedgerEntry usage;
+  private final UsageEntry usage;
   private final ObjectFooter.Kind kind;
+  private final byte[] header;
   private final List<Block> blocks;
   private final byte[] suffix;
 
-  ObjectContent(LedgerEntry usage, ObjectFooter.Kind kind, List<Block> blocks, byte[] suffix) {
+  ObjectContent(
+      UsageEntry usage, ObjectFooter.Kind kind, byte[] header, List<Block> blocks, byte[] suffix) {
+    this.header = header;
     this.usage = usage;
     this.kind = kind;
     this.blocks = blocks;
@@ -28,7 +31,7 @@ public final class ObjectContent {
   }
 
   /** Returns the object's id and size, with every block but the footer counted as live. */
-  public LedgerEntry getUsage() {
+  public UsageEntry getUsage() {
     return usage;
   }
 
@@ -36,7 +39,17 @@ public final class ObjectContent {
     return new HistoryCommand.NewObject(
         usage.objectId(),
         Math.toIntExact(usage.sizeBytes()),
-        kind == ObjectFooter.Kind.STAGED_DATA);
+        kind == ObjectFooter.Kind.STAGED_DATA,
+        Math.toIntExact(usage.liveBytes()));
+  }
+
+  /** Returns the size of the compressed blocks, which are on the heap. */
+  public long computeCompressedBytes() {
+    return blocks.stream()
+        .map(Block::payload)
+        .filter(payload -> payload.getDataSizeBytes() != payload.getSizeBytes())
+        .mapToLong(BlockPayload::getSizeBytes)
+        .sum();
   }
 
   public Body openBody() {
@@ -91,11 +104,11 @@ public final class ObjectContent {
     }
   }
 
-  /** Produces each payload and its trailer, and then the suffix. */
+  /** Produces the header, each payload and its trailer, and then the suffix. */
   private final class BlockEncoder {
     private int nextBlockIndex;
-    private BlockPayload.Cursor cursor = (_, _, _) -> {};
-    private int remainingBytes;
+    private BlockPayload.Cursor cursor = BlockPayload.wrapBytes(header).openCursor();
+    private int remainingBytes = header.length;
 
     /** The checksum of the payload being read, or null while a trailer or the suffix is. */
     private @Nullable CRC32C checksum;
@@ -120,7 +133,9 @@ public final class ObjectContent {
       }
       BlockPayload part;
       if (checksum != null) {
-        part = BlockPayload.wrapBytes(Blocks.createTrailer(checksum));
+        part =
+            BlockPayload.wrapBytes(
+                Blocks.createTrailer(blocks.get(nextBlockIndex - 1).payload(), checksum));
         checksum = null;
       } else if (nextBlockIndex < blocks.size()) {
         Block block = blocks.get(nextBlockIndex++);

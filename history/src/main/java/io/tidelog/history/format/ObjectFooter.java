@@ -24,8 +24,10 @@ public record ObjectFooter(Kind kind, Map<Long, List<IndexEntry>> entriesByParti
     DATA,
     STAGED_DATA,
     LEAF_PAGES,
-    /** The root pages of a shard, and then its ledger. */
-    ROOT_PAGES
+    /** The root pages of a shard, and then its usage table. */
+    ROOT_PAGES,
+    /** The root page of one partition, which key compaction wrote. */
+    PARTITION_ROOT
   }
 
   public static final int SUFFIX_SIZE_BYTES = 8;

@@ -3,6 +3,7 @@ package io.tidelog.history.format;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.Shards;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +26,7 @@ public final class ObjectKeys {
   }
 
   public static String formatKey(String clusterId, ObjectId objectId) {
-    return formatPrefix(clusterId, objectId.getShard())
+    return formatPrefix(clusterId, objectId.getShard(Shards.MIN_COUNT))
         + HEX.toHexDigits(objectId.writerEpoch())
         + "-"
         + HEX.toHexDigits(objectId.sequence());
@@ -40,7 +41,7 @@ public final class ObjectKeys {
     var objectId =
         new ObjectId(Long.parseLong(matcher.group(1), 16), Long.parseLong(matcher.group(2), 16));
     return HexFormat.fromHexDigits(key, matcher.start(1) - 3, matcher.start(1) - 1)
-            == objectId.getShard()
+            == objectId.getShard(Shards.MIN_COUNT)
         ? objectId
         : null;
   }

@@ -21,7 +21,7 @@ public final class BucketListing {
       ObjectStore store, String clusterId, Executor executor) {
     Map<ObjectId, Long> sizes = new ConcurrentSkipListMap<>();
     return Completions.awaitAll(
-            IntStream.range(0, Shards.COUNT)
+            IntStream.range(0, Shards.MIN_COUNT)
                 .mapToObj(
                     shard ->
                         listPrefix(

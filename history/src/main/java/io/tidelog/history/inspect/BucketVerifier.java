@@ -1,10 +1,12 @@
 package io.tidelog.history.inspect;
 
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.history.HistoryContext;
+import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.io.BlockReader;
-import io.tidelog.metadata.history.LedgerEntry;
+import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.UsageEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,9 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Checks one snapshot of the index against the ledgers and the bucket, and changes nothing. The
- * cluster may keep running: a missing object is a problem only if a later snapshot still has it.
- * Its memory grows with the number of objects.
+ * Checks one snapshot of the index against the usage tables and the bucket, and changes nothing.
+ * The cluster may keep running: a missing object is a problem only if a later snapshot still has
+ * it. Its memory grows with the number of objects.
  */
 public final class BucketVerifier {
   /**
@@ -64,12 +66,13 @@ public final class BucketVerifier {
     Executor executor = context.executor();
 
     recorded
-        .ledgerFailures()
-        .forEach((objectId, failure) -> findings.addDamage("Ledger", objectId, failure));
+        .usageTableFailures()
+        .forEach((objectId, failure) -> findings.addDamage("Usage table", objectId, failure));
     return indexVerifier
         .verifyPartitions(recorded.snapshot().partitions())
         .thenCompose(
             _ -> BucketListing.listObjectSizes(store, context.view().get().clusterId(), executor))
+        .thenCompose(listedSizes -> restoreOriginalSizes(recorded, listedSizes))
         .thenCompose(
             listedSizes ->
                 RecordedObjects.loadObjects(context.controller(), reader)
@@ -77,22 +80,53 @@ public final class BucketVerifier {
                         current -> compareObjects(recorded, listedSizes, current), executor));
   }
 
+  /** Replaces the listed size of each intact rewritten object by its recorded size. */
+  private CompletableFuture<Map<ObjectId, Long>> restoreOriginalSizes(
+      RecordedObjects recorded, Map<ObjectId, Long> sizes) {
+    List<UsageEntry> resized =
+        recorded.usageById().values().stream()
+            .filter(
+                usage ->
+                    sizes.getOrDefault(usage.objectId(), usage.sizeBytes()) != usage.sizeBytes())
+            .toList();
+    return AsyncLoops.runInParallel(
+            context.executor(),
+            resized,
+            usage ->
+                ReadFailures.handleDamage(
+                    reader
+                        .readLayout(usage.objectId())
+                        .thenAccept(
+                            layout -> {
+                              if (!layout.holes().isEmpty()
+                                  && layout.sizeBytes()
+                                      <= sizes.getOrDefault(usage.objectId(), 0L)) {
+                                sizes.put(usage.objectId(), usage.sizeBytes());
+                              }
+                            }),
+                    failure -> findings.addDamage("Header", usage.objectId(), failure)))
+        .thenApply(_ -> sizes);
+  }
+
   private Report compareObjects(
       RecordedObjects recorded, Map<ObjectId, Long> listedSizes, RecordedObjects current) {
     Set<ObjectId> objectIds = findings.copyReferencedIds();
     recorded.usageById().keySet().stream()
-        .filter(id -> recorded.hasLedger(id) && recorded.mayBeLive(id))
+        .filter(id -> recorded.hasUsageTable(id) && recorded.mayBeLive(id))
         .forEach(objectIds::add);
     objectIds.addAll(recorded.rootObjectIds());
     long replacedCount = 0;
     for (ObjectId objectId : objectIds) {
       Long listedSize = listedSizes.get(objectId);
       if (listedSize != null && !findings.isMissing(objectId)) {
-        if (!recorded.rootObjectIds().contains(objectId) && recorded.hasLedger(objectId)) {
+        if (!recorded.rootObjectIds().contains(objectId) && recorded.hasUsageTable(objectId)) {
           findings.verifyUsage(
-              recorded.usageById().getOrDefault(objectId, new LedgerEntry(objectId, 0, 0)),
+              recorded.usageById().getOrDefault(objectId, new UsageEntry(objectId, 0, 0, 0)),
               listedSize);
         }
+      } else if (listedSize != null
+          && current.getLiveBytes(objectId) < recorded.getLiveBytes(objectId)) {
+        replacedCount++; // The missing block may have been erased.
       } else if (current.mayBeLive(objectId) || !recorded.mayBeLive(objectId)) {
         findings.addProblem("Missing or truncated object: key=" + context.formatKey(objectId));
       } else {

@@ -1,12 +1,13 @@
 package io.tidelog.history.inspect;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.tidelog.history.HistoryContext;
+import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.io.ReadFailures;
+import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexEntry;
-import io.tidelog.metadata.history.LedgerEntry;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.UsageEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,9 +47,12 @@ final class Findings {
     this.context = context;
   }
 
+  synchronized void addReference(BlockLocation location) {
+    referencedBytes.merge(location.objectId(), (long) location.sizeBytes(), Long::sum);
+  }
+
   synchronized void addReference(IndexEntry entry) {
-    referencedBytes.merge(
-        entry.location().objectId(), (long) entry.location().sizeBytes(), Long::sum);
+    addReference(entry.location());
     if (entry instanceof Extent) {
       extentCount++;
       dataBytes += entry.dataSizeBytes();
@@ -84,7 +88,7 @@ final class Findings {
   }
 
   /** Adds a problem unless {@code usage} matches the object's size and the references to it. */
-  synchronized void verifyUsage(LedgerEntry usage, long listedSizeBytes) {
+  synchronized void verifyUsage(UsageEntry usage, long listedSizeBytes) {
     long referenced = referencedBytes.getOrDefault(usage.objectId(), 0L);
     // The references of an unreadable page are unknown.
     if (usage.sizeBytes() != listedSizeBytes

@@ -1,8 +1,8 @@
 package io.tidelog.history.inspect;
 
 import io.tidelog.common.Completions;
-import io.tidelog.history.AsyncLoops;
-import io.tidelog.history.HistoryContext;
+import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.BlockLocation;
@@ -83,6 +83,9 @@ final class IndexVerifier {
   private CompletableFuture<Void> verifyPartition(PartitionHistory history) {
     String subject = "partitionId=" + history.partitionId();
     IndexRoot root = history.root();
+    if (root != null) {
+      findings.addReference(root.location());
+    }
     CompletableFuture<Void> indexed =
         root == null
             ? CompletableFuture.completedFuture(null)

@@ -2,15 +2,17 @@ package io.tidelog.history.inspect;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tidelog.history.format.Blocks;
-import io.tidelog.history.format.Ledger;
 import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.history.format.ObjectLayout;
+import io.tidelog.history.format.UsageTable;
+import io.tidelog.history.io.BlockReader;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.IndexEntry;
-import io.tidelog.metadata.history.LedgerEntry;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.PageReference;
 import java.util.ArrayList;
@@ -19,10 +21,10 @@ import java.util.List;
 /**
  * The blocks of one object, each checked against its checksum and the footer.
  *
- * @param ledgerEntryCount the number of objects in the ledger of a root object, and otherwise 0
+ * @param usageEntryCount the number of objects in the usage table of a root object, and otherwise 0
  * @param problems one for each damaged block
  */
-public record ObjectInspection(ObjectFooter footer, long ledgerEntryCount, List<String> problems) {
+public record ObjectInspection(ObjectFooter footer, long usageEntryCount, List<String> problems) {
   /**
    * Inspects a whole object.
    *
@@ -33,20 +35,22 @@ public record ObjectInspection(ObjectFooter footer, long ledgerEntryCount, List<
     if (sizeBytes < ObjectFooter.SUFFIX_SIZE_BYTES) {
       throw new CorruptDataException(objectId + " has only sizeBytes=" + sizeBytes);
     }
+    ObjectLayout layout = ObjectLayout.decodeHeader(content.nioBuffer().slice());
     BlockLocation footerLocation =
         ObjectFooter.locateFooter(
             objectId,
-            sizeBytes,
+            layout.computeEndPosition(sizeBytes),
             content.getLong(content.writerIndex() - ObjectFooter.SUFFIX_SIZE_BYTES));
     ObjectFooter footer =
-        ObjectFooter.decodeFooter(ByteBufUtil.getBytes(readPayload(content, footerLocation)));
+        ObjectFooter.decodeFooter(
+            ByteBufUtil.getBytes(readPayload(content, layout, footerLocation)));
     List<String> problems = new ArrayList<>();
     int endPosition = 0;
     for (var partition : footer.entriesByPartitionId().entrySet()) {
       for (IndexEntry entry : partition.getValue()) {
         endPosition = Math.max(endPosition, entry.location().getEndPosition());
         try {
-          validateEntry(entry, readPayload(content, entry.location()));
+          validateEntry(entry, readPayload(content, layout, entry.location()));
         } catch (CorruptDataException e) {
           problems.add(
               "partitionId=%d, offsets=[%d, %d): %s"
@@ -55,19 +59,23 @@ public record ObjectInspection(ObjectFooter footer, long ledgerEntryCount, List<
         }
       }
     }
-    long ledgerEntryCount = 0;
+    long usageEntryCount = 0;
     if (footer.kind() == ObjectFooter.Kind.ROOT_PAGES) {
+      for (ObjectLayout.Hole hole : layout.holes()) {
+        endPosition = Math.max(endPosition, hole.position() + hole.sizeBytes());
+      }
       var location =
           new BlockLocation(objectId, endPosition, footerLocation.position() - endPosition);
       try {
-        for (LedgerEntry _ : new Ledger(ByteBufUtil.getBytes(readPayload(content, location)))) {
-          ledgerEntryCount++;
+        for (UsageTable.Row _ :
+            new UsageTable(ByteBufUtil.getBytes(readPayload(content, layout, location)))) {
+          usageEntryCount++;
         }
       } catch (CorruptDataException e) {
-        problems.add("Ledger: " + e.getMessage());
+        problems.add("Usage table: " + e.getMessage());
       }
     }
-    return new ObjectInspection(footer, ledgerEntryCount, problems);
+    return new ObjectInspection(footer, usageEntryCount, problems);
   }
 
   private static void validateEntry(IndexEntry entry, ByteBuf payload) {
@@ -78,10 +86,15 @@ public record ObjectInspection(ObjectFooter footer, long ledgerEntryCount, List<
     }
   }
 
-  private static ByteBuf readPayload(ByteBuf content, BlockLocation location) {
-    if (location.getPayloadSizeBytes() < 0 || location.getEndPosition() > content.readableBytes()) {
+  private static ByteBuf readPayload(ByteBuf content, ObjectLayout layout, BlockLocation location) {
+    int position = layout.translatePosition(location.position());
+    if (position < 0
+        || location.getPayloadSizeBytes() < 0
+        || location.sizeBytes() > content.readableBytes() - position) {
       throw new CorruptDataException(location + " is outside sizeBytes=" + content.readableBytes());
     }
-    return Blocks.verifyBlock(content, content.readerIndex() + location.position(), location);
+    return Unpooled.wrappedBuffer(
+        BlockReader.consumeBytes(
+            Blocks.decodeBlock(content, content.readerIndex() + position, location)));
   }
 }

@@ -6,14 +6,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.Completions;
-import io.tidelog.history.AsyncLoops;
-import io.tidelog.history.HistoryContext;
 import io.tidelog.history.api.RecordBatches;
-import io.tidelog.history.format.Blocks;
-import io.tidelog.history.format.Ledger;
+import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.history.format.ObjectLayout;
+import io.tidelog.history.format.UsageTable;
 import io.tidelog.metadata.history.BlockLocation;
-import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.ObjectId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,12 +26,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Reads and verifies blocks, with one attempt per request. Thread-safe. */
+/** Reads, verifies and decompresses blocks. Thread-safe. */
 public final class BlockReader {
-  private static final Logger LOG = LoggerFactory.getLogger(BlockReader.class);
+
   private static final int MAX_RANGE_BYTES = 8 << 20;
   private static final int MAX_SKIPPED_BYTES = 4096;
   private static final int MAX_PARALLEL_REQUEST_COUNT = 8;
@@ -38,14 +37,12 @@ public final class BlockReader {
   private static final long RETRY_DELAY_MS = 200;
 
   private final HistoryContext context;
-  private final ObjectStore store;
-  private final String purpose;
+  private final RangeReader rangeReader;
 
   /** Creates a reader whose requests are counted under the label {@code purpose}. */
   public BlockReader(HistoryContext context, ObjectStore store, String purpose) {
     this.context = context;
-    this.store = store;
-    this.purpose = purpose;
+    rangeReader = new RangeReader(context, store, purpose);
   }
 
   /** Copies a payload to the heap and releases it. */
@@ -65,9 +62,44 @@ public final class BlockReader {
     return batches.slice(index, batches.readableBytes() - index);
   }
 
-  /** Reads one block's payload, which the caller releases. */
-  public CompletableFuture<ByteBuf> readBlock(BlockLocation location) {
-    return readRange(List.of(location)).thenApply(List::getFirst);
+  /**
+   * Reads neighboring blocks, in position order, with one attempt. The caller releases the
+   * payloads.
+   */
+  public CompletableFuture<List<ByteBuf>> readRange(List<BlockLocation> range) {
+    return rangeReader.readRange(range, true);
+  }
+
+  public CompletableFuture<ObjectLayout> readLayout(ObjectId objectId) {
+    return rangeReader.loadLayout(objectId);
+  }
+
+  /** Reads the footer of an object that had {@code originalSizeBytes} when it was committed. */
+  public CompletableFuture<ObjectFooter> readFooter(ObjectId objectId, long originalSizeBytes) {
+    return readLayout(objectId)
+        .thenCompose(
+            layout -> {
+              int storedBytes =
+                  layout.holes().isEmpty()
+                      ? Math.toIntExact(originalSizeBytes)
+                      : layout.sizeBytes();
+              return rangeReader
+                  .readBytes(
+                      objectId,
+                      storedBytes - ObjectFooter.SUFFIX_SIZE_BYTES,
+                      ObjectFooter.SUFFIX_SIZE_BYTES)
+                  .thenApply(
+                      suffix ->
+                          ObjectFooter.locateFooter(
+                              objectId, layout.computeEndPosition(storedBytes), suffix.getLong()));
+            })
+        .thenCompose(location -> readPages(List.of(location)))
+        .thenApply(pages -> ObjectFooter.decodeFooter(pages.getFirst()));
+  }
+
+  /** Like {@link #readBlocks}, but leaves the payloads compressed. */
+  public CompletableFuture<List<ByteBuf>> readStoredBlocks(List<BlockLocation> locations) {
+    return readPayloads(locations, false);
   }
 
   /**
@@ -75,6 +107,11 @@ public final class BlockReader {
    * adjacent blocks and a few attempts for each request. The caller releases them.
    */
   public CompletableFuture<List<ByteBuf>> readBlocks(List<BlockLocation> locations) {
+    return readPayloads(locations, true);
+  }
+
+  private CompletableFuture<List<ByteBuf>> readPayloads(
+      List<BlockLocation> locations, boolean decompresses) {
     Map<BlockLocation, ByteBuf> payloads = new ConcurrentHashMap<>();
     Queue<List<BlockLocation>> ranges = new ConcurrentLinkedQueue<>(groupAdjacentBlocks(locations));
     Supplier<CompletableFuture<Boolean>> readNextRange =
@@ -83,7 +120,7 @@ public final class BlockReader {
           if (range == null) {
             return CompletableFuture.completedFuture(false);
           }
-          return retryRange(range, 1)
+          return retryRange(range, decompresses, 1)
               .whenComplete(
                   (buffers, failure) -> {
                     if (failure != null) {
@@ -132,11 +169,11 @@ public final class BlockReader {
                     .toList());
   }
 
-  /** Reads a shard's ledger, which is empty if {@code location} is null. */
-  public CompletableFuture<Ledger> readLedger(@Nullable BlockLocation location) {
+  /** Reads a shard's usage table, which is empty if {@code location} is null. */
+  public CompletableFuture<UsageTable> readUsageTable(@Nullable BlockLocation location) {
     return location == null
-        ? CompletableFuture.completedFuture(Ledger.EMPTY)
-        : readPages(List.of(location)).thenApply(pages -> new Ledger(pages.getFirst()));
+        ? CompletableFuture.completedFuture(UsageTable.EMPTY)
+        : readPages(List.of(location)).thenApply(pages -> new UsageTable(pages.getFirst()));
   }
 
   private static List<List<BlockLocation>> groupAdjacentBlocks(List<BlockLocation> locations) {
@@ -160,45 +197,16 @@ public final class BlockReader {
     return ranges;
   }
 
-  private CompletableFuture<List<ByteBuf>> retryRange(List<BlockLocation> range, int attemptCount) {
-    return readRange(range)
+  private CompletableFuture<List<ByteBuf>> retryRange(
+      List<BlockLocation> range, boolean decompresses, int attemptCount) {
+    return rangeReader
+        .readRange(range, decompresses)
         .exceptionallyCompose(
             failure ->
                 attemptCount == MAX_ATTEMPT_COUNT || ReadFailures.isMissing(failure)
                     ? CompletableFuture.failedFuture(failure)
                     : context
                         .awaitDelay(RETRY_DELAY_MS << attemptCount)
-                        .thenCompose(_ -> retryRange(range, attemptCount + 1)));
-  }
-
-  private CompletableFuture<List<ByteBuf>> readRange(List<BlockLocation> range) {
-    String key = context.formatKey(range.getFirst().objectId());
-    int position = range.getFirst().position();
-    int sizeBytes = range.getLast().getEndPosition() - position;
-    return context
-        .metrics()
-        .countRequest(purpose, "get", sizeBytes, store.readRange(key, position, sizeBytes))
-        .thenApply(
-            buffer -> {
-              try {
-                List<ByteBuf> payloads =
-                    range.stream()
-                        .map(
-                            location ->
-                                Blocks.verifyBlock(
-                                    buffer,
-                                    buffer.readerIndex() + location.position() - position,
-                                    location))
-                        .toList();
-                buffer.retain(payloads.size());
-                return payloads;
-              } catch (CorruptDataException e) {
-                context.metrics().corruptBlocks().inc();
-                LOG.error("Corrupt object: key={}: {}", key, e.getMessage());
-                throw e;
-              } finally {
-                buffer.release();
-              }
-            });
+                        .thenCompose(_ -> retryRange(range, decompresses, attemptCount + 1)));
   }
 }

@@ -2,14 +2,14 @@ package io.tidelog.history.io;
 
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.Completions;
-import io.tidelog.history.AsyncLoops;
-import io.tidelog.history.HistoryContext;
+import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.format.ObjectContent;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,19 +23,19 @@ public final class ObjectWriter {
   private final HistoryContext context;
   private final ObjectStore store;
   private final String purpose;
-  private final BooleanSupplier epochCurrent;
+  private final IntPredicate retries;
 
   /**
    * Creates a writer whose requests are counted under the label {@code purpose}.
    *
-   * @param epochCurrent a failed PUT is retried for as long as this returns true
+   * @param retries decides from the number of failed attempts whether a PUT is retried
    */
   public ObjectWriter(
-      HistoryContext context, ObjectStore store, String purpose, BooleanSupplier epochCurrent) {
+      HistoryContext context, ObjectStore store, String purpose, IntPredicate retries) {
     this.context = context;
     this.store = store;
     this.purpose = purpose;
-    this.epochCurrent = epochCurrent;
+    this.retries = retries;
   }
 
   /** Writes an object. Its payloads are not read after the future completes. */
@@ -47,8 +47,7 @@ public final class ObjectWriter {
         () -> {
           ObjectContent.Body body = content.openBody();
           return context
-              .metrics()
-              .countRequest(purpose, "put", body.getSizeBytes(), store.putObject(key, body))
+              .trackRequest(purpose, "put", body.getSizeBytes(), store.putObject(key, body))
               .whenComplete((_, _) -> body.revokeAccess())
               .thenApply(_ -> false)
               .exceptionallyCompose(
@@ -75,9 +74,8 @@ public final class ObjectWriter {
 
   private CompletableFuture<Boolean> prepareRetry(
       String key, ObjectContent.Body body, int attemptCount, Throwable failure) {
-    if (!epochCurrent.getAsBoolean()) {
-      return CompletableFuture.failedFuture(
-          new IllegalStateException("The writer epoch of key=" + key + " has ended", failure));
+    if (!retries.test(attemptCount)) {
+      return CompletableFuture.failedFuture(failure);
     }
     if (attemptCount % ATTEMPTS_PER_WARNING == 2) {
       LOG.warn(

@@ -1,17 +1,16 @@
 package io.tidelog.history.maintenance;
 
 import io.tidelog.common.Completions;
-import io.tidelog.history.AsyncLoops;
-import io.tidelog.history.HistorySettings;
 import io.tidelog.history.cleaner.CleanedOutput;
+import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.format.BlockPayload;
-import io.tidelog.history.format.Ledger;
 import io.tidelog.history.format.ObjectBuilder;
-import io.tidelog.history.format.ObjectContent;
 import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.history.format.UsageTable;
 import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.IndexRoot;
-import io.tidelog.metadata.history.LedgerEntry;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.MaintenanceJob.IndexedPartition;
 import io.tidelog.metadata.history.ObjectId;
@@ -21,16 +20,15 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites one shard's root object. It folds recent extents into the index, applies retention,
- * deletions and key compaction, and merges the pending changes into the ledger, which reveals the
- * dead objects.
+ * Rewrites one shard's root object. It folds recent extents into the index, applies retention and
+ * deletions, and merges the pending changes into the usage table, which reveals the dead objects.
  */
 final class IndexUpdateJob {
   /** The partitions whose root pages are in memory at once. */
@@ -38,11 +36,11 @@ final class IndexUpdateJob {
 
   private final JobContext context;
   private final MaintenanceJob.IndexUpdate job;
-  private final Set<Long> cleanedPartitionIds;
+
   private final int pageExtentCount;
-  private final LedgerChanges ledgerChanges = new LedgerChanges();
+  private final UsageChanges usageChanges = new UsageChanges();
   private final List<HistoryCommand.IndexChange> indexChanges = new ArrayList<>();
-  private final List<ObjectId> writtenIds = new ArrayList<>();
+  private final List<HistoryCommand.RootCopy> copiedRoots = new ArrayList<>();
   private final CleanedOutput cleanedOutput;
   private final ObjectBuilder rootObject;
   private @Nullable ObjectBuilder leafObject;
@@ -50,23 +48,38 @@ final class IndexUpdateJob {
   IndexUpdateJob(JobContext context, MaintenanceJob.IndexUpdate job) {
     this.context = context;
     this.job = job;
-    cleanedPartitionIds = Set.copyOf(job.cleanedPartitionIds());
+
     pageExtentCount = context.getSetting(HistorySettings.PAGE_EXTENT_COUNT);
-    cleanedOutput =
-        new CleanedOutput(
-            context.history().settings(),
-            () -> context.startObject(ObjectFooter.Kind.DATA),
-            this::writeCountedObject);
+    cleanedOutput = context.createCleanedOutput(usageChanges);
     rootObject = context.startObject(ObjectFooter.Kind.ROOT_PAGES);
   }
 
-  CompletableFuture<Long> runJob() {
+  CompletableFuture<HistoryCommand.JobResult> runJob() {
     return AsyncLoops.runForEach(
             context.getExecutor(),
             AsyncLoops.splitIntoBatches(job.partitions(), PARTITION_BATCH_SIZE),
             this::updatePartitions)
-        .thenCompose(_ -> context.reader().readLedger(job.header().ledger()))
-        .thenComposeAsync(this::commitShard, context.getExecutor());
+        .thenCompose(_ -> copyReservedRoots())
+        .thenCompose(_ -> context.reader().readUsageTable(job.header().usageTable()))
+        .thenComposeAsync(this::writeShard, context.getExecutor());
+  }
+
+  private CompletableFuture<Void> copyReservedRoots() {
+    return context
+        .reader()
+        .readPages(List.copyOf(job.reservedRoots().values()))
+        .thenAccept(
+            pages ->
+                job.reservedRoots()
+                    .forEach(
+                        (partitionId, source) -> {
+                          PageReference copy =
+                              rootObject.addPage(
+                                  partitionId,
+                                  IndexCodec.decodeEntries(pages.get(copiedRoots.size())));
+                          copiedRoots.add(
+                              new HistoryCommand.RootCopy(partitionId, source, copy.location()));
+                        }));
   }
 
   private CompletableFuture<Void> updatePartitions(List<IndexedPartition> partitions) {
@@ -88,7 +101,7 @@ final class IndexUpdateJob {
     List<RootEditor> editors = new ArrayList<>();
     for (IndexedPartition partition : partitions) {
       byte[] rootPage = partition.index().history().root() == null ? new byte[0] : rootPages.next();
-      editors.add(new RootEditor(partition, rootPage, ledgerChanges));
+      editors.add(new RootEditor(partition, rootPage, usageChanges));
     }
     return editors;
   }
@@ -96,15 +109,12 @@ final class IndexUpdateJob {
   private CompletableFuture<Void> editRoots(List<RootEditor> editors) {
     Executor executor = context.getExecutor();
     List<RootEditor> unfinished = new ArrayList<>(editors);
-    List<RootEditor> cleaned =
-        editors.stream()
-            .filter(editor -> cleanedPartitionIds.contains(editor.getPartitionId()))
-            .toList();
+    List<RootEditor> trimmed = job.trims() ? editors : List.of();
     return AsyncLoops.repeatWhile(executor, () -> applyRetention(unfinished))
         .thenCompose(
             _ ->
-                AsyncLoops.runForEach(
-                    executor, cleaned, editor -> editor.cleanKeys(context, cleanedOutput)))
+                AsyncLoops.runInParallel(
+                    executor, trimmed, editor -> editor.trimFirstExtent(context, cleanedOutput)))
         .thenRunAsync(() -> editors.forEach(this::writePages), executor);
   }
 
@@ -144,48 +154,41 @@ final class IndexUpdateJob {
     indexChanges.add(editor.writeRoot(rootObject));
   }
 
-  /** Writes an object that a ledger will list, which is any but the root object. */
-  private CompletableFuture<Void> writeCountedObject(ObjectContent content) {
-    writtenIds.add(content.getUsage().objectId());
-    ledgerChanges.addChange(content.getUsage());
-    return context.writer().writeObject(content);
-  }
-
-  private CompletableFuture<Long> commitShard(Ledger previousLedger) {
+  private CompletableFuture<HistoryCommand.JobResult> writeShard(UsageTable previousTable) {
     List<ObjectId> deadIds = new ArrayList<>();
-    BlockLocation ledger =
-        rootObject.addBlock(
-            BlockPayload.wrapBytes(
-                previousLedger.applyChanges(job.ledgerChanges(), deadIds::add).payload()));
-    job.ledgerChanges()
-        .forEach(
-            merged ->
-                ledgerChanges.addChange(
-                    new LedgerEntry(merged.objectId(), -merged.sizeBytes(), -merged.liveBytes())));
-    writtenIds.add(ledger.objectId());
+    UsageTable table =
+        previousTable.applyChanges(job.usageChanges(), context.timeMs(), deadIds::add);
+    BlockLocation tableLocation = rootObject.addBlock(BlockPayload.wrapBytes(table.payload()));
+    job.usageChanges().forEach(merged -> usageChanges.addChange(merged.negateChange()));
     List<CompletableFuture<Void>> writes =
         List.of(
             context.writer().writeObject(rootObject.finishObject()),
             cleanedOutput.writePendingObject(),
             leafObject == null
                 ? CompletableFuture.completedFuture(null)
-                : writeCountedObject(leafObject.finishObject()));
-    var command =
+                : context.writeCountedObject(leafObject.finishObject(), usageChanges));
+    long oldestReleaseTimeMs =
+        StreamSupport.stream(table.spliterator(), false)
+            .mapToLong(UsageTable.Row::releaseTimeMs)
+            .filter(timeMs -> timeMs > 0)
+            .min()
+            .orElse(0);
+    var result =
         new HistoryCommand.CommitIndex(
             context.brokerEpoch(),
             context.timeMs(),
-            job.shard(),
+            (int) job.inputs().key().subject(),
             job.header().generation(),
-            !cleanedPartitionIds.isEmpty(),
-            writtenIds.stream().sorted().toList(),
-            ledger,
+            /* cleaned= */ false,
+            List.of(tableLocation.objectId()),
+            tableLocation,
             indexChanges,
-            job.partitions().stream()
-                .flatMap(partition -> partition.stagedObjectIds().stream())
-                .distinct()
-                .toList(),
-            ledgerChanges.toList(),
-            deadIds);
-    return Completions.awaitAll(writes).thenCompose(_ -> context.writer().commitCommand(command));
+            job.inputs().stagedObjectIds(),
+            usageChanges.toList(),
+            deadIds,
+            copiedRoots,
+            job.trims(),
+            oldestReleaseTimeMs);
+    return Completions.awaitAll(writes).thenApply(_ -> result);
   }
 }

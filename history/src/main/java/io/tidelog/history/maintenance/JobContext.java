@@ -2,8 +2,10 @@ package io.tidelog.history.maintenance;
 
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.settings.Setting;
-import io.tidelog.history.HistoryContext;
+import io.tidelog.history.cleaner.CleanedOutput;
+import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.format.ObjectBuilder;
+import io.tidelog.history.format.ObjectContent;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.history.io.ObjectWriter;
@@ -15,7 +17,7 @@ import java.util.concurrent.Executor;
 /**
  * What one job needs. Its steps run one after another, on the executor.
  *
- * @param timeMs the wall time at which the job was planned
+ * @param timeMs the cluster time at which the job was planned
  */
 record JobContext(
     HistoryContext history,
@@ -34,14 +36,27 @@ record JobContext(
   }
 
   ObjectBuilder startObject(ObjectFooter.Kind kind) {
-    return new ObjectBuilder(history.allocateObjectId(brokerEpoch), kind);
+    return new ObjectBuilder(
+        history.allocateObjectId(brokerEpoch), kind, history.createCompressor());
+  }
+
+  /** Writes an object that a usage table will list, and adds it to {@code changes}. */
+  CompletableFuture<Void> writeCountedObject(ObjectContent content, UsageChanges changes) {
+    changes.addChange(content.getUsage());
+    return writer.writeObject(content);
+  }
+
+  CleanedOutput createCleanedOutput(UsageChanges changes) {
+    return new CleanedOutput(
+        history.settings(),
+        () -> startObject(ObjectFooter.Kind.DATA),
+        content -> writeCountedObject(content, changes));
   }
 
   /** Deletes at most 1,000 objects, and counts them under the label {@code reason}. */
   CompletableFuture<Void> deleteObjects(List<ObjectId> objectIds, String reason) {
     return history
-        .metrics()
-        .countRequest(
+        .trackRequest(
             MaintenanceRunner.PURPOSE,
             "delete",
             0,

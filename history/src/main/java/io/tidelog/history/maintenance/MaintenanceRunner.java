@@ -1,46 +1,63 @@
 package io.tidelog.history.maintenance;
 
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.history.AsyncLoops;
-import io.tidelog.history.HistoryContext;
-import io.tidelog.history.HistorySettings;
+import io.tidelog.common.ClusterClock;
+import io.tidelog.common.Scheduler;
+import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.history.io.ObjectWriter;
+import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.MaintenancePolicy;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs this broker's maintenance jobs, one at a time, which keeps its commits in sequence order. In
- * each cycle every queue gets one turn, so a job that keeps failing blocks no other. An idle broker
- * makes one query per poll interval. Confined to the scheduler, except for {@link #startPolling}
- * and {@link #close}.
+ * Runs this broker's maintenance jobs: one long-running job beside one other. In each cycle every
+ * job gets one turn, so one that is always due blocks no other. An idle broker makes one query per
+ * poll interval. Confined to the scheduler, except for {@link #startPolling} and {@link #close}.
  */
 public final class MaintenanceRunner {
   /** The metric label of this runner's requests. */
   public static final String PURPOSE = "maintenance";
 
   private static final Logger LOG = LoggerFactory.getLogger(MaintenanceRunner.class);
+  private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A broker that cannot write then fails its job, which releases the inputs for another. */
+  private static final int MAX_PUT_ATTEMPT_COUNT = 10;
 
   private final HistoryContext context;
+  private final Scheduler scheduler;
   private final ObjectStore store;
   private final BlockReader reader;
   private final ExtentLoader extentLoader;
   private final LongSupplier brokerEpoch;
+  private final ClusterClock clock;
   private final MaintenancePolicy policy;
-  private final long pollIntervalMs;
-  private final long startWallTimeMs;
-  private final long startTimeNs;
-  private final List<Integer> servedQueues = new ArrayList<>();
+  private final List<JobKey> servedKeys = new ArrayList<>();
+  private final Set<JobKey.Kind> runningKinds = EnumSet.noneOf(JobKey.Kind.class);
+  private Scheduler.Timer pollTimer = () -> {};
+  private long warningTimeNs;
+
+  /** Whether a FindJob or StartJob is in flight. */
+  private boolean requesting;
+
   private boolean cycleSucceeded;
   private volatile boolean closed;
 
@@ -49,107 +66,146 @@ public final class MaintenanceRunner {
       ObjectStore store,
       BlockReader reader,
       ExtentLoader extentLoader,
-      LongSupplier brokerEpoch) {
+      LongSupplier brokerEpoch,
+      ClusterClock clock) {
     this.context = context;
+    scheduler = context.scheduler();
     this.store = store;
     this.reader = reader;
     this.extentLoader = extentLoader;
     this.brokerEpoch = brokerEpoch;
+    this.clock = clock;
     policy = HistorySettings.readMaintenancePolicy(context.settings());
-    pollIntervalMs = context.settings().getValue(HistorySettings.POLL_INTERVAL_MS);
-    startWallTimeMs = context.scheduler().getWallTimeMs();
-    startTimeNs = context.scheduler().getTimeNs();
+    warningTimeNs = scheduler.getTimeNs() - WARNING_INTERVAL_NS;
   }
 
   public void startPolling() {
-    context.scheduler().execute(this::finishCycle);
+    scheduler.execute(this::finishCycle);
   }
 
   public void close() {
     closed = true;
   }
 
-  /**
-   * Returns the wall time, but at most 0.1% ahead of the monotonic clock, so that a clock that
-   * jumps forward does not make retention delete data early.
-   */
-  private long getTimeMs() {
-    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(context.scheduler().getTimeNs() - startTimeNs);
-    return Math.min(
-        context.scheduler().getWallTimeMs(), startWallTimeMs + elapsedMs + elapsedMs / 1000);
-  }
-
   private void requestJob() {
-    if (closed) {
+    List<JobKey.Kind> kinds =
+        Arrays.stream(JobKey.Kind.values())
+            .filter(
+                kind ->
+                    runningKinds.stream()
+                        .noneMatch(running -> running.isLongRunning() == kind.isLongRunning()))
+            .toList();
+    if (closed || requesting || kinds.isEmpty()) {
       return;
     }
+    pollTimer.cancelTask();
     long epoch = brokerEpoch.getAsLong();
-    if (epoch <= 0 || context.view().get().clusterId().isEmpty()) {
+    long timeMs = clock.getAgreedTimeMs();
+    if (epoch <= 0 || timeMs <= 0 || context.view().get().clusterId().isEmpty()) {
       finishCycle();
       return;
     }
-    long timeMs = getTimeMs();
-    context
-        .scheduler()
-        .onCompletion(
-            context
-                .controller()
-                .runQuery(
-                    new HistoryQuery.FindJob(epoch, timeMs, policy, List.copyOf(servedQueues))),
-            found -> {
-              if (found.job() == null) {
-                finishCycle();
-              } else {
-                var writer =
-                    new ObjectWriter(
-                        context, store, PURPOSE, () -> !closed && brokerEpoch.getAsLong() == epoch);
-                startJob(
-                    found.job(),
-                    new JobContext(context, store, reader, extentLoader, writer, epoch, timeMs));
-              }
-            },
-            _ -> finishCycle());
+    requesting = true;
+    scheduler.onCompletion(
+        context
+            .controller()
+            .runQuery(
+                new HistoryQuery.FindJob(epoch, timeMs, policy, List.copyOf(servedKeys), kinds)),
+        found -> {
+          if (found.job() == null || closed) {
+            finishCycle();
+          } else {
+            reserveJob(found.job(), epoch, timeMs);
+          }
+        },
+        _ -> finishCycle());
   }
 
   private void finishCycle() {
-    context.scheduler().scheduleMs(cycleSucceeded ? 0 : pollIntervalMs, this::requestJob);
-    servedQueues.clear();
+    requesting = false;
+    pollTimer =
+        scheduler.scheduleMs(cycleSucceeded ? 0 : policy.pollIntervalMs(), this::requestJob);
+    servedKeys.clear();
     cycleSucceeded = false;
   }
 
-  private void startJob(MaintenanceJob job, JobContext jobContext) {
-    String name = job.getClass().getSimpleName();
-    servedQueues.add(job.getQueue());
-    context
-        .scheduler()
-        .onCompletion(
-            AsyncLoops.startOnExecutor(context.executor(), () -> runJob(job, jobContext)),
-            _ -> {
-              context.metrics().jobs().labelValues(name, "succeeded").inc();
-              cycleSucceeded = true;
-              requestJob();
-            },
-            failure -> {
-              context.metrics().jobs().labelValues(name, "failed").inc();
-              LOG.warn(
-                  "Maintenance job failed and will be planned again: job={}, queue={}: {}",
-                  name,
-                  job.getQueue(),
-                  failure.toString());
-              requestJob();
-            });
+  private void reserveJob(MaintenanceJob job, long epoch, long timeMs) {
+    var writer =
+        new ObjectWriter(
+            context,
+            store,
+            PURPOSE,
+            attemptCount ->
+                attemptCount < MAX_PUT_ATTEMPT_COUNT
+                    && !closed
+                    && brokerEpoch.getAsLong() == epoch);
+    ObjectId attemptId = context.allocateObjectId(epoch);
+    servedKeys.add(job.inputs().key());
+    scheduler.onCompletion(
+        context
+            .controller()
+            .submitCommand(new HistoryCommand.StartJob(attemptId, timeMs, job.inputs())),
+        result -> {
+          requesting = false;
+          if (result.status() == CommandResult.Status.OK) {
+            startAttempt(
+                job,
+                attemptId,
+                new JobContext(context, store, reader, extentLoader, writer, epoch, timeMs));
+          }
+          requestJob();
+        },
+        _ -> finishCycle());
   }
 
-  private static CompletableFuture<Long> runJob(MaintenanceJob job, JobContext context) {
+  private void startAttempt(MaintenanceJob job, ObjectId attemptId, JobContext jobContext) {
+    JobKey key = job.inputs().key();
+    runningKinds.add(key.kind());
+    scheduler.onCompletion(
+        AsyncLoops.startOnExecutor(context.executor(), () -> runJob(job, jobContext))
+            .thenCompose(
+                result -> jobContext.writer().commitCommand(createReport(attemptId, result, ""))),
+        _ -> {
+          cycleSucceeded = true;
+          endAttempt(key, "succeeded");
+        },
+        failure -> {
+          if (scheduler.getTimeNs() - warningTimeNs >= WARNING_INTERVAL_NS) {
+            warningTimeNs = scheduler.getTimeNs();
+            LOG.warn("The job {} failed and will be planned again: {}", key, failure.toString());
+          }
+          scheduler.onCompletion(
+              context.controller().submitCommand(createReport(attemptId, null, failure.toString())),
+              _ -> endAttempt(key, "failed"),
+              _ -> endAttempt(key, "failed"));
+        });
+  }
+
+  private HistoryCommand createReport(
+      ObjectId attemptId, HistoryCommand.@Nullable JobResult result, String failure) {
+    return new HistoryCommand.FinishJob(
+        attemptId, context.sequences().get(), clock.getAgreedTimeMs(), result, failure);
+  }
+
+  private void endAttempt(JobKey key, String outcome) {
+    context.metrics().jobs().labelValues(key.kind().getMetricLabel(), outcome).inc();
+    runningKinds.remove(key.kind());
+    requestJob();
+  }
+
+  private static CompletableFuture<HistoryCommand.JobResult> runJob(
+      MaintenanceJob job, JobContext context) {
     return switch (job) {
-      case MaintenanceJob.Compaction compaction -> new CompactionJob(context, compaction).runJob();
+      case MaintenanceJob.ObjectMerge merge -> new ObjectMergeJob(context, merge).runJob();
       case MaintenanceJob.IndexUpdate update -> new IndexUpdateJob(context, update).runJob();
+      case MaintenanceJob.KeyCompaction compaction ->
+          new KeyCompactionJob(context, compaction).runJob();
+      case MaintenanceJob.Erasure erasure -> new ErasureJob(context, erasure).runJob();
       case MaintenanceJob.OrphanScan scan -> new OrphanScanJob(context, scan).runJob();
       case MaintenanceJob.Deletion(List<ObjectId> objectIds) ->
           context
               .deleteObjects(objectIds, "dead")
-              .thenCompose(
-                  _ -> context.writer().commitCommand(new HistoryCommand.ForgetObjects(objectIds)));
+              .thenApply(_ -> new HistoryCommand.ForgetObjects(objectIds));
     };
   }
 }

@@ -3,11 +3,12 @@ package io.tidelog.history.maintenance;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.history.AsyncLoops;
+import io.tidelog.history.context.AsyncLoops;
 import io.tidelog.history.format.ObjectKeys;
-import io.tidelog.metadata.history.LedgerEntry;
+import io.tidelog.history.format.UsageTable;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.Shards;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,9 +27,9 @@ final class OrphanScanJob {
   private final JobContext context;
   private final MaintenanceJob.OrphanScan job;
   private final Set<ObjectId> knownIds;
-  private Iterator<LedgerEntry> ledger = Collections.emptyIterator();
-  private ObjectId ledgerId = new ObjectId(-1, -1);
-  private ObjectId listedId = ledgerId;
+  private Iterator<UsageTable.Row> usageTable = Collections.emptyIterator();
+  private ObjectId usageTableId = new ObjectId(-1, -1);
+  private ObjectId listedId = usageTableId;
   private @Nullable String continuationToken;
 
   OrphanScanJob(JobContext context, MaintenanceJob.OrphanScan job) {
@@ -37,27 +38,23 @@ final class OrphanScanJob {
     knownIds = new HashSet<>(job.knownObjectIds());
   }
 
-  CompletableFuture<Long> runJob() {
+  CompletableFuture<HistoryCommand.JobResult> runJob() {
     return context
         .reader()
-        .readLedger(job.ledger())
-        .thenAccept(content -> ledger = content.iterator())
+        .readUsageTable(job.usageTable())
+        .thenAccept(content -> usageTable = content.iterator())
         .thenCompose(_ -> AsyncLoops.repeatWhile(context.getExecutor(), this::scanNextPage))
-        .thenCompose(
-            _ ->
-                context
-                    .writer()
-                    .commitCommand(
-                        new HistoryCommand.CompleteOrphanScan(job.shard(), context.timeMs())));
+        .thenApply(_ -> new HistoryCommand.CompleteOrphanScan(job.shard(), context.timeMs()));
   }
 
   private CompletableFuture<Boolean> scanNextPage() {
     String prefix =
-        ObjectKeys.formatPrefix(context.history().view().get().clusterId(), job.shard());
+        ObjectKeys.formatPrefix(
+            context.history().view().get().clusterId(),
+            job.shard() * Shards.MIN_COUNT / job.shardCount());
     return context
         .history()
-        .metrics()
-        .countRequest(
+        .trackRequest(
             MaintenanceRunner.PURPOSE,
             "list",
             0,
@@ -70,6 +67,7 @@ final class OrphanScanJob {
                 ObjectId objectId = ObjectKeys.parseKey(object.key());
                 if (objectId != null
                     && object.key().equals(context.history().formatKey(objectId))
+                    && objectId.getShard(job.shardCount()) == job.shard()
                     && isOrphan(objectId)) {
                   orphanIds.add(objectId);
                 }
@@ -84,14 +82,16 @@ final class OrphanScanJob {
         .thenApply(_ -> continuationToken != null);
   }
 
-  /** Advances through the ledger in step with the listing, whose order it therefore verifies. */
+  /**
+   * Advances through the usage table in step with the listing, whose order it therefore verifies.
+   */
   private boolean isOrphan(ObjectId objectId) {
     checkState(objectId.compareTo(listedId) > 0, "The listing has %s after %s", objectId, listedId);
     listedId = objectId;
-    while (ledgerId.compareTo(objectId) < 0 && ledger.hasNext()) {
-      ledgerId = ledger.next().objectId();
+    while (usageTableId.compareTo(objectId) < 0 && usageTable.hasNext()) {
+      usageTableId = usageTable.next().usage().objectId();
     }
-    return !ledgerId.equals(objectId)
+    return !usageTableId.equals(objectId)
         && !knownIds.contains(objectId)
         && job.isBelowCommitBoundary(objectId);
   }

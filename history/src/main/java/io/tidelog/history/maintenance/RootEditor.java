@@ -1,8 +1,13 @@
 package io.tidelog.history.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.Unpooled;
 import io.tidelog.history.cleaner.CleanedOutput;
+import io.tidelog.history.cleaner.ExtentTrimmer;
 import io.tidelog.history.cleaner.PartitionCleaner;
 import io.tidelog.history.format.ObjectBuilder;
+import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.IndexEntries;
@@ -26,21 +31,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class RootEditor {
   private final MaintenanceJob.IndexedPartition partition;
-  private final LedgerChanges ledgerChanges;
+  private final UsageChanges usageChanges;
   private final List<Extent> foldedExtents;
   private final List<Extent> unfoldedExtents;
   private final List<IndexEntry> entries;
   private long totalSizeBytes;
   private long logStartOffset;
+  private long erasedOffset;
   private @Nullable CleanerState cleanerState;
 
   /**
    * Folds the recent extents into {@code rootPage}, which is empty if the partition has no root.
    */
   RootEditor(
-      MaintenanceJob.IndexedPartition partition, byte[] rootPage, LedgerChanges ledgerChanges) {
+      MaintenanceJob.IndexedPartition partition, byte[] rootPage, UsageChanges usageChanges) {
     this.partition = partition;
-    this.ledgerChanges = ledgerChanges;
+    this.usageChanges = usageChanges;
     List<Extent> recent = partition.index().history().decodeRecentExtents();
     foldedExtents = recent.subList(0, partition.foldCount());
     unfoldedExtents = recent.subList(partition.foldCount(), recent.size());
@@ -49,10 +55,9 @@ final class RootEditor {
     totalSizeBytes =
         IndexEntries.sumDataSizeBytes(entries) + IndexEntries.sumDataSizeBytes(unfoldedExtents);
     logStartOffset = partition.index().logStartOffset();
-    cleanerState =
-        partition.policy().compacted() && !entries.isEmpty()
-            ? addFoldedExtentsToCleanerState()
-            : null;
+    IndexRoot root = partition.index().history().root();
+    erasedOffset = root == null ? 0 : root.erasedOffset();
+    cleanerState = partition.policy().compacted() ? CleanerState.of(root, foldedExtents) : null;
   }
 
   long getPartitionId() {
@@ -67,9 +72,9 @@ final class RootEditor {
     int expiredCount = 0;
     while (expiredCount < entries.size()
         && entries.get(expiredCount) instanceof Extent extent
-        && !ledgerChanges.isFull()
+        && !usageChanges.isFull()
         && expireExtent(extent, timeMs)) {
-      ledgerChanges.releaseBlock(extent.location());
+      usageChanges.releaseBlock(extent.location());
       expiredCount++;
     }
     entries.subList(0, expiredCount).clear();
@@ -91,15 +96,11 @@ final class RootEditor {
     int index = IndexEntries.findFirstEndingAfter(entries, page.startOffset());
     entries.remove(index);
     entries.addAll(index, IndexCodec.decodeExtents(payload));
-    ledgerChanges.releaseBlock(page.location());
+    usageChanges.releaseBlock(page.location());
   }
 
-  /** Compacts the partition by key, which inlines every leaf page. */
+  /** Inlines every leaf page, applies retention and runs one pass of key compaction. */
   CompletableFuture<Void> cleanKeys(JobContext context, CleanedOutput output) {
-    CleanerState state = cleanerState;
-    if (state == null || entries.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
     List<PageReference> pages =
         entries.stream()
             .filter(PageReference.class::isInstance)
@@ -112,23 +113,65 @@ final class RootEditor {
             payloads -> {
               IntStream.range(0, pages.size())
                   .forEach(index -> inlinePage(pages.get(index), payloads.get(index)));
+              var _ = applyRetention(context.timeMs());
+              if (entries.isEmpty() || usageChanges.isFull()) {
+                return CompletableFuture.completedFuture(null);
+              }
+              // The rewritten extents would cover a gap, and hide it.
+              IndexEntries.validateContiguity(entries, 0);
               return new PartitionCleaner(
                       context.history(),
                       context.reader(),
                       output,
                       getPartitionId(),
                       entries.stream().map(Extent.class::cast).toList())
-                  .cleanPartition(partition.policy(), state, context.timeMs());
-            })
-        .thenAccept(
-            result -> {
-              result
-                  .releasedExtents()
-                  .forEach(extent -> ledgerChanges.releaseBlock(extent.location()));
-              entries.clear();
-              entries.addAll(result.extents());
-              cleanerState = result.state();
+                  .cleanPartition(
+                      partition.policy(), requireNonNull(cleanerState), context.timeMs())
+                  .thenAccept(this::replaceExtents);
             });
+  }
+
+  /**
+   * Replaces the first extent if it has records below the logStartOffset. An unreadable one stays
+   * until the next trim.
+   */
+  CompletableFuture<Void> trimFirstExtent(JobContext context, CleanedOutput output) {
+    if (erasedOffset >= logStartOffset
+        || entries.isEmpty()
+        || !(entries.getFirst() instanceof Extent first)
+        || first.endOffset() <= logStartOffset) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return ReadFailures.handleDamage(
+        context
+            .reader()
+            .readPages(List.of(first.location()))
+            .thenAccept(
+                payloads -> {
+                  // The editors of one job trim in parallel, and share output and usageChanges.
+                  synchronized (usageChanges) {
+                    Extent trimmed =
+                        ExtentTrimmer.trimExtent(
+                            getPartitionId(),
+                            first,
+                            Unpooled.wrappedBuffer(payloads.getFirst()),
+                            logStartOffset,
+                            output);
+                    if (!trimmed.equals(first)) {
+                      entries.set(0, trimmed);
+                      usageChanges.releaseBlock(first.location());
+                    }
+                    erasedOffset = logStartOffset;
+                  }
+                }),
+        _ -> {});
+  }
+
+  private void replaceExtents(PartitionCleaner.Result result) {
+    result.releasedExtents().forEach(extent -> usageChanges.releaseBlock(extent.location()));
+    entries.clear();
+    entries.addAll(result.extents());
+    cleanerState = result.state();
   }
 
   /**
@@ -156,13 +199,17 @@ final class RootEditor {
   HistoryCommand.IndexChange writeRoot(ObjectBuilder rootObject) {
     IndexRoot root = null;
     if (!entries.isEmpty()) {
+      IndexEntries.validateContiguity(entries, logStartOffset);
       PageReference page = rootObject.addPage(getPartitionId(), entries);
       root =
           new IndexRoot(
               page.location(),
               page.dataSizeBytes(),
               FirstExtent.of(entries.getFirst()),
-              cleanerState);
+              cleanerState,
+              page.startOffset(),
+              page.endOffset(),
+              erasedOffset);
     }
     return new HistoryCommand.IndexChange(
         getPartitionId(),
@@ -179,24 +226,5 @@ final class RootEditor {
     logStartOffset = Math.max(logStartOffset, extent.endOffset());
     totalSizeBytes -= extent.dataSizeBytes();
     return true;
-  }
-
-  private CleanerState addFoldedExtentsToCleanerState() {
-    IndexRoot root = partition.index().history().root();
-    CleanerState previous = root == null ? null : root.cleanerState();
-    if (previous == null) {
-      return new CleanerState(
-          0,
-          IndexEntries.sumDataSizeBytes(entries),
-          entries.getFirst().maxTimestamp(),
-          Long.MAX_VALUE);
-    }
-    return new CleanerState(
-        previous.cleanOffset(),
-        previous.dirtySizeBytes() + IndexEntries.sumDataSizeBytes(foldedExtents),
-        previous.dirtySizeBytes() > 0 || foldedExtents.isEmpty()
-            ? previous.firstDirtyTimestamp()
-            : foldedExtents.getFirst().maxTimestamp(),
-        previous.deleteHorizonMs());
   }
 }

@@ -4,10 +4,10 @@ import static io.tidelog.common.Invariants.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tidelog.history.HistoryContext;
-import io.tidelog.history.HistoryMetrics;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistoryMetrics;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexEntry;
@@ -15,6 +15,7 @@ import io.tidelog.metadata.history.PartitionIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Builds the result of a read from cached extents. Confined to the scheduler, on which its futures
@@ -33,7 +34,8 @@ final class BatchReader {
     readAhead = new ReadAhead(context.scheduler(), indexReader, extents);
   }
 
-  CompletableFuture<ReadResult> readBatches(PartitionIndex index, OffsetRange range, int maxBytes) {
+  CompletableFuture<ReadResult> readBatches(
+      PartitionIndex index, OffsetRange range, int maxBytes, BooleanSupplier cancelled) {
     checkState(
         range.startOffset() >= index.logStartOffset(),
         "%s is below logStartOffset=%d",
@@ -44,12 +46,13 @@ final class BatchReader {
         .thenCompose(entries -> indexReader.expandEntries(entries, range, 1))
         .thenCompose(
             entries -> {
-              if (entries.isEmpty() || !range.overlapsEntry(entries.getFirst())) {
-                return CompletableFuture.completedFuture(
-                    new ReadResult(Unpooled.EMPTY_BUFFER, range.endOffset(), List.of()));
-              }
+              indexReader.requireOffset(entries, range, range.startOffset());
               CompletableFuture<ByteBuf> firstPayload =
-                  extents.readPayload(entries.getFirst().location());
+                  extents.readPayload(
+                      entries.getFirst().location(),
+                      entries.getFirst().dataSizeBytes(),
+                      BlockCache.Purpose.CONSUMER,
+                      cancelled);
               boolean waited = !firstPayload.isDone();
               return firstPayload.thenCompose(
                   payload -> assembleResult(entries, range, maxBytes, payload, waited));
@@ -91,6 +94,7 @@ final class BatchReader {
       for (IndexEntry entry : entries.subList(1, entries.size())) {
         boolean fits =
             entry instanceof Extent
+                && entry.startOffset() == nextOffset
                 && entry.endOffset() <= range.endOffset()
                 && sizeBytes + entry.dataSizeBytes() <= maxBytes;
         ByteBuf payload = fits ? extents.findPayload(entry.location()) : null;

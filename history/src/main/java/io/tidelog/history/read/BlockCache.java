@@ -6,22 +6,30 @@ import io.netty.buffer.ByteBuf;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.GaugeDataPoint;
 import io.tidelog.common.Scheduler;
-import io.tidelog.history.HistoryContext;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.BlockLocation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Caches verified blocks and admits their reads. A read starts only once its memory is reserved and
  * the byte rate allows it. Blocks that a consumer has finished are evicted first; read-ahead uses
- * at most half of the capacity and never evicts a block that is yet to be read. Confined to the
- * scheduler, on which its futures complete.
+ * at most half of the capacity and never evicts a block that is yet to be read. Consumers and
+ * timestamp searches take turns, and one request also serves the queued neighbors of its block.
+ * Confined to the scheduler, on which its futures complete.
  */
 final class BlockCache {
   /** The heap that an entry and its buffer use, so that tiny blocks are bounded too. */
@@ -31,16 +39,31 @@ final class BlockCache {
   private static final long UNREAD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
   private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  private static final int MAX_RANGE_BYTES = 8 << 20;
+  private static final int MAX_RANGE_BLOCK_COUNT = 256;
+
+  /** A request may read a byte that nobody needs for every eight that are needed. */
+  private static final int NEEDED_BYTES_PER_SKIPPED_BYTE = 8;
+
+  /** Why a block is read. */
+  enum Purpose {
+    CONSUMER,
+    SEARCH
+  }
+
+  private record Waiter(CompletableFuture<ByteBuf> payload, BooleanSupplier cancelled) {}
+
   private static final class Entry {
     final BlockLocation location;
     final long weightBytes;
-    final List<CompletableFuture<ByteBuf>> waiters = new ArrayList<>(1);
+    final List<Waiter> waiters = new ArrayList<>(1);
     @Nullable ByteBuf payload;
     long accessTimeNs;
+    boolean readAlone;
 
-    Entry(BlockLocation location) {
+    Entry(BlockLocation location, long dataSizeBytes) {
       this.location = location;
-      weightBytes = (long) location.sizeBytes() + ENTRY_OVERHEAD_BYTES;
+      weightBytes = dataSizeBytes + ENTRY_OVERHEAD_BYTES;
     }
   }
 
@@ -56,6 +79,10 @@ final class BlockCache {
   private final Map<BlockLocation, Entry> entries = new HashMap<>();
   private final LinkedHashSet<Entry> queuedReads = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> queuedPrefetches = new LinkedHashSet<>();
+  private final LinkedHashSet<Entry> queuedSearches = new LinkedHashSet<>();
+  private final TreeMap<BlockLocation, Entry> queuedByLocation =
+      new TreeMap<>(
+          Comparator.comparing(BlockLocation::objectId).thenComparingInt(BlockLocation::position));
   private final LinkedHashSet<Entry> unread = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> consumed = new LinkedHashSet<>();
 
@@ -68,6 +95,7 @@ final class BlockCache {
   private int loadingCount;
   private long nextAdmissionTimeNs;
   private boolean admissionScheduled;
+  private boolean searchHasTurn;
   private boolean closed;
 
   BlockCache(
@@ -103,35 +131,44 @@ final class BlockCache {
     return entry.payload.retain().duplicate();
   }
 
-  /** Returns the payload, which the caller releases. */
-  CompletableFuture<ByteBuf> readPayload(BlockLocation location) {
+  /**
+   * Returns the payload, which the caller releases. A read that is {@code cancelled} while it is
+   * queued sends no request.
+   */
+  CompletableFuture<ByteBuf> readPayload(
+      BlockLocation location, long dataSizeBytes, Purpose purpose, BooleanSupplier cancelled) {
     ByteBuf payload = findPayload(location);
     if (payload != null) {
       return CompletableFuture.completedFuture(payload);
     }
-    if (closed || queuedReads.size() >= MAX_QUEUED_COUNT) {
+    Set<Entry> queue = purpose == Purpose.SEARCH ? queuedSearches : queuedReads;
+    if (closed || queue.size() >= MAX_QUEUED_COUNT) {
       return CompletableFuture.failedFuture(
           new IllegalStateException(
-              "Cold read refused: closed=" + closed + ", queuedCount=" + queuedReads.size()));
+              "Cold read refused: closed=" + closed + ", queuedCount=" + queue.size()));
     }
     misses.inc();
     Entry entry = entries.get(location);
     if (entry == null) {
-      entry = new Entry(location);
-      entries.put(location, entry);
-      queuedReads.add(entry);
-    } else if (queuedPrefetches.remove(entry)) {
-      queuedPrefetchBytes -= entry.weightBytes;
-      queuedReads.add(entry);
+      entry = new Entry(location, dataSizeBytes);
+      enqueueEntry(entry, queue);
+    } else if (queuedPrefetches.contains(entry)
+        || (purpose == Purpose.CONSUMER && queuedSearches.contains(entry))) {
+      dequeueEntry(entry);
+      enqueueEntry(entry, queue);
     }
-    var waiter = new CompletableFuture<ByteBuf>();
+    var waiter = new Waiter(new CompletableFuture<>(), cancelled);
     entry.waiters.add(waiter);
-    admitReads();
-    return waiter;
+    return waiter.payload();
+  }
+
+  /** Returns whether the block is in memory or will be. */
+  boolean containsBlock(BlockLocation location) {
+    return entries.containsKey(location);
   }
 
   /** Starts to read a block at low priority. Returns false if the prefetch capacity is used up. */
-  boolean prefetchBlock(BlockLocation location) {
+  boolean prefetchBlock(BlockLocation location, long dataSizeBytes) {
     if (entries.containsKey(location)) {
       return true;
     }
@@ -139,16 +176,14 @@ final class BlockCache {
         && scheduler.getTimeNs() - unread.getFirst().accessTimeNs > UNREAD_TIMEOUT_NS) {
       markConsumed(unread.getFirst().location);
     }
-    var entry = new Entry(location);
+    var entry = new Entry(location, dataSizeBytes);
     if (closed
         || usedBytes - consumedBytes + queuedPrefetchBytes + entry.weightBytes
             > getPrefetchCapacityBytes()) {
       return false;
     }
-    entries.put(location, entry);
-    queuedPrefetches.add(entry);
+    enqueueEntry(entry, queuedPrefetches);
     queuedPrefetchBytes += entry.weightBytes;
-    admitReads();
     return true;
   }
 
@@ -174,42 +209,140 @@ final class BlockCache {
     unread.addLast(entry);
   }
 
+  /** Admits in a later task, so that the other reads of the same fetch can share the request. */
+  private void enqueueEntry(Entry entry, Set<Entry> queue) {
+    entries.put(entry.location, entry);
+    queuedByLocation.put(entry.location, entry);
+    queue.add(entry);
+    scheduleAdmission(0);
+  }
+
+  private void dequeueEntry(Entry entry) {
+    queuedByLocation.remove(entry.location);
+    queuedReads.remove(entry);
+    queuedSearches.remove(entry);
+    if (queuedPrefetches.remove(entry)) {
+      queuedPrefetchBytes -= entry.weightBytes;
+    }
+  }
+
+  private void scheduleAdmission(long delayNs) {
+    if (!admissionScheduled) {
+      admissionScheduled = true;
+      scheduler.scheduleNs(
+          delayNs,
+          () -> {
+            admissionScheduled = false;
+            admitReads();
+          });
+    }
+  }
+
   private void admitReads() {
-    while (loadingCount < maxLoadingCount
-        && !admissionScheduled
-        && !(queuedReads.isEmpty() && queuedPrefetches.isEmpty())) {
+    while (loadingCount < maxLoadingCount && !admissionScheduled && !queuedByLocation.isEmpty()) {
       long timeNs = scheduler.getTimeNs();
       if (nextAdmissionTimeNs - timeNs > 0) {
-        admissionScheduled = true;
-        scheduler.scheduleNs(
-            nextAdmissionTimeNs - timeNs,
-            () -> {
-              admissionScheduled = false;
-              admitReads();
-            });
+        scheduleAdmission(nextAdmissionTimeNs - timeNs);
         return;
       }
-      Entry entry = queuedReads.isEmpty() ? queuedPrefetches.getFirst() : queuedReads.getFirst();
-      if (!evictUntilFits(entry.weightBytes)) {
+      LinkedHashSet<Entry> consumerQueue = queuedReads.isEmpty() ? queuedPrefetches : queuedReads;
+      boolean search = !queuedSearches.isEmpty() && (searchHasTurn || consumerQueue.isEmpty());
+      Entry first = search ? queuedSearches.getFirst() : consumerQueue.getFirst();
+      if (isCancelled(first)) {
+        dequeueEntry(first);
+        entries.remove(first.location);
+        first.waiters.forEach(waiter -> waiter.payload().cancel(false));
+        continue;
+      }
+      if (!evictUntilFits(first.weightBytes)) {
         return;
       }
-      if (!queuedReads.remove(entry)) {
-        queuedPrefetches.remove(entry);
-        queuedPrefetchBytes -= entry.weightBytes;
-      }
-      usedBytes += entry.weightBytes;
-      usedBytesGauge.set((double) usedBytes);
+      searchHasTurn = !search;
       loadingCount++;
-      loadingBytes += entry.weightBytes;
+      reserveMemory(first);
+      List<Entry> range = new ArrayList<>(List.of(first));
+      while (addNeighbor(range, queuedByLocation.higherEntry(range.getLast().location))
+          || addNeighbor(range, queuedByLocation.lowerEntry(range.getFirst().location))) {}
+      // A search sends nothing to a client, so it costs only its stored bytes.
+      long costBytes =
+          range.stream()
+              .mapToLong(entry -> search ? entry.location.sizeBytes() : entry.weightBytes)
+              .sum();
       nextAdmissionTimeNs =
           timeNs
               - Math.min(BURST_NS, timeNs - nextAdmissionTimeNs)
-              + TimeUnit.SECONDS.toNanos(entry.weightBytes) / rateLimit.getBytesPerSecond(timeNs);
-      reader.readBlock(
-          entry.location,
-          payload -> storePayload(entry, payload),
-          failure -> failEntry(entry, failure));
+              + TimeUnit.SECONDS.toNanos(costBytes) / rateLimit.getBytesPerSecond(timeNs);
+      reader.readRange(
+          range.stream().map(entry -> entry.location).toList(),
+          payloads ->
+              finishRequest(
+                  range,
+                  index ->
+                      storePayload(
+                          range.get(index),
+                          detachPayload(payloads.get(index), range.get(index), range.size()))),
+          failure ->
+              finishRequest(range, index -> failEntry(range.get(index), failure, range.size())));
     }
+  }
+
+  private static boolean isCancelled(Entry entry) {
+    return !entry.waiters.isEmpty()
+        && entry.waiters.stream().allMatch(waiter -> waiter.cancelled().getAsBoolean());
+  }
+
+  /** Adds a queued block before or after {@code range} to it, if it is close and fits. */
+  private boolean addNeighbor(List<Entry> range, Map.@Nullable Entry<BlockLocation, Entry> queued) {
+    BlockLocation first = range.getFirst().location;
+    if (queued == null || !queued.getKey().objectId().equals(first.objectId())) {
+      return false;
+    }
+    Entry neighbor = queued.getValue();
+    long rangeBytes =
+        (long)
+                Math.max(
+                    range.getLast().location.getEndPosition(), neighbor.location.getEndPosition())
+            - Math.min(first.position(), neighbor.location.position());
+    long neededBytes =
+        neighbor.location.sizeBytes()
+            + range.stream().mapToLong(entry -> entry.location.sizeBytes()).sum();
+    if (rangeBytes > MAX_RANGE_BYTES
+        || range.size() >= MAX_RANGE_BLOCK_COUNT
+        || (rangeBytes - neededBytes) * NEEDED_BYTES_PER_SKIPPED_BYTE > neededBytes
+        || neighbor.readAlone
+        || range.getFirst().readAlone
+        || isCancelled(neighbor)
+        || usedBytes - consumedBytes + neighbor.weightBytes > capacityBytes
+        || !evictUntilFits(neighbor.weightBytes)) {
+      return false;
+    }
+    reserveMemory(neighbor);
+    range.add(neighbor.location.position() < first.position() ? 0 : range.size(), neighbor);
+    return true;
+  }
+
+  private void reserveMemory(Entry entry) {
+    dequeueEntry(entry);
+    usedBytes += entry.weightBytes;
+    usedBytesGauge.set((double) usedBytes);
+    loadingBytes += entry.weightBytes;
+  }
+
+  /** Copies a plain payload out of a shared response, which it would otherwise keep in memory. */
+  private static ByteBuf detachPayload(ByteBuf payload, Entry entry, int blockCount) {
+    if (blockCount == 1 || payload.readableBytes() != entry.location.getPayloadSizeBytes()) {
+      return payload;
+    }
+    ByteBuf copy = payload.copy();
+    payload.release();
+    return copy;
+  }
+
+  private void finishRequest(List<Entry> range, IntConsumer finishEntry) {
+    loadingCount--;
+    range.forEach(entry -> loadingBytes -= entry.weightBytes);
+    IntStream.range(0, range.size()).forEach(finishEntry);
+    admitReads();
   }
 
   /**
@@ -249,29 +382,26 @@ final class BlockCache {
   }
 
   private void storePayload(Entry entry, ByteBuf payload) {
-    finishLoading(entry);
     entry.payload = payload;
     markUnread(entry);
-    List<CompletableFuture<ByteBuf>> waiters = List.copyOf(entry.waiters);
+    List<Waiter> waiters = List.copyOf(entry.waiters);
     entry.waiters.clear();
     // A waiter may evict the entry, so all references are taken first.
     waiters.forEach(_ -> payload.retain());
-    waiters.forEach(waiter -> waiter.complete(payload.duplicate()));
+    waiters.forEach(waiter -> waiter.payload().complete(payload.duplicate()));
     if (closed) {
       close();
     }
-    admitReads();
   }
 
-  private void failEntry(Entry entry, Throwable failure) {
-    finishLoading(entry);
+  /** A block is read again by itself if the failure may be that of a neighbor. */
+  private void failEntry(Entry entry, Throwable failure, int blockCount) {
     removeEntry(entry);
-    entry.waiters.forEach(waiter -> waiter.completeExceptionally(failure));
-    admitReads();
-  }
-
-  private void finishLoading(Entry entry) {
-    loadingCount--;
-    loadingBytes -= entry.weightBytes;
+    if (blockCount > 1 && !entry.waiters.isEmpty() && ReadFailures.isMissingOrCorrupt(failure)) {
+      entry.readAlone = true;
+      enqueueEntry(entry, queuedReads);
+    } else {
+      entry.waiters.forEach(waiter -> waiter.payload().completeExceptionally(failure));
+    }
   }
 }

@@ -1,15 +1,17 @@
 package io.tidelog.history.read;
 
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.history.AsyncLoops;
-import io.tidelog.history.HistoryContext;
-import io.tidelog.history.HistorySettings;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.metadata.history.PartitionIndex;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -20,12 +22,17 @@ public final class ColdReader {
   private static final int MAX_LOADING_EXTENT_COUNT = 64;
   private static final int MAX_LOADING_PAGE_COUNT = 24;
 
+  private static final long INDEX_REFRESH_INTERVAL_MS = 1000;
+
   private final HistoryContext context;
+  private final IndexCache indexes;
+  private final SearchPrefetcher searches;
   private final ReadRateLimit rateLimit;
   private final BlockCache pages;
   private final BlockCache extents;
   private final IndexReader indexReader;
   private final BatchReader batchReader;
+  private boolean closed;
 
   public ColdReader(HistoryContext context, ObjectStore store) {
     this.context = context;
@@ -49,9 +56,28 @@ public final class ColdReader {
             "data",
             capacityBytes - indexCapacityBytes - pageCapacityBytes,
             MAX_LOADING_EXTENT_COUNT);
-    indexReader =
-        new IndexReader(context.metrics(), new IndexCache(context, indexCapacityBytes), pages);
+    indexes = new IndexCache(context, indexCapacityBytes);
+    indexReader = new IndexReader(context.metrics(), indexes, pages);
     batchReader = new BatchReader(context, indexReader, extents);
+    searches = new SearchPrefetcher(context.scheduler(), context.view(), this::searchRange);
+  }
+
+  /**
+   * Keeps the indexes of this broker's partitions younger than history.delete.delay.ms, so that
+   * their objects exist if the controllers stop. Called on the scheduler.
+   */
+  public void startIndexRefresh() {
+    if (closed) {
+      return;
+    }
+    indexes.refreshIndexes(
+        context.view().get().topicsByNumber().values().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .filter(partition -> !partition.tails().isEmpty())
+            .toList(),
+        TimeUnit.MILLISECONDS.toNanos(
+            HistorySettings.readMaintenancePolicy(context.settings()).deleteDelayMs() / 2));
+    context.scheduler().scheduleMs(INDEX_REFRESH_INTERVAL_MS, this::startIndexRefresh);
   }
 
   /** Implements {@link io.tidelog.history.api.History#readBatches}. */
@@ -62,7 +88,9 @@ public final class ColdReader {
         .scheduler()
         .onCompletion(
             runWithIndex(
-                range, uploadedOffset, index -> batchReader.readBatches(index, range, maxBytes)),
+                range,
+                uploadedOffset,
+                index -> batchReader.readBatches(index, range, maxBytes, result::isDone)),
             batches -> {
               if (!result.complete(batches)) {
                 batches.batches().release();
@@ -75,6 +103,19 @@ public final class ColdReader {
   /** Implements the timestamp lookups of {@link io.tidelog.history.api.History}. */
   public CompletableFuture<Optional<TimestampedOffset>> findOffset(
       OffsetRange range, long timestamp) {
+    var result = new CompletableFuture<Optional<TimestampedOffset>>();
+    context
+        .scheduler()
+        .onCompletion(
+            AsyncLoops.startOnExecutor(
+                context.scheduler(), () -> searches.findOffset(range, timestamp, result::isDone)),
+            result::complete,
+            result::completeExceptionally);
+    return result;
+  }
+
+  private CompletableFuture<Optional<TimestampedOffset>> searchRange(
+      OffsetRange range, long timestamp, BooleanSupplier cancelled) {
     return runWithIndex(
         range,
         0,
@@ -84,7 +125,7 @@ public final class ColdReader {
                   range.partitionId(),
                   Math.max(range.startOffset(), index.logStartOffset()),
                   range.endOffset());
-          return new TimestampSearch(context, indexReader, extents, liveRange, timestamp)
+          return new TimestampSearch(context, indexReader, extents, liveRange, timestamp, cancelled)
               .findOffset(index);
         });
   }
@@ -96,6 +137,7 @@ public final class ColdReader {
 
   /** Empties the caches. Called on the scheduler. */
   public void close() {
+    closed = true;
     pages.close();
     extents.close();
   }

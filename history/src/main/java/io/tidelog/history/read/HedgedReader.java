@@ -3,18 +3,19 @@ package io.tidelog.history.read;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.common.Scheduler;
-import io.tidelog.history.HistoryContext;
-import io.tidelog.history.HistoryMetrics;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistoryMetrics;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.BlockLocation;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Reads a block with up to three attempts: another starts when one fails or is slow. Hedges are
- * limited to a twentieth of the reads, and stop while the store throttles. Confined to the
- * scheduler.
+ * Reads neighboring blocks with up to three attempts: another starts when one fails or is slow.
+ * Hedges are limited to a twentieth of the reads, and stop while the store throttles. Confined to
+ * the scheduler.
  */
 final class HedgedReader {
   private static final int MAX_ATTEMPT_COUNT = 3;
@@ -39,24 +40,27 @@ final class HedgedReader {
     hedgingResumeTimeNs = scheduler.getTimeNs();
   }
 
-  /** Calls one of the callbacks, in a later task. The first one owns the payload. */
-  void readBlock(
-      BlockLocation location, Consumer<ByteBuf> onSuccess, Consumer<Throwable> onFailure) {
+  /** Calls one of the callbacks, in a later task. The first one owns the payloads. */
+  void readRange(
+      List<BlockLocation> range, Consumer<List<ByteBuf>> onSuccess, Consumer<Throwable> onFailure) {
     credit = Math.min(MAX_CREDIT, credit + 1);
-    new Read(location, onSuccess, onFailure).startAttempt();
+    new Read(range, onSuccess, onFailure).startAttempt();
   }
 
   private final class Read {
-    private final BlockLocation location;
-    private final Consumer<ByteBuf> onSuccess;
+    private final List<BlockLocation> range;
+    private final Consumer<List<ByteBuf>> onSuccess;
     private final Consumer<Throwable> onFailure;
     private Scheduler.Timer timer = () -> {};
     private int startedCount;
     private int failedCount;
     private boolean finished;
 
-    Read(BlockLocation location, Consumer<ByteBuf> onSuccess, Consumer<Throwable> onFailure) {
-      this.location = location;
+    Read(
+        List<BlockLocation> range,
+        Consumer<List<ByteBuf>> onSuccess,
+        Consumer<Throwable> onFailure) {
+      this.range = range;
       this.onSuccess = onSuccess;
       this.onFailure = onFailure;
     }
@@ -65,10 +69,13 @@ final class HedgedReader {
       if (++startedCount < MAX_ATTEMPT_COUNT) {
         timer =
             scheduler.scheduleMs(
-                startedCount * (HEDGE_DELAY_MS + location.sizeBytes() / MIN_BYTES_PER_MS),
+                startedCount
+                    * (HEDGE_DELAY_MS
+                        + range.stream().mapToLong(BlockLocation::sizeBytes).sum()
+                            / MIN_BYTES_PER_MS),
                 this::startHedge);
       }
-      scheduler.onCompletion(reader.readBlock(location), this::handleSuccess, this::handleFailure);
+      scheduler.onCompletion(reader.readRange(range), this::handleSuccess, this::handleFailure);
     }
 
     private void startHedge() {
@@ -79,14 +86,14 @@ final class HedgedReader {
       }
     }
 
-    private void handleSuccess(ByteBuf payload) {
+    private void handleSuccess(List<ByteBuf> payloads) {
       if (finished) {
-        payload.release();
+        payloads.forEach(ByteBuf::release);
         return;
       }
       finished = true;
       timer.cancelTask();
-      onSuccess.accept(payload);
+      onSuccess.accept(payloads);
     }
 
     private void handleFailure(Throwable failure) {

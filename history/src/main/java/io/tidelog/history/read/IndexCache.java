@@ -3,23 +3,33 @@ package io.tidelog.history.read;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Scheduler;
-import io.tidelog.history.HistoryContext;
+import io.tidelog.history.context.HistoryContext;
 import io.tidelog.metadata.history.PartitionIndex;
+import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.HistoryQuery;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
- * Caches the controller's index of each partition for a few seconds, and batches the queries for
- * them. Confined to the scheduler, on which its futures complete.
+ * Caches the controller's index of each partition, and batches the queries for them. It always
+ * holds those of the partitions that this broker owns, so that reads continue while no controller
+ * leads. Confined to the scheduler, on which its futures complete.
  */
 final class IndexCache {
   /** Bounds how long readers keep seeing records that key compaction has removed. */
   private static final long TIME_TO_LIVE_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /**
+   * After this wait for the controller, a read uses an index that has exceeded its time to live.
+   */
+  private static final long QUERY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final int ENTRY_OVERHEAD_BYTES = 512;
   private static final int MAX_QUERY_PARTITION_COUNT = 512;
@@ -39,6 +49,8 @@ final class IndexCache {
   private final LinkedHashMap<Long, CompletableFuture<PartitionIndex>> queuedLoads =
       new LinkedHashMap<>();
 
+  private Set<Long> ownedIds = Set.of();
+  private long queryStartTimeNs;
   private long usedBytes;
   private boolean querying;
 
@@ -48,18 +60,48 @@ final class IndexCache {
     this.capacityBytes = capacityBytes;
   }
 
-  /** Returns the cached index, or null. */
-  @Nullable PartitionIndex findIndex(long partitionId) {
+  /**
+   * Returns the cached index if it is {@code sufficient} and either recent or all that is
+   * available.
+   */
+  CompletableFuture<PartitionIndex> getIndex(
+      long partitionId, Predicate<PartitionIndex> sufficient) {
     Entry entry = entries.get(partitionId);
-    return entry == null || scheduler.getTimeNs() - entry.loadTimeNs() > TIME_TO_LIVE_NS
-        ? null
-        : entry.index();
+    if (entry == null || !sufficient.test(entry.index())) {
+      return loadIndex(partitionId);
+    }
+    long timeNs = scheduler.getTimeNs();
+    if (timeNs - entry.loadTimeNs() <= TIME_TO_LIVE_NS
+        || (querying && timeNs - queryStartTimeNs > QUERY_TIMEOUT_NS)) {
+      return CompletableFuture.completedFuture(entry.index());
+    }
+    CompletableFuture<PartitionIndex> index = loadIndex(partitionId).copy();
+    scheduler.scheduleNs(
+        QUERY_TIMEOUT_NS, () -> index.complete(entries.getOrDefault(partitionId, entry).index()));
+    return index;
+  }
+
+  /** Loads each owned partition's index that lacks an upload or is older than {@code maxAgeNs}. */
+  void refreshIndexes(List<Partition> owned, long maxAgeNs) {
+    ownedIds = owned.stream().map(Partition::partitionId).collect(Collectors.toSet());
+    for (Partition partition : owned) {
+      Entry entry = entries.get(partition.partitionId());
+      boolean stale =
+          entry == null
+              ? partition.tails().getLast().startOffset() > partition.logStartOffset()
+              : !entry.index().tails().equals(partition.tails())
+                  || scheduler.getTimeNs() - entry.loadTimeNs() > maxAgeNs;
+      if (stale) {
+        var _ = loadIndex(partition.partitionId());
+      }
+    }
   }
 
   /** Returns an index that includes every command that was committed before this call. */
   CompletableFuture<PartitionIndex> loadIndex(long partitionId) {
     if (!querying) {
       querying = true;
+      queryStartTimeNs = scheduler.getTimeNs();
       scheduler.execute(this::sendQuery);
     }
     return queuedLoads.computeIfAbsent(partitionId, _ -> new CompletableFuture<>());
@@ -70,6 +112,7 @@ final class IndexCache {
     if (!querying) {
       return;
     }
+    queryStartTimeNs = scheduler.getTimeNs();
     List<Long> partitionIds =
         queuedLoads.keySet().stream().limit(MAX_QUERY_PARTITION_COUNT).toList();
     List<CompletableFuture<PartitionIndex>> loads =
@@ -81,6 +124,7 @@ final class IndexCache {
             storeIndex(result.indexes().get(index));
             loads.get(index).complete(result.indexes().get(index));
           }
+          evictIndexes();
           sendQuery();
         },
         failure -> {
@@ -93,8 +137,16 @@ final class IndexCache {
     var entry = new Entry(index, scheduler.getTimeNs());
     Entry previous = entries.putLast(index.history().partitionId(), entry);
     usedBytes += entry.getWeightBytes() - (previous == null ? 0 : previous.getWeightBytes());
-    while (usedBytes > capacityBytes) {
-      usedBytes -= entries.pollFirstEntry().getValue().getWeightBytes();
+  }
+
+  private void evictIndexes() {
+    for (Iterator<Entry> iterator = entries.values().iterator();
+        usedBytes > capacityBytes && iterator.hasNext(); ) {
+      Entry entry = iterator.next();
+      if (!ownedIds.contains(entry.index().history().partitionId())) {
+        usedBytes -= entry.getWeightBytes();
+        iterator.remove();
+      }
     }
   }
 }

@@ -3,10 +3,11 @@ package io.tidelog.history.read;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.common.Completions;
-import io.tidelog.history.HistoryMetrics;
+import io.tidelog.history.context.HistoryMetrics;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.IndexEntries;
@@ -58,12 +59,10 @@ final class IndexReader {
       OffsetRange range,
       long uploadedOffset,
       Function<PartitionIndex, CompletableFuture<T>> operation) {
-    PartitionIndex cached = indexes.findIndex(range.partitionId());
-    CompletableFuture<PartitionIndex> first =
-        cached != null && isComplete(cached, range, uploadedOffset)
-            ? CompletableFuture.completedFuture(cached)
-            : loadCompleteIndex(range, uploadedOffset);
-    return first.thenCompose(index -> retryIfReplaced(index, range, uploadedOffset, operation));
+    return indexes
+        .getIndex(range.partitionId(), cached -> isComplete(cached, range, uploadedOffset))
+        .thenApply(index -> requireComplete(index, range, uploadedOffset))
+        .thenCompose(index -> retryIfReplaced(index, range, uploadedOffset, operation));
   }
 
   /** Returns the root's entries and the recent extents that end after {@code offset}. */
@@ -86,6 +85,19 @@ final class IndexReader {
                     return entries;
                   });
             });
+  }
+
+  /**
+   * Throws {@link CorruptDataException} unless the first of {@code entries} starts by {@code
+   * offset}.
+   */
+  void requireOffset(List<IndexEntry> entries, OffsetRange range, long offset) {
+    if (entries.isEmpty() || entries.getFirst().startOffset() > offset) {
+      metrics.corruptBlocks().inc();
+      String message = "No extent of partitionId=" + range.partitionId() + " has offset=" + offset;
+      LOG.error("{}", message);
+      throw new CorruptDataException(message);
+    }
   }
 
   /** Returns the extents of an entry. */
@@ -143,7 +155,9 @@ final class IndexReader {
   }
 
   private CompletableFuture<byte[]> readPage(BlockLocation location) {
-    return pages.readPayload(location).thenApply(BlockReader::consumeBytes);
+    return pages
+        .readPayload(location, location.sizeBytes(), BlockCache.Purpose.CONSUMER, () -> false)
+        .thenApply(BlockReader::consumeBytes);
   }
 
   private <T> CompletableFuture<T> retryIfReplaced(
@@ -184,16 +198,18 @@ final class IndexReader {
       OffsetRange range, long uploadedOffset) {
     return indexes
         .loadIndex(range.partitionId())
-        .thenApply(
-            index -> {
-              checkState(
-                  isComplete(index, range, uploadedOffset),
-                  "%s and uploadedOffset=%d are not in objects: tails=%s",
-                  range,
-                  uploadedOffset,
-                  index.tails());
-              return index;
-            });
+        .thenApply(index -> requireComplete(index, range, uploadedOffset));
+  }
+
+  private static PartitionIndex requireComplete(
+      PartitionIndex index, OffsetRange range, long uploadedOffset) {
+    checkState(
+        isComplete(index, range, uploadedOffset),
+        "%s and uploadedOffset=%d are not in objects: tails=%s",
+        range,
+        uploadedOffset,
+        index.tails());
+    return index;
   }
 
   /** Returns whether no later commit can add an extent in the range or below the offset. */

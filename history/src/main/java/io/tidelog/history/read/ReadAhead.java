@@ -70,13 +70,20 @@ final class ReadAhead {
 
   private void prefetchExtents(List<IndexEntry> entries, OffsetRange range, int windowExtentCount) {
     long remainingBytes = extents.getPrefetchCapacityBytes() / Math.max(1, readers.size());
-    for (IndexEntry entry : entries.subList(0, Math.min(windowExtentCount, entries.size()))) {
-      if (remainingBytes <= 0
-          || !range.overlapsEntry(entry)
-          || !extents.prefetchBlock(entry.location())) {
+    int extentCount = 0;
+    while (remainingBytes > 0
+        && extentCount < Math.min(windowExtentCount, entries.size())
+        && range.overlapsEntry(entries.get(extentCount))) {
+      remainingBytes -= entries.get(extentCount++).dataSizeBytes();
+    }
+    // Refilling a third of the window at a time lets adjacent extents share a request.
+    if (extentCount == 0 || extents.containsBlock(entries.get(2 * extentCount / 3).location())) {
+      return;
+    }
+    for (IndexEntry entry : entries.subList(0, extentCount)) {
+      if (!extents.prefetchBlock(entry.location(), entry.dataSizeBytes())) {
         return;
       }
-      remainingBytes -= entry.dataSizeBytes();
     }
   }
 }

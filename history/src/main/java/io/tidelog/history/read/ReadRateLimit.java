@@ -1,8 +1,8 @@
 package io.tidelog.history.read;
 
 import io.prometheus.metrics.core.metrics.Gauge;
-import io.tidelog.history.HistoryContext;
-import io.tidelog.history.HistorySettings;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistorySettings;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -1,11 +1,12 @@
 package io.tidelog.history.read;
 
 import io.netty.buffer.ByteBuf;
-import io.tidelog.history.AsyncLoops;
-import io.tidelog.history.HistoryContext;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistoryContext;
 import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.IndexEntries;
 import io.tidelog.metadata.history.IndexEntry;
 import io.tidelog.metadata.history.PageReference;
 import io.tidelog.metadata.history.PartitionIndex;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ final class TimestampSearch {
   private final BlockCache extents;
   private final OffsetRange range;
   private final long timestamp;
+  private final BooleanSupplier cancelled;
   private final PriorityQueue<IndexEntry> candidates;
   private @Nullable TimestampedOffset best;
 
@@ -36,7 +39,9 @@ final class TimestampSearch {
       IndexReader indexReader,
       BlockCache extents,
       OffsetRange range,
-      long timestamp) {
+      long timestamp,
+      BooleanSupplier cancelled) {
+    this.cancelled = cancelled;
     this.context = context;
     this.indexReader = indexReader;
     this.extents = extents;
@@ -56,7 +61,12 @@ final class TimestampSearch {
   CompletableFuture<Optional<TimestampedOffset>> findOffset(PartitionIndex index) {
     return indexReader
         .listEntries(index, range.startOffset())
-        .thenAccept(this::addCandidates)
+        .thenAccept(
+            entries -> {
+              IndexEntries.validateContiguity(
+                  entries.stream().filter(range::overlapsEntry).toList(), range.startOffset());
+              addCandidates(entries);
+            })
         .thenCompose(_ -> AsyncLoops.repeatWhile(context.scheduler(), this::visitNextCandidate))
         .whenCompleteAsync((_, _) -> candidates.clear(), context.scheduler())
         .thenApply(_ -> Optional.ofNullable(best));
@@ -78,7 +88,12 @@ final class TimestampSearch {
           case PageReference page -> indexReader.listExtents(page).thenAccept(this::addCandidates);
           case Extent extent ->
               extents
-                  .readPayload(extent.location())
+                  .readPayload(
+                      extent.location(),
+                      extent.dataSizeBytes(),
+                      BlockCache.Purpose.SEARCH,
+                      cancelled)
+                  .whenComplete((_, _) -> extents.markConsumed(extent.location()))
                   .thenAcceptAsync(batches -> searchBatches(extent, batches), context.executor());
         };
     return visit.thenApply(_ -> true);

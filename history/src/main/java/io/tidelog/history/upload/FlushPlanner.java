@@ -2,36 +2,29 @@ package io.tidelog.history.upload;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.history.HistoryContext;
-import io.tidelog.history.HistorySettings;
 import io.tidelog.history.api.TailSlice;
-import io.tidelog.history.format.ObjectBuilder;
-import io.tidelog.history.format.ObjectContent;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.PendingExtent;
 import io.tidelog.history.upload.ObjectPacker.Item;
-import io.tidelog.metadata.history.Extent;
-import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.RetentionPolicy;
-import io.tidelog.metadata.protocol.HistoryCommand.CommitFlush;
-import io.tidelog.metadata.protocol.HistoryCommand.TailExtents;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Lays out one flush as objects and commit commands. Reads the batches' descriptors, not their
- * data.
- */
+/** Lays out one flush as objects and commits. Reads the batches' descriptors, not their data. */
 final class FlushPlanner {
-  /** Objects to write, and the command to submit once they are written. */
-  record Commit(List<ObjectContent> objects, CommitFlush command) {}
+  /** The content of one object. */
+  record PlannedObject(ObjectFooter.Kind kind, List<PendingExtent> extents) {}
+
+  /** Objects that one command commits, and their extents by tail. */
+  record Commit(List<PlannedObject> objects, List<Run> runs) {}
 
   /** The extents of one slice, or of a part of it. */
-  private record Run(
+  record Run(
       TailSlice slice, List<PendingExtent> extents, long sizeBytes, RetentionPolicy policy) {}
 
   private static final int MAX_CLASS_COUNT = 4;
@@ -39,12 +32,11 @@ final class FlushPlanner {
   /** Bounds a command to about 1 MiB. It counts extents and aborted transactions. */
   private static final int MAX_COMMIT_ENTRY_COUNT = 20_000;
 
-  /** Compaction rewrites what is staged, so this bounds the bytes written per byte ingested. */
+  /** A merge rewrites what is staged, so this bounds the bytes written per byte ingested. */
   private static final double MAX_STAGED_FRACTION = 0.2;
 
   private final HistoryContext context;
-  private final long walEpoch;
-  private final long holderEpoch;
+
   private final long durationMs;
   private final int objectBytes;
   private final long timeMs;
@@ -54,14 +46,12 @@ final class FlushPlanner {
    *
    * @param durationMs the approximate time over which the flush's data was produced
    */
-  FlushPlanner(
-      HistoryContext context, long walEpoch, long holderEpoch, long durationMs, int objectBytes) {
+  FlushPlanner(HistoryContext context, long timeMs, long durationMs, int objectBytes) {
     this.context = context;
-    this.walEpoch = walEpoch;
-    this.holderEpoch = holderEpoch;
+
     this.durationMs = durationMs;
     this.objectBytes = objectBytes;
-    timeMs = context.scheduler().getWallTimeMs();
+    this.timeMs = timeMs;
   }
 
   /**
@@ -127,8 +117,7 @@ final class FlushPlanner {
                   (small ? staged : large)
                       .add(new Item<>(extent, extent.payload().getSizeBytes(), lifetimeMs)));
     }
-    IdentityHashMap<PendingExtent, Extent> extents = new IdentityHashMap<>();
-    List<ObjectContent> objects = new ArrayList<>();
+    List<PlannedObject> objects = new ArrayList<>();
     for (List<Item<PendingExtent>> retentionClass :
         ObjectPacker.groupByLifetime(large, MAX_CLASS_COUNT)) {
       long sizeBytes = ObjectPacker.sumSizeBytes(retentionClass);
@@ -140,33 +129,14 @@ final class FlushPlanner {
         for (List<PendingExtent> object :
             ObjectPacker.splitEvenly(
                 retentionClass, Math.round((double) sizeBytes / objectBytes))) {
-          objects.add(buildObject(ObjectFooter.Kind.DATA, object, extents));
+          objects.add(new PlannedObject(ObjectFooter.Kind.DATA, object));
         }
       }
     }
     if (!staged.isEmpty()) {
-      objects.add(buildObject(ObjectFooter.Kind.STAGED_DATA, sortForCompaction(staged), extents));
+      objects.add(new PlannedObject(ObjectFooter.Kind.STAGED_DATA, sortForMerge(staged)));
     }
-    List<TailExtents> tails =
-        runs.stream()
-            .map(
-                run ->
-                    new TailExtents(
-                        run.slice().getPartitionId(),
-                        run.slice().getLeaderEpoch(),
-                        IndexCodec.encodeEntries(
-                            run.extents().stream()
-                                .map(extent -> requireNonNull(extents.get(extent)))
-                                .toList())))
-            .toList();
-    return new Commit(
-        objects,
-        new CommitFlush(
-            walEpoch,
-            holderEpoch,
-            timeMs,
-            objects.stream().map(ObjectContent::describeObject).toList(),
-            tails));
+    return new Commit(objects, runs);
   }
 
   /** Includes retention by size, rounded down to a power of two so that few classes result. */
@@ -179,8 +149,8 @@ final class FlushPlanner {
         : lifetimeMs;
   }
 
-  /** Uses the order of compaction's outputs, so that each output reads one range of this object. */
-  private static List<PendingExtent> sortForCompaction(List<Item<PendingExtent>> items) {
+  /** Uses the order of a merge's outputs, so that each output reads one range of this object. */
+  private static List<PendingExtent> sortForMerge(List<Item<PendingExtent>> items) {
     Map<Long, Long> lifetimes = new HashMap<>();
     items.forEach(item -> lifetimes.putIfAbsent(item.value().partitionId(), item.lifetimeMs()));
     return items.stream()
@@ -195,14 +165,5 @@ final class FlushPlanner {
   private static Comparator<PendingExtent> compareByPartitionAndOffset() {
     return Comparator.comparingLong(PendingExtent::partitionId)
         .thenComparingLong(PendingExtent::startOffset);
-  }
-
-  private ObjectContent buildObject(
-      ObjectFooter.Kind kind,
-      List<PendingExtent> pendingExtents,
-      IdentityHashMap<PendingExtent, Extent> extents) {
-    var builder = new ObjectBuilder(context.allocateObjectId(holderEpoch), kind);
-    pendingExtents.forEach(pending -> extents.put(pending, builder.addExtent(pending)));
-    return builder.finishObject();
   }
 }

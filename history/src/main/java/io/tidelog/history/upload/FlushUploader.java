@@ -1,22 +1,22 @@
 package io.tidelog.history.upload;
 
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.common.Completions;
-import io.tidelog.history.AsyncLoops;
-import io.tidelog.history.HistoryContext;
-import io.tidelog.history.HistorySettings;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.history.api.TailSlice;
+import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.io.ObjectWriter;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.HistoryCommand;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
-/**
- * Writes the objects of each flush in parallel, straight from its slices, and commits them.
- * Thread-safe.
- */
+/** Validates each flush, writes its objects and commits them. Thread-safe. */
 public final class FlushUploader {
   private static final long DEFAULT_FLUSH_INTERVAL_MS = 30_000;
 
@@ -25,11 +25,20 @@ public final class FlushUploader {
 
   private final HistoryContext context;
   private final ObjectStore store;
+  private final ClusterClock clock;
+  private final Consumer<TailSlice> validator;
   private final int objectBytes;
   private volatile long lastFlushStartTimeNs;
   private volatile boolean closed;
 
-  public FlushUploader(HistoryContext context, ObjectStore store) {
+  /** An exception from {@code validator} halts the process: a standby then uploads from the WAL. */
+  public FlushUploader(
+      HistoryContext context,
+      ObjectStore store,
+      ClusterClock clock,
+      Consumer<TailSlice> validator) {
+    this.clock = clock;
+    this.validator = validator;
     this.context = context;
     this.store = store;
     objectBytes = context.settings().getValue(HistorySettings.OBJECT_BYTES);
@@ -47,31 +56,65 @@ public final class FlushUploader {
             1000,
             DEFAULT_FLUSH_INTERVAL_MS);
     lastFlushStartTimeNs = nowNs;
+    long timeMs = clock.getTimeMs();
+    long compressionDeadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(intervalMs) / 2;
     var planner =
         new FlushPlanner(
             context,
-            walEpoch,
-            holderEpoch,
+            timeMs,
             intervalMs,
             (int) Math.min(objectBytes, intervalMs * OBJECT_BYTES_PER_INTERVAL_MS));
-    var writer = new ObjectWriter(context, store, "upload", () -> isHolder(walEpoch, holderEpoch));
+    var writer = new ObjectWriter(context, store, "upload", _ -> isHolder(walEpoch, holderEpoch));
     var version = new AtomicLong(context.view().get().version());
-    return CompletableFuture.supplyAsync(() -> planner.planFlush(slices), context.executor())
+    Function<CommitWriter, HistoryCommand> createCommand =
+        written ->
+            new HistoryCommand.CommitFlush(
+                walEpoch,
+                holderEpoch,
+                timeMs,
+                written.listObjects(),
+                written.listTails(),
+                timeMs - intervalMs,
+                context.settings().getValue(HistorySettings.SHARD_COUNT));
+    return CompletableFuture.supplyAsync(
+            () -> {
+              validateSlices(slices);
+              return planner.planFlush(slices);
+            },
+            context.executor())
         .thenCompose(
             commits ->
                 AsyncLoops.runForEach(
                     context.executor(),
                     commits,
-                    commit ->
-                        Completions.awaitAll(
-                                commit.objects().stream().map(writer::writeObject).toList())
-                            .thenCompose(_ -> writer.commitCommand(commit.command()))
-                            .thenAccept(version::set)))
+                    commit -> {
+                      var commitWriter =
+                          new CommitWriter(
+                              context, writer, commit, holderEpoch, compressionDeadlineNs);
+                      return commitWriter
+                          .writeObjects()
+                          .thenCompose(_ -> writer.commitCommand(createCommand.apply(commitWriter)))
+                          .thenAccept(version::set);
+                    }))
         .thenApply(_ -> version.get());
   }
 
   public void close() {
     closed = true;
+  }
+
+  private void validateSlices(List<TailSlice> slices) {
+    try {
+      slices.forEach(validator);
+    } catch (RuntimeException e) {
+      context
+          .scheduler()
+          .execute(
+              () -> {
+                throw e;
+              });
+      throw e;
+    }
   }
 
   private boolean isHolder(long walEpoch, long holderEpoch) {

@@ -8,19 +8,16 @@ import java.util.List;
  * block may begin with batches below {@code startOffset}, if its upload overlapped an earlier one.
  *
  * @param abortedTransactions those whose marker is in this extent
+ * @param dataSizeBytes exceeds the size of the block's payload if that is compressed
  */
 public record Extent(
     BlockLocation location,
     long startOffset,
     long endOffset,
     long maxTimestamp,
-    List<AbortedTransaction> abortedTransactions)
+    List<AbortedTransaction> abortedTransactions,
+    long dataSizeBytes)
     implements IndexEntry {
-  @Override
-  public long dataSizeBytes() {
-    return location.getPayloadSizeBytes();
-  }
-
   @Override
   public long abortedStartOffset() {
     long lowestOffset = Long.MAX_VALUE;
@@ -31,7 +28,7 @@ public record Extent(
   }
 
   /** Returns this extent without the offsets below {@code offset}. */
-  Extent clipStart(long offset) {
+  public Extent clipStart(long offset) {
     if (offset <= startOffset) {
       return this;
     }
@@ -40,6 +37,7 @@ public record Extent(
         offset,
         endOffset,
         maxTimestamp,
-        abortedTransactions.stream().filter(aborted -> aborted.markerOffset() >= offset).toList());
+        abortedTransactions.stream().filter(aborted -> aborted.markerOffset() >= offset).toList(),
+        dataSizeBytes);
   }
 }

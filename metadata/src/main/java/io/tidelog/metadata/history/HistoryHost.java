@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The rest of the controller's state, as {@link HistoryState} uses it. */
+/** The rest of the controller's state, as the history's state uses it. */
 public interface HistoryHost {
   /** Returns the partition with its current tails, or null if its topic was deleted. */
   @Nullable Partition findPartition(long partitionId);

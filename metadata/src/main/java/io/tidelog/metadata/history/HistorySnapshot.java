@@ -5,24 +5,28 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
-/** An immutable copy of {@link HistoryState}. */
+/** An immutable copy of the history's state. The size of {@code shards} is the shard count. */
 @Stored("snapshot-history")
 public record HistorySnapshot(
-    List<ShardHeader> shards, List<PartitionHistory> partitions, ObjectTable objects) {
+    List<ShardHeader> shards,
+    List<PartitionHistory> partitions,
+    ObjectTable objects,
+    List<JobRecord> jobs) {
   public static final HistorySnapshot EMPTY =
       new HistorySnapshot(
-          Collections.nCopies(Shards.COUNT, ShardHeader.EMPTY),
+          Collections.nCopies(Shards.MIN_COUNT, ShardHeader.EMPTY),
           List.of(),
-          new ObjectTable(List.of(), List.of(), List.of(), Map.of()));
+          new ObjectTable(List.of(), List.of(), List.of(), Map.of()),
+          List.of());
 
   /**
    * What the controller knows of objects.
    *
-   * @param ledgerChanges not yet merged into the ledgers
+   * @param usageChanges not yet merged into the usage tables
    * @param commitBoundaries by writer epoch, the lowest sequence that can still be committed
    */
   public record ObjectTable(
-      List<LedgerEntry> ledgerChanges,
+      List<UsageEntry> usageChanges,
       List<StagedObject> stagedObjects,
       List<DeadObject> deadObjects,
       Map<Long, Long> commitBoundaries) {}

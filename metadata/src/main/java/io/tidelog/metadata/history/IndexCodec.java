@@ -14,9 +14,10 @@ public final class IndexCodec {
   private static final int ADJACENT_FLAG = 2;
   private static final int GAP_FLAG = 4;
   private static final int ABORTED_FLAG = 8;
-  private static final int ALL_FLAGS = 15;
+  private static final int COMPRESSED_FLAG = 16;
+  private static final int ALL_FLAGS = 31;
   private static final Extent ORIGIN =
-      new Extent(new BlockLocation(new ObjectId(0, 0), 0, 0), 0, 0, 0, List.of());
+      new Extent(new BlockLocation(new ObjectId(0, 0), 0, 0), 0, 0, 0, List.of(), 0);
 
   private IndexCodec() {}
 
@@ -65,8 +66,11 @@ public final class IndexCodec {
             && location.position() == previous.location().getEndPosition();
     long gap = entry.startOffset() - previous.endOffset();
     boolean hasAborted = entry.abortedStartOffset() != Long.MAX_VALUE;
+    boolean compressed =
+        entry instanceof Extent && entry.dataSizeBytes() != location.getPayloadSizeBytes();
     writer.writeUnsigned(
         (entry instanceof PageReference ? PAGE_FLAG : 0)
+            | (compressed ? COMPRESSED_FLAG : 0)
             | (adjacent ? ADJACENT_FLAG : 0)
             | (gap > 0 ? GAP_FLAG : 0)
             | (hasAborted ? ABORTED_FLAG : 0));
@@ -89,6 +93,9 @@ public final class IndexCodec {
         }
       }
       case Extent extent -> {
+        if (compressed) {
+          writer.writeUnsigned(extent.dataSizeBytes());
+        }
         if (hasAborted) {
           writeAbortedTransactions(writer, extent);
         }
@@ -117,12 +124,15 @@ public final class IndexCodec {
     long maxTimestamp = previous.maxTimestamp() + reader.readSigned();
     boolean hasAborted = (flags & ABORTED_FLAG) != 0;
     if ((flags & PAGE_FLAG) == 0) {
+      long dataSizeBytes =
+          (flags & COMPRESSED_FLAG) != 0 ? reader.readSize() : location.getPayloadSizeBytes();
       return new Extent(
           location,
           startOffset,
           endOffset,
           maxTimestamp,
-          hasAborted ? readAbortedTransactions(reader, startOffset) : List.of());
+          hasAborted ? readAbortedTransactions(reader, startOffset) : List.of(),
+          dataSizeBytes);
     }
     long dataSizeBytes = reader.readUnsigned(Long.MAX_VALUE);
     return new PageReference(

@@ -34,4 +34,18 @@ public final class IndexEntries {
     }
     return sizeBytes;
   }
+
+  /**
+   * Throws {@link CorruptDataException} if an offset from {@code startOffset} lies between two
+   * entries.
+   */
+  public static void validateContiguity(List<? extends IndexEntry> entries, long startOffset) {
+    for (int index = 1; index < entries.size(); index++) {
+      long expectedOffset = Math.max(startOffset, entries.get(index - 1).endOffset());
+      if (entries.get(index).startOffset() > expectedOffset) {
+        throw new CorruptDataException(
+            "No extent has offset=" + expectedOffset + " before " + entries.get(index));
+      }
+    }
+  }
 }

@@ -5,20 +5,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Work for a broker, planned from one version of the controller's state. A job holds no lease: if
- * two brokers run the same one, the second commit is refused.
- */
+/** Work for a broker, planned from one version of the controller's state. */
 public sealed interface MaintenanceJob {
-  /** Returns a number that the jobs of one kind and shard share. */
-  default int getQueue() {
-    return switch (this) {
-      case Deletion _ -> Deletion.QUEUE;
-      case Compaction _ -> Compaction.QUEUE;
-      case IndexUpdate update -> update.shard();
-      case OrphanScan scan -> Shards.COUNT + scan.shard();
-    };
-  }
+  /** Returns what the broker has to reserve before it runs the job. */
+  JobInputs inputs();
 
   /**
    * Merges the small extents of staged objects.
@@ -26,68 +16,93 @@ public sealed interface MaintenanceJob {
    * @param partitions each with only its live extents in the inputs
    */
   @Tag(1)
-  record Compaction(List<ObjectId> inputs, List<PartitionExtents> partitions)
-      implements MaintenanceJob {
-    static final int QUEUE = -1;
-  }
+  record ObjectMerge(JobInputs inputs, List<PartitionExtents> partitions)
+      implements MaintenanceJob {}
 
   /** Extents of one partition, in {@link IndexCodec}'s encoding. */
   record PartitionExtents(long partitionId, byte[] extents) {}
 
   /**
-   * Rewrites a shard's root object, applying retention and the ledger's changes.
+   * Rewrites a shard's root object: folds recent extents, and applies retention and the usage
+   * changes.
    *
-   * @param cleanedPartitionIds the partitions to compact by key. If empty, the job folds recent
-   *     extents into the index instead
+   * @param reservedRoots by partition id, the root pages that key compaction has reserved. They are
+   *     copied unchanged
+   * @param trims whether to remove the deleted records from each partition's first extent
    */
   @Tag(2)
   record IndexUpdate(
-      int shard,
+      JobInputs inputs,
       ShardHeader header,
       List<IndexedPartition> partitions,
-      List<LedgerEntry> ledgerChanges,
-      List<Long> cleanedPartitionIds)
+      Map<Long, BlockLocation> reservedRoots,
+      List<UsageEntry> usageChanges,
+      boolean trims)
       implements MaintenanceJob {}
 
   /**
-   * One partition of an {@link IndexUpdate}.
+   * A partition whose root page a job replaces.
    *
    * @param foldCount the number of recent extents to fold
-   * @param stagedObjectIds the staged objects that those extents are in
    */
-  record IndexedPartition(
-      PartitionIndex index,
-      RetentionPolicy policy,
-      int foldCount,
-      List<ObjectId> stagedObjectIds) {}
+  record IndexedPartition(PartitionIndex index, RetentionPolicy policy, int foldCount) {}
 
   /** Deletes dead objects from the store. */
   @Tag(3)
   record Deletion(List<ObjectId> objectIds) implements MaintenanceJob {
     public static final int MAX_OBJECT_COUNT = 1000;
-    static final int QUEUE = -2;
+
+    @Override
+    public JobInputs inputs() {
+      return JobInputs.of(JobKey.Kind.DELETION, 0);
+    }
   }
 
   /**
    * Deletes the objects of a shard that are not committed and never will be.
    *
-   * @param knownObjectIds committed objects that the ledger may not list
+   * @param knownObjectIds committed objects that the usage table may not list
    * @param commitBoundaries the lowest sequence that each current writer epoch can commit. Any
    *     other epoch up to {@code lastEpoch} can commit nothing
    */
   @Tag(4)
   record OrphanScan(
       int shard,
-      @Nullable BlockLocation ledger,
+      @Nullable BlockLocation usageTable,
       List<ObjectId> knownObjectIds,
       Map<Long, Long> commitBoundaries,
-      long lastEpoch)
+      long lastEpoch,
+      int shardCount)
       implements MaintenanceJob {
+    @Override
+    public JobInputs inputs() {
+      return JobInputs.of(JobKey.Kind.ORPHAN_SCAN, shard);
+    }
+
     /** Returns whether no command after this job's snapshot can commit the object. */
     public boolean isBelowCommitBoundary(ObjectId objectId) {
       return objectId.writerEpoch() <= lastEpoch
           && objectId.sequence()
               < commitBoundaries.getOrDefault(objectId.writerEpoch(), Long.MAX_VALUE);
+    }
+  }
+
+  /** Runs one pass of key compaction over one partition. */
+  @Tag(5)
+  record KeyCompaction(JobInputs inputs, IndexedPartition partition) implements MaintenanceJob {}
+
+  /**
+   * Rewrites a shard's objects without the blocks that were released by {@code maxReleaseTimeMs}.
+   *
+   * @param usageChanges those that the usage table does not have yet
+   */
+  @Tag(6)
+  record Erasure(
+      int shard, ShardHeader header, List<UsageEntry> usageChanges, long maxReleaseTimeMs)
+      implements MaintenanceJob {
+    @Override
+    public JobInputs inputs() {
+      return JobInputs.of(JobKey.Kind.ERASURE, shard);
     }
   }
 }

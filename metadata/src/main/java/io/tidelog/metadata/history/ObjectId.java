@@ -7,9 +7,9 @@ package io.tidelog.metadata.history;
  * @param sequence increases with each object that the writer creates
  */
 public record ObjectId(long writerEpoch, long sequence) implements Comparable<ObjectId> {
-  /** Returns the shard whose ledger lists this object. */
-  public int getShard() {
-    return Shards.getShard(writerEpoch * 1_000_003 + sequence);
+  /** Returns the shard whose usage table lists this object. */
+  public int getShard(int shardCount) {
+    return Shards.getShard(writerEpoch * 1_000_003 + sequence, shardCount);
   }
 
   @Override

@@ -13,4 +13,15 @@ public record PartitionIndex(PartitionHistory history, long logStartOffset, List
   public long getUploadedOffset() {
     return tails.isEmpty() ? Long.MAX_VALUE : tails.getFirst().startOffset();
   }
+
+  /** Returns the recent extents before the first tail, between which no extent can be added. */
+  public List<Extent> decodeFoldableExtents() {
+    List<Extent> recent = history.decodeRecentExtents();
+    return recent.subList(0, IndexEntries.findFirstEndingAfter(recent, getUploadedOffset()));
+  }
+
+  /** Returns whether the block of the first live extent may have records below logStartOffset. */
+  public boolean needsTrim() {
+    return logStartOffset > (history.root() == null ? 0 : history.root().erasedOffset());
+  }
 }

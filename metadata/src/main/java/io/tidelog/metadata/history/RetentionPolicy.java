@@ -61,16 +61,14 @@ public record RetentionPolicy(
   }
 
   /** Returns whether a partition has enough records above its cleanOffset for key compaction. */
-  boolean isCleaningDue(long dirtySizeBytes, long totalSizeBytes, long dirtyAgeMs) {
-    if (!compacted
-        || dirtySizeBytes == 0
-        || (minCompactionLagMs > 0 && dirtyAgeMs < minCompactionLagMs)) {
-      return false;
-    }
+  public boolean exceedsDirtyRatio(long dirtySizeBytes, long totalSizeBytes, long dirtyAgeMs) {
     boolean segmentRolled =
         dirtySizeBytes >= Math.min(segmentBytes, MIN_DIRTY_BYTES) || dirtyAgeMs >= segmentMs;
-    return dirtyAgeMs >= maxCompactionLagMs
-        || (segmentRolled && (double) dirtySizeBytes >= minDirtyRatio * (double) totalSizeBytes);
+    return segmentRolled && (double) dirtySizeBytes >= minDirtyRatio * (double) totalSizeBytes;
+  }
+
+  public boolean isWithinMinCompactionLag(long timestamp, long timeMs) {
+    return minCompactionLagMs > 0 && timeMs - timestamp < minCompactionLagMs;
   }
 
   private static long parseLimit(Map<String, String> configs, String key, long defaultValue) {

@@ -3,43 +3,100 @@ package io.tidelog.metadata.history;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The root object of a shard, which holds its partitions' root pages and its ledger.
+ * The root object of a shard, which holds its partitions' root pages and its usage table.
  *
- * @param generation counts the committed index jobs
- * @param ledger the last block of the root object, or null before the first index job
+ * @param generation counts the replacements of the usage table
+ * @param usageTable the last block of the root object, or null before the first index job
  * @param addedExtentCount the extents committed since the last fold
+ * @param trimTimeMs when an index job last removed the deleted records of each first extent
+ * @param oldestReleaseTimeMs since when the usage table has a block that awaits erasure, or 0
+ * @param revision counts the starts and ends of the jobs that replace root pages
  */
 public record ShardHeader(
     long generation,
-    @Nullable BlockLocation ledger,
+    @Nullable BlockLocation usageTable,
     long addedExtentCount,
     long foldTimeMs,
-    long cleanTimeMs,
-    long orphanScanTimeMs) {
-  static final ShardHeader EMPTY = new ShardHeader(0, null, 0, 0, 0, 0);
+    long trimTimeMs,
+    long orphanScanTimeMs,
+    long oldestReleaseTimeMs,
+    long revision) {
+  public static final ShardHeader EMPTY = new ShardHeader(0, null, 0, 0, 0, 0, 0, 0);
 
-  ShardHeader withAddedExtents(int extentCount) {
+  /** Returns whether {@code location} is in the root object, which no usage table lists. */
+  public boolean containsBlock(BlockLocation location) {
+    return usageTable != null && usageTable.objectId().equals(location.objectId());
+  }
+
+  public ShardHeader withAddedExtents(int extentCount) {
     return new ShardHeader(
         generation,
-        ledger,
+        usageTable,
         addedExtentCount + extentCount,
         foldTimeMs,
-        cleanTimeMs,
-        orphanScanTimeMs);
+        trimTimeMs,
+        orphanScanTimeMs,
+        oldestReleaseTimeMs,
+        revision);
   }
 
-  ShardHeader withOrphanScanTime(long timeMs) {
-    return new ShardHeader(generation, ledger, addedExtentCount, foldTimeMs, cleanTimeMs, timeMs);
-  }
-
-  /** Returns the next generation, after a job that folded the recent extents. */
-  ShardHeader withFold(BlockLocation newLedger, long timeMs) {
-    return new ShardHeader(generation + 1, newLedger, 0, timeMs, cleanTimeMs, orphanScanTimeMs);
-  }
-
-  /** Returns the next generation, after a job that compacted partitions by key. */
-  ShardHeader withCleaning(BlockLocation newLedger, long timeMs) {
+  public ShardHeader withUsageTable(BlockLocation location) {
     return new ShardHeader(
-        generation + 1, newLedger, addedExtentCount, foldTimeMs, timeMs, orphanScanTimeMs);
+        generation + 1,
+        location,
+        addedExtentCount,
+        foldTimeMs,
+        trimTimeMs,
+        orphanScanTimeMs,
+        oldestReleaseTimeMs,
+        revision);
+  }
+
+  public ShardHeader withFold(long timeMs, boolean trimmed) {
+    return new ShardHeader(
+        generation,
+        usageTable,
+        0,
+        timeMs,
+        trimmed ? timeMs : trimTimeMs,
+        orphanScanTimeMs,
+        oldestReleaseTimeMs,
+        revision);
+  }
+
+  public ShardHeader withOrphanScanTime(long timeMs) {
+    return new ShardHeader(
+        generation,
+        usageTable,
+        addedExtentCount,
+        foldTimeMs,
+        trimTimeMs,
+        timeMs,
+        oldestReleaseTimeMs,
+        revision);
+  }
+
+  public ShardHeader withOldestReleaseTime(long timeMs) {
+    return new ShardHeader(
+        generation,
+        usageTable,
+        addedExtentCount,
+        foldTimeMs,
+        trimTimeMs,
+        orphanScanTimeMs,
+        timeMs,
+        revision);
+  }
+
+  public ShardHeader withNextRevision() {
+    return new ShardHeader(
+        generation,
+        usageTable,
+        addedExtentCount,
+        foldTimeMs,
+        trimTimeMs,
+        orphanScanTimeMs,
+        oldestReleaseTimeMs,
+        revision + 1);
   }
 }

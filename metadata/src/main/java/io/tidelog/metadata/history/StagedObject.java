@@ -1,13 +1,14 @@
 package io.tidelog.metadata.history;
 
 /**
- * An object of small extents that awaits compaction. The controller tracks it instead of a ledger.
+ * An object of small extents that awaits a merge. The controller tracks it instead of a usage
+ * table.
  *
  * @param brokerId its writer
- * @param compacted whether it is the output of a compaction that was too small to be final
+ * @param merged whether it is the output of a merge that was too small to be final
  */
 public record StagedObject(
-    LedgerEntry usage, int brokerId, long createdTimeMs, boolean compacted, long[] partitionIds) {
+    UsageEntry usage, int brokerId, long createdTimeMs, boolean merged, long[] partitionIds) {
   public ObjectId getObjectId() {
     return usage.objectId();
   }

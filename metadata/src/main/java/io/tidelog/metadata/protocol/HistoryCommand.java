@@ -3,27 +3,34 @@ package io.tidelog.metadata.protocol;
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.IndexRoot;
-import io.tidelog.metadata.history.LedgerEntry;
+import io.tidelog.metadata.history.JobInputs;
 import io.tidelog.metadata.history.MaintenanceJob.PartitionExtents;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.UsageEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commands that change which objects are part of the log. A writer commits its objects in sequence
- * order, one command at a time, so a command below its commit boundary is a repetition, which
- * succeeds and changes nothing. {@code timeMs} is the broker's wall time; it only paces jobs.
+ * Commands that change which objects are part of the log. Repeating one changes nothing. {@code
+ * timeMs} is the cluster time.
  */
 public sealed interface HistoryCommand extends Command {
-  /** An object that has been written. {@code staged} objects await compaction. */
-  record NewObject(ObjectId objectId, int sizeBytes, boolean staged) {}
+  /**
+   * An object that has been written. {@code staged} objects await a merge. {@code extentBytes}
+   * excludes the footer.
+   */
+  record NewObject(ObjectId objectId, int sizeBytes, boolean staged, int extentBytes) {}
 
   /** Contiguous extents of one tail, in IndexCodec's encoding. */
   record TailExtents(long partitionId, int leaderEpoch, byte[] extents) {}
 
   /**
    * Adds the extents from each tail's startOffset on, if they include it, and raises it. The others
-   * are obsolete.
+   * are obsolete. A WAL's holder commits its objects in sequence order, one command at a time, so a
+   * command below its commit boundary is a repetition.
+   *
+   * @param appendTimeMs an estimate of when the oldest record of the flush was appended
+   * @param shardCount takes effect only in a cluster's first flush
    */
   @Tag(201)
   record CommitFlush(
@@ -31,7 +38,9 @@ public sealed interface HistoryCommand extends Command {
       long holderEpoch,
       long timeMs,
       List<NewObject> objects,
-      List<TailExtents> tails)
+      List<TailExtents> tails,
+      long appendTimeMs,
+      int shardCount)
       implements HistoryCommand {}
 
   /**
@@ -39,22 +48,24 @@ public sealed interface HistoryCommand extends Command {
    * its parts is no longer recent. Afterwards no input is staged.
    */
   @Tag(202)
-  record CommitCompaction(
+  record CommitMerge(
       long brokerEpoch,
       long timeMs,
       List<ObjectId> inputs,
       List<NewObject> objects,
       List<PartitionExtents> partitions)
-      implements HistoryCommand {}
+      implements JobResult {}
 
   /**
    * Replaces a shard's root object. Refused if its generation has changed, or if one of {@code
    * foldedStagedObjectIds} is no longer staged.
    *
-   * @param objects every object that the job wrote, in sequence order
-   * @param ledgerChanges the change to the controller's pending ledger changes: the new and the
+   * @param cleaned true only in format version 1, for a job that compacted by key and folded
+   *     nothing
+   * @param objects the root object; in format version 1, every object that the job wrote
+   * @param usageChanges the change to the controller's pending usage changes: the new and the
    *     released blocks, minus the changes that the job merged
-   * @param deadObjectIds the objects that left the ledger
+   * @param deadObjectIds the objects that left the usage table
    */
   @Tag(203)
   record CommitIndex(
@@ -64,12 +75,15 @@ public sealed interface HistoryCommand extends Command {
       long generation,
       boolean cleaned,
       List<ObjectId> objects,
-      BlockLocation ledger,
+      BlockLocation usageTable,
       List<IndexChange> partitions,
       List<ObjectId> foldedStagedObjectIds,
-      List<LedgerEntry> ledgerChanges,
-      List<ObjectId> deadObjectIds)
-      implements HistoryCommand {}
+      List<UsageEntry> usageChanges,
+      List<ObjectId> deadObjectIds,
+      List<RootCopy> copiedRoots,
+      boolean trimmed,
+      long oldestReleaseTimeMs)
+      implements JobResult {}
 
   /**
    * A partition's new root.
@@ -81,8 +95,72 @@ public sealed interface HistoryCommand extends Command {
 
   /** Records that dead objects are gone from the store. */
   @Tag(204)
-  record ForgetObjects(List<ObjectId> objectIds) implements HistoryCommand {}
+  record ForgetObjects(List<ObjectId> objectIds) implements JobResult {}
 
   @Tag(205)
-  record CompleteOrphanScan(int shard, long timeMs) implements HistoryCommand {}
+  record CompleteOrphanScan(int shard, long timeMs) implements JobResult {}
+
+  /** Moves a partition's root page, unless key compaction has replaced {@code source} meanwhile. */
+  record RootCopy(long partitionId, BlockLocation source, BlockLocation target) {}
+
+  /**
+   * Replaces a partition's root after a pass of key compaction.
+   *
+   * @param dirtyTimeMs the new {@link io.tidelog.metadata.history.PartitionHistory#dirtyTimeMs}, if
+   *     any record is still to be compacted
+   */
+  @Tag(206)
+  record CommitKeyCompaction(IndexChange change, List<UsageEntry> usageChanges, long dirtyTimeMs)
+      implements JobResult {}
+
+  /**
+   * Records erased blocks. {@code oldestReleaseTimeMs} applies only to the usage table of {@code
+   * generation}.
+   */
+  @Tag(207)
+  record CompleteErasure(
+      int shard, long generation, List<UsageEntry> usageChanges, long oldestReleaseTimeMs)
+      implements JobResult {}
+
+  /**
+   * The result in a {@link FinishJob}. Only a log of format version 1 has one as a command by
+   * itself.
+   */
+  sealed interface JobResult extends HistoryCommand {}
+
+  /**
+   * Records an attempt and reserves its inputs. Refused if they have changed or are reserved.
+   *
+   * @param attemptId the worker's brokerEpoch, and a sequence above all that it has used
+   */
+  @Tag(208)
+  record StartJob(ObjectId attemptId, long timeMs, JobInputs inputs) implements HistoryCommand {}
+
+  /**
+   * Ends an attempt, with either its result or the reason for its failure.
+   *
+   * @param nextSequence no later attempt of the worker has a lower sequence
+   */
+  @Tag(209)
+  record FinishJob(
+      ObjectId attemptId,
+      long nextSequence,
+      long timeMs,
+      @Nullable JobResult result,
+      String failure)
+      implements HistoryCommand {}
+
+  /**
+   * Forgets the crashes and failures of the jobs that are not running, so that they are due again.
+   */
+  @Tag(210)
+  record RetryJobs() implements HistoryCommand {}
+
+  /**
+   * Records the size of a usage table that was rebuilt within the root object of {@code
+   * generation}.
+   */
+  @Tag(211)
+  record ReplaceUsageTable(int shard, long generation, BlockLocation location)
+      implements HistoryCommand {}
 }

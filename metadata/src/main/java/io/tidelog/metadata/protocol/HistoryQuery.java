@@ -2,6 +2,7 @@ package io.tidelog.metadata.protocol;
 
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.history.HistorySnapshot;
+import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.MaintenancePolicy;
 import io.tidelog.metadata.history.PartitionIndex;
@@ -33,10 +34,16 @@ public sealed interface HistoryQuery<R> extends Query<R> {
 
   record Indexes(List<PartitionIndex> indexes) {}
 
-  /** Returns a broker's job that is due at {@code timeMs} and not in {@code skippedQueues}. */
+  /**
+   * Returns a broker's job of one of {@code kinds} that is due at the cluster time {@code timeMs}.
+   */
   @Tag(203)
   record FindJob(
-      long brokerEpoch, long timeMs, MaintenancePolicy policy, List<Integer> skippedQueues)
+      long brokerEpoch,
+      long timeMs,
+      MaintenancePolicy policy,
+      List<JobKey> excludedKeys,
+      List<JobKey.Kind> kinds)
       implements HistoryQuery<FoundJob> {
     @Override
     public Class<FoundJob> getResultType() {
@@ -54,4 +61,15 @@ public sealed interface HistoryQuery<R> extends Query<R> {
       return HistorySnapshot.class;
     }
   }
+
+  /** Describes each job that is skipped or keeps failing. */
+  @Tag(205)
+  record ListJobProblems() implements HistoryQuery<JobProblems> {
+    @Override
+    public Class<JobProblems> getResultType() {
+      return JobProblems.class;
+    }
+  }
+
+  record JobProblems(List<String> problems) {}
 }

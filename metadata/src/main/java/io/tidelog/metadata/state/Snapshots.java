@@ -4,7 +4,7 @@ import io.tidelog.common.codec.FormatVersion;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Stored;
 import io.tidelog.metadata.history.HistorySnapshot;
-import io.tidelog.metadata.history.HistoryState;
+import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.Topic;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

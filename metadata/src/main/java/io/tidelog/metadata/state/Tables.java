@@ -2,7 +2,7 @@ package io.tidelog.metadata.state;
 
 import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.HistorySnapshot;
-import io.tidelog.metadata.history.HistoryState;
+import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;

@@ -1,5 +1,12 @@
-package io.tidelog.metadata.history;
+package io.tidelog.metadata.history.state;
 
+import io.tidelog.metadata.history.HistoryHost;
+import io.tidelog.metadata.history.HistorySnapshot;
+import io.tidelog.metadata.history.JobRecord;
+import io.tidelog.metadata.history.PartitionHistory;
+import io.tidelog.metadata.history.PartitionIndex;
+import io.tidelog.metadata.history.ShardHeader;
+import io.tidelog.metadata.history.Shards;
 import io.tidelog.metadata.model.Partition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,11 +27,34 @@ final class IndexTable {
     snapshot.partitions().forEach(this::putHistory);
   }
 
-  HistorySnapshot createSnapshot(HistorySnapshot.ObjectTable objects) {
+  HistorySnapshot createSnapshot(HistorySnapshot.ObjectTable objects, List<JobRecord> jobs) {
     return new HistorySnapshot(
         List.copyOf(headers),
         partitionsByShard.stream().flatMap(partitions -> partitions.values().stream()).toList(),
-        objects);
+        objects,
+        jobs);
+  }
+
+  int getShardCount() {
+    return headers.size();
+  }
+
+  int getShard(long partitionId) {
+    return Shards.getShard(partitionId, headers.size());
+  }
+
+  /** Returns whether no extent has ever been committed. */
+  boolean isUnused() {
+    return partitionsByShard.stream().allMatch(Map::isEmpty)
+        && headers.stream().allMatch(header -> header.generation() == 0);
+  }
+
+  /** Raises the shard count of an unused table. */
+  void addShards(int shardCount) {
+    while (headers.size() < shardCount) {
+      headers.add(ShardHeader.EMPTY);
+      partitionsByShard.add(new TreeMap<>());
+    }
   }
 
   ShardHeader getHeader(int shard) {
@@ -40,13 +70,12 @@ final class IndexTable {
   }
 
   PartitionHistory getHistory(long partitionId) {
-    PartitionHistory history = partitionsByShard.get(Shards.getShard(partitionId)).get(partitionId);
-    return history == null ? new PartitionHistory(partitionId, null, new byte[0]) : history;
+    PartitionHistory history = partitionsByShard.get(getShard(partitionId)).get(partitionId);
+    return history == null ? new PartitionHistory(partitionId, null, new byte[0], 0) : history;
   }
 
   void putHistory(PartitionHistory history) {
-    Map<Long, PartitionHistory> partitions =
-        partitionsByShard.get(Shards.getShard(history.partitionId()));
+    Map<Long, PartitionHistory> partitions = partitionsByShard.get(getShard(history.partitionId()));
     if (history.root() == null && history.recentExtents().length == 0) {
       partitions.remove(history.partitionId());
     } else {

@@ -1,7 +1,11 @@
-package io.tidelog.metadata.history;
+package io.tidelog.metadata.history.state;
 
+import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.HistorySnapshot.DeadObject;
 import io.tidelog.metadata.history.HistorySnapshot.ObjectTable;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.StagedObject;
+import io.tidelog.metadata.history.UsageEntry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -12,27 +16,32 @@ import java.util.TreeMap;
 
 /**
  * Counts the live bytes of objects. A staged object is counted here. For any other, this holds only
- * the changes that its shard's next index job merges into the ledger in the store.
+ * the changes that its shard's next index job merges into the usage table in the store.
  */
 final class ObjectRegistry {
-  private final List<TreeMap<ObjectId, LedgerEntry>> ledgerChangesByShard = new ArrayList<>();
+  private final List<TreeMap<ObjectId, UsageEntry>> usageChangesByShard = new ArrayList<>();
   private final Map<ObjectId, StagedObject> stagedObjects = new LinkedHashMap<>();
   private final Map<ObjectId, DeadObject> deadObjects = new LinkedHashMap<>();
   private final Map<Long, Long> commitBoundaries;
 
-  ObjectRegistry(ObjectTable table) {
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
-      ledgerChangesByShard.add(new TreeMap<>());
-    }
-    table.ledgerChanges().forEach(this::addLedgerChange);
+  ObjectRegistry(ObjectTable table, int shardCount) {
+    addShards(shardCount);
+    table.usageChanges().forEach(this::addUsageChange);
     table.stagedObjects().forEach(this::stageObject);
     table.deadObjects().forEach(dead -> deadObjects.put(dead.objectId(), dead));
     commitBoundaries = new TreeMap<>(table.commitBoundaries());
   }
 
+  /** Raises the shard count, which requires that no usage change is pending. */
+  void addShards(int shardCount) {
+    while (usageChangesByShard.size() < shardCount) {
+      usageChangesByShard.add(new TreeMap<>());
+    }
+  }
+
   ObjectTable createSnapshot() {
     return new ObjectTable(
-        ledgerChangesByShard.stream().flatMap(changes -> changes.values().stream()).toList(),
+        usageChangesByShard.stream().flatMap(changes -> changes.values().stream()).toList(),
         List.copyOf(stagedObjects.values()),
         List.copyOf(deadObjects.values()),
         new TreeMap<>(commitBoundaries));
@@ -56,12 +65,21 @@ final class ObjectRegistry {
     stagedObjects.put(object.getObjectId(), object);
   }
 
-  /** Moves an object to its ledger, if it is staged. */
+  /** Moves an object to its usage table, if it is staged. */
   void unstageObject(ObjectId objectId) {
     StagedObject staged = stagedObjects.remove(objectId);
     if (staged != null) {
-      addLedgerChange(staged.usage());
+      addUsageChange(staged.usage());
     }
+  }
+
+  /** Returns the distinct staged objects that hold {@code extents}. */
+  List<ObjectId> listStagedIds(List<Extent> extents) {
+    return extents.stream()
+        .map(extent -> extent.location().objectId())
+        .filter(this::isStaged)
+        .distinct()
+        .toList();
   }
 
   boolean isStaged(ObjectId objectId) {
@@ -73,13 +91,13 @@ final class ObjectRegistry {
     return stagedObjects.values();
   }
 
-  void applyChange(LedgerEntry change, long timeMs) {
+  void applyChange(UsageEntry change, long timeMs) {
     StagedObject staged = stagedObjects.get(change.objectId());
     if (staged == null) {
-      addLedgerChange(change);
+      addUsageChange(change);
       return;
     }
-    LedgerEntry usage = staged.usage().addChange(change);
+    UsageEntry usage = staged.usage().addChange(change);
     if (usage.liveBytes() == 0) {
       stagedObjects.remove(change.objectId());
       unlinkObject(change.objectId(), timeMs);
@@ -89,13 +107,13 @@ final class ObjectRegistry {
               usage,
               staged.brokerId(),
               staged.createdTimeMs(),
-              staged.compacted(),
+              staged.merged(),
               staged.partitionIds()));
     }
   }
 
-  Collection<LedgerEntry> getLedgerChanges(int shard) {
-    return ledgerChangesByShard.get(shard).values();
+  Collection<UsageEntry> getUsageChanges(int shard) {
+    return usageChangesByShard.get(shard).values();
   }
 
   void unlinkObject(ObjectId objectId, long timeMs) {
@@ -110,15 +128,15 @@ final class ObjectRegistry {
     return deadObjects.values();
   }
 
-  private void addLedgerChange(LedgerEntry change) {
-    ledgerChangesByShard
-        .get(change.objectId().getShard())
+  private void addUsageChange(UsageEntry change) {
+    usageChangesByShard
+        .get(change.objectId().getShard(usageChangesByShard.size()))
         .merge(
             change.objectId(),
             change,
             (pending, added) -> {
-              LedgerEntry sum = pending.addChange(added);
-              return sum.sizeBytes() == 0 && sum.liveBytes() == 0 ? null : sum;
+              UsageEntry sum = pending.addChange(added);
+              return sum.isZero() ? null : sum;
             });
   }
 }

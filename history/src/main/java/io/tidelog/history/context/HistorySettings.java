@@ -1,8 +1,9 @@
-package io.tidelog.history;
+package io.tidelog.history.context;
 
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.history.MaintenancePolicy;
+import io.tidelog.metadata.history.Shards;
 import java.util.concurrent.TimeUnit;
 
 /** Settings of uploads, cold reads and maintenance jobs. */
@@ -79,7 +80,7 @@ public final class HistorySettings {
           24_576,
           1,
           1 << 20,
-          "The number of new extents in one of the 32 index shards that moves them from the controller to index pages.");
+          "The number of new extents in one index shard that moves them from the controller to index pages.");
   public static final Setting<Integer> PAGE_EXTENT_COUNT =
       Setting.ofInt(
           "history.index.page.extent.count",
@@ -124,15 +125,50 @@ public final class HistorySettings {
           1024 * MIB,
           "The most memory for the keys of one pass over a compacted topic's partition, at 30 bytes per key.");
 
+  public static final Setting<Long> ERASE_DEADLINE_MS =
+      Setting.ofLong(
+          "history.erase.deadline.ms",
+          TimeUnit.HOURS.toMillis(24),
+          1000,
+          TimeUnit.DAYS.toMillis(3650),
+          "The time within which deleted and expired records leave the bucket. A short deadline also shortens the other history intervals.");
+  public static final Setting<Boolean> COMPRESSION_ENABLED =
+      Setting.ofBoolean(
+          "history.compression.enabled",
+          true,
+          "Whether extents are compressed with zstd in the bucket. Consumers receive the original bytes.");
+  public static final Setting<Integer> SHARD_COUNT =
+      Setting.of(
+          "history.index.shard.count",
+          "32",
+          "The number of index shards: a power of two from 32 to 1024, about one for every 2,000 partitions. A cluster's first upload fixes it.",
+          HistorySettings::parseShardCount);
+
   private HistorySettings() {}
 
+  /**
+   * A deleted record waits up to a quarter of the erase deadline for the trim of its extent, and
+   * another for the erasure of the old block. The jobs between them take the rest.
+   */
   public static MaintenancePolicy readMaintenancePolicy(Settings settings) {
+    long deadlineMs = settings.getValue(ERASE_DEADLINE_MS);
+    long maxStepMs = deadlineMs / 32;
     return new MaintenancePolicy(
         settings.getValue(COMPACTION_OBJECT_COUNT),
-        settings.getValue(COMPACTION_INTERVAL_MS),
+        Math.min(maxStepMs, settings.getValue(COMPACTION_INTERVAL_MS)),
         settings.getValue(FOLD_EXTENT_COUNT),
-        settings.getValue(INDEX_INTERVAL_MS),
-        settings.getValue(DELETE_DELAY_MS),
-        settings.getValue(ORPHAN_SCAN_INTERVAL_MS));
+        Math.min(maxStepMs, settings.getValue(INDEX_INTERVAL_MS)),
+        Math.min(maxStepMs, settings.getValue(DELETE_DELAY_MS)),
+        Math.min(deadlineMs / 2, settings.getValue(ORPHAN_SCAN_INTERVAL_MS)),
+        Math.min(maxStepMs, settings.getValue(POLL_INTERVAL_MS)),
+        deadlineMs / 4);
+  }
+
+  private static int parseShardCount(String text) {
+    int shardCount = Integer.parseInt(text);
+    if (!Shards.isValidCount(shardCount)) {
+      throw new IllegalArgumentException("expected a power of two from 32 to 1024");
+    }
+    return shardCount;
   }
 }

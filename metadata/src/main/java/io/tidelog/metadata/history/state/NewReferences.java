@@ -1,7 +1,11 @@
-package io.tidelog.metadata.history;
+package io.tidelog.metadata.history.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.StagedObject;
+import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.protocol.HistoryCommand.NewObject;
 import java.util.HashMap;
 import java.util.List;
@@ -25,11 +29,15 @@ final class NewReferences {
       List<NewObject> newObjects,
       int brokerId,
       long timeMs,
-      boolean compacted) {
+      boolean merged) {
     for (NewObject object : newObjects) {
+      long referencedBytes = liveBytes.getOrDefault(object.objectId(), 0L);
       var usage =
-          new LedgerEntry(
-              object.objectId(), object.sizeBytes(), liveBytes.getOrDefault(object.objectId(), 0L));
+          new UsageEntry(
+              object.objectId(),
+              object.sizeBytes(),
+              referencedBytes,
+              Math.max(0, object.extentBytes() - referencedBytes));
       if (usage.liveBytes() == 0) {
         registry.unlinkObject(object.objectId(), timeMs);
       } else if (object.staged()) {
@@ -37,7 +45,7 @@ final class NewReferences {
             requireNonNull(partitionIds.get(object.objectId())).stream()
                 .mapToLong(Long::longValue)
                 .toArray();
-        registry.stageObject(new StagedObject(usage, brokerId, timeMs, compacted, ids));
+        registry.stageObject(new StagedObject(usage, brokerId, timeMs, merged, ids));
       } else {
         registry.applyChange(usage, timeMs);
       }

@@ -1,4 +1,4 @@
-package io.tidelog.history;
+package io.tidelog.history.context;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -60,7 +60,7 @@ public record HistoryMetrics(
   }
 
   /** Counts a request once it completes, and returns it. */
-  public <T> CompletableFuture<T> countRequest(
+  <T> CompletableFuture<T> countRequest(
       String purpose, String method, long sizeBytes, CompletableFuture<T> request) {
     return request.whenComplete(
         (_, error) -> {

@@ -1,5 +1,6 @@
-package io.tidelog.history;
+package io.tidelog.history.context;
 
+import io.tidelog.common.Completions;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,8 @@ import java.util.stream.Gatherers;
 
 /** Loops whose steps return futures. They use constant stack and memory, and stop at a failure. */
 public final class AsyncLoops {
+  private static final int PARALLEL_STEP_COUNT = 16;
+
   private AsyncLoops() {}
 
   /** Runs {@code step} on {@code executor} until it completes with false. */
@@ -30,6 +33,15 @@ public final class AsyncLoops {
             iterator.hasNext()
                 ? step.apply(iterator.next()).thenApply(_ -> true)
                 : CompletableFuture.completedFuture(false));
+  }
+
+  /** Like {@link #runForEach}, but for 16 items at a time. */
+  public static <T> CompletableFuture<Void> runInParallel(
+      Executor executor, List<T> items, Function<T, CompletableFuture<?>> step) {
+    return runForEach(
+        executor,
+        splitIntoBatches(items, PARALLEL_STEP_COUNT),
+        batch -> Completions.awaitAll(batch.stream().map(step).toList()));
   }
 
   /** Starts {@code operation} on {@code executor}. An exception that it throws fails the future. */

@@ -1,8 +1,9 @@
-package io.tidelog.history;
+package io.tidelog.history.context;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.history.format.ExtentCompressor;
 import io.tidelog.history.format.ObjectKeys;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.RetentionPolicy;
@@ -25,6 +26,7 @@ public record HistoryContext(
     Executor executor,
     ControllerClient controller,
     Supplier<ClusterView> view,
+    StoreAccess access,
     HistoryMetrics metrics,
     AtomicLong sequences) {
 
@@ -45,12 +47,29 @@ public record HistoryContext(
         executor,
         controller,
         view,
+        new StoreAccess(),
         HistoryMetrics.registerMetrics(registry),
         new AtomicLong());
   }
 
+  /** Counts a request and records its outcome once it completes, and returns it. */
+  public <T> CompletableFuture<T> trackRequest(
+      String purpose, String method, long sizeBytes, CompletableFuture<T> request) {
+    return metrics.countRequest(purpose, method, sizeBytes, access.observeRequest(method, request));
+  }
+
   public ObjectId allocateObjectId(long writerEpoch) {
     return new ObjectId(writerEpoch, sequences.getAndIncrement());
+  }
+
+  /**
+   * Returns the compressor of one object, whose results take at most half of history.object.bytes.
+   */
+  public ExtentCompressor createCompressor() {
+    return new ExtentCompressor(
+        settings.getValue(HistorySettings.COMPRESSION_ENABLED)
+            ? settings.getValue(HistorySettings.OBJECT_BYTES) / 2
+            : 0);
   }
 
   public String formatKey(ObjectId objectId) {

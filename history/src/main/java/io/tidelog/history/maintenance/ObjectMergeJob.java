@@ -1,8 +1,8 @@
 package io.tidelog.history.maintenance;
 
 import io.netty.buffer.ByteBuf;
-import io.tidelog.history.AsyncLoops;
-import io.tidelog.history.HistorySettings;
+import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.format.BlockPayload;
 import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.format.ObjectContent;
@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * Merges each partition's contiguous small extents and sorts them into retention classes. It reads
  * the parts of one output at a time, so its memory is one object, whatever the number of inputs.
  */
-final class CompactionJob {
-  private static final Logger LOG = LoggerFactory.getLogger(CompactionJob.class);
+final class ObjectMergeJob {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectMergeJob.class);
   private static final int MAX_CLASS_COUNT = 8;
 
   /** An extent expires as a whole, so it may span only this fraction of the retention time. */
@@ -40,16 +40,16 @@ final class CompactionJob {
   private record Merge(long partitionId, List<Extent> parts) {}
 
   private final JobContext context;
-  private final MaintenanceJob.Compaction job;
+  private final MaintenanceJob.ObjectMerge job;
   private final List<HistoryCommand.NewObject> outputs = new ArrayList<>();
   private final Map<Long, List<Extent>> mergedExtents = new TreeMap<>();
 
-  CompactionJob(JobContext context, MaintenanceJob.Compaction job) {
+  ObjectMergeJob(JobContext context, MaintenanceJob.ObjectMerge job) {
     this.context = context;
     this.job = job;
   }
 
-  CompletableFuture<Long> runJob() {
+  CompletableFuture<HistoryCommand.JobResult> runJob() {
     int objectBytes = context.getSetting(HistorySettings.OBJECT_BYTES);
     int extentBytes = context.getSetting(HistorySettings.EXTENT_BYTES);
     List<Item<Merge>> merges =
@@ -72,23 +72,19 @@ final class CompactionJob {
             object ->
                 writeOutput(
                     object, staged ? ObjectFooter.Kind.STAGED_DATA : ObjectFooter.Kind.DATA))
-        .thenCompose(
+        .thenApply(
             _ ->
-                context
-                    .writer()
-                    .commitCommand(
-                        new HistoryCommand.CommitCompaction(
-                            context.brokerEpoch(),
-                            context.timeMs(),
-                            job.inputs(),
-                            outputs,
-                            mergedExtents.entrySet().stream()
-                                .map(
-                                    entry ->
-                                        new PartitionExtents(
-                                            entry.getKey(),
-                                            IndexCodec.encodeEntries(entry.getValue())))
-                                .toList())));
+                new HistoryCommand.CommitMerge(
+                    context.brokerEpoch(),
+                    context.timeMs(),
+                    job.inputs().stagedObjectIds(),
+                    outputs,
+                    mergedExtents.entrySet().stream()
+                        .map(
+                            entry ->
+                                new PartitionExtents(
+                                    entry.getKey(), IndexCodec.encodeEntries(entry.getValue())))
+                        .toList()));
   }
 
   private List<Item<Merge>> planMerges(PartitionExtents partition, int extentBytes) {
@@ -115,7 +111,9 @@ final class CompactionJob {
     return merges;
   }
 
-  /** Leaves the parts where they are if one is unreadable, so that it does not block compaction. */
+  /**
+   * Leaves the parts where they are if one is unreadable, so that it does not block later merges.
+   */
   private CompletableFuture<Void> writeOutput(List<Merge> merges, ObjectFooter.Kind kind) {
     return ReadFailures.handleDamage(
         context
@@ -129,9 +127,7 @@ final class CompactionJob {
                         .whenComplete((_, _) -> payloads.forEach(ByteBuf::release))),
         failure ->
             LOG.warn(
-                "Compaction leaves extentCount={} unmerged: {}",
-                merges.size(),
-                failure.getMessage()));
+                "A merge leaves extentCount={} unmerged: {}", merges.size(), failure.getMessage()));
   }
 
   private ObjectContent buildOutput(

@@ -1,5 +1,8 @@
-package io.tidelog.metadata.history;
+package io.tidelog.metadata.history.state;
 
+import io.tidelog.metadata.history.HistoryHost;
+import io.tidelog.metadata.history.HistorySnapshot;
+import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.HistoryQuery;
@@ -13,23 +16,25 @@ import java.util.stream.Collectors;
  * The controller's record of which objects are part of the log. Deterministic, and confined to the
  * thread of the enclosing state machine. Its size depends on the partition count, not on retention.
  *
- * <p>Invariant: an object's live bytes, summed over its ledger and {@link ObjectRegistry}, equal
- * the size of its blocks that recent extents and index pages refer to. Each command that adds or
- * drops a reference changes both at once.
+ * <p>Invariant: an object's live bytes, summed over its usage table and {@link ObjectRegistry},
+ * equal the size of its blocks that recent extents and index pages refer to. Each command that adds
+ * or drops a reference changes both at once.
  */
 public final class HistoryState {
 
   private final IndexTable indexes;
   private final ObjectRegistry objects;
   private final HistoryTransitions transitions;
+  private final JobTable jobs;
   private final JobPlanner planner;
 
   public HistoryState(HistoryHost host, HistorySnapshot snapshot) {
 
     indexes = new IndexTable(host, snapshot);
-    objects = new ObjectRegistry(snapshot.objects());
-    transitions = new HistoryTransitions(host, indexes, objects);
-    planner = new JobPlanner(host, indexes, objects);
+    objects = new ObjectRegistry(snapshot.objects(), indexes.getShardCount());
+    jobs = new JobTable(host, indexes, objects, snapshot.jobs());
+    transitions = new HistoryTransitions(host, indexes, objects, jobs);
+    planner = new JobPlanner(host, indexes, objects, jobs);
   }
 
   public Set<ObjectId> getDeadObjectIds() {
@@ -39,7 +44,12 @@ public final class HistoryState {
   }
 
   public HistorySnapshot createSnapshot() {
-    return indexes.createSnapshot(objects.createSnapshot());
+    return indexes.createSnapshot(objects.createSnapshot(), jobs.createSnapshot());
+  }
+
+  /** Ends the attempts of a broker that has drained, so that its exit does not count as a crash. */
+  public void cancelJobs(long brokerEpoch) {
+    jobs.cancelAttempts(brokerEpoch);
   }
 
   /** Applies the command whose state version is {@code version}. */
@@ -61,6 +71,7 @@ public final class HistoryState {
               new HistoryQuery.Indexes(
                   partitionIds.stream().map(indexes::describePartition).toList());
           case HistoryQuery.DescribeHistory _ -> createSnapshot();
+          case HistoryQuery.ListJobProblems _ -> new HistoryQuery.JobProblems(jobs.listProblems());
           case HistoryQuery.FindJob request -> new HistoryQuery.FoundJob(planner.findJob(request));
         };
     return query.getResultType().cast(result);

@@ -1,0 +1,130 @@
+package io.tidelog.history.cleaner;
+
+import io.tidelog.history.api.RecordBatches;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.OptionalLong;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+
+/**
+ * Removes records from a batch. Its memory is one bit for each record, and the result. Not
+ * thread-safe.
+ */
+final class BatchRewriter {
+  /** Decides for the cursor's record whether it stays. */
+  interface RecordFilter {
+    boolean retainsRecord(RecordCursor cursor) throws IOException;
+  }
+
+  private static final int DELETE_HORIZON_FLAG = 0x40;
+  private static final int COMPRESSION_MASK = 0x07;
+  private static final int BUFFER_BYTES = 1024;
+
+  /** A batch can grow if its producer compressed with a larger window than the default. */
+  private static final int MAX_GROWTH_BYTES = 32 << 20;
+
+  private final RecordCursor cursor = new RecordCursor();
+
+  /** Returns the indexes of the records that {@code filter} retains. */
+  BitSet selectRecords(RecordBatch batch, ByteBuffer source, RecordFilter filter) {
+    var retained = new BitSet();
+    try (cursor) {
+      cursor.openBatch(batch, source);
+      for (int index = 0; cursor.advanceRecord(); index++) {
+        retained.set(index, filter.retainsRecord(cursor));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return retained;
+  }
+
+  /**
+   * Returns the batch with only the {@code retained} records, and the same offsets and producer.
+   *
+   * @param newDeleteHorizonMs to store in a batch that has none yet
+   */
+  ByteBuffer rewriteBatch(
+      RecordBatch batch, ByteBuffer source, BitSet retained, OptionalLong newDeleteHorizonMs) {
+    if (newDeleteHorizonMs.isEmpty()
+        && retained.cardinality() == source.getInt(RecordBatches.RECORD_COUNT_OFFSET)) {
+      return source;
+    }
+    long baseTimestamp =
+        newDeleteHorizonMs.orElse(source.getLong(RecordBatches.BASE_TIMESTAMP_OFFSET));
+    int attributes =
+        source.getShort(RecordBatches.ATTRIBUTES_OFFSET)
+            | (newDeleteHorizonMs.isPresent() ? DELETE_HORIZON_FLAG : 0);
+    long maxTimestamp = batch.maxTimestamp();
+    var output =
+        new ByteBufferOutputStream(
+            retained.isEmpty() ? RecordBatches.HEADER_SIZE_BYTES : source.limit() + BUFFER_BYTES);
+    output.write(source.slice(0, RecordBatches.HEADER_SIZE_BYTES));
+    if (retained.isEmpty()) {
+      attributes &= ~(COMPRESSION_MASK | DELETE_HORIZON_FLAG);
+      baseTimestamp = RecordBatch.NO_TIMESTAMP;
+    } else {
+      long maxRecordTimestamp = copyRecords(batch, source, retained, baseTimestamp, output);
+      if (batch.timestampType() == TimestampType.CREATE_TIME) {
+        maxTimestamp = maxRecordTimestamp;
+      }
+    }
+    ByteBuffer result = output.buffer().flip();
+    result
+        .putInt(
+            RecordBatches.LENGTH_OFFSET,
+            result.limit() - RecordBatches.LENGTH_OFFSET - Integer.BYTES)
+        .putShort(RecordBatches.ATTRIBUTES_OFFSET, (short) attributes)
+        .putLong(RecordBatches.BASE_TIMESTAMP_OFFSET, baseTimestamp)
+        .putLong(RecordBatches.MAX_TIMESTAMP_OFFSET, maxTimestamp)
+        .putInt(RecordBatches.RECORD_COUNT_OFFSET, retained.cardinality());
+    var checksum = new CRC32C();
+    checksum.update(result.duplicate().position(RecordBatches.ATTRIBUTES_OFFSET));
+    return result.putInt(RecordBatches.CHECKSUM_OFFSET, (int) checksum.getValue());
+  }
+
+  /** Returns the highest timestamp of the copied records. */
+  private long copyRecords(
+      RecordBatch batch,
+      ByteBuffer source,
+      BitSet retained,
+      long baseTimestamp,
+      ByteBufferOutputStream output) {
+    long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+    try (cursor;
+        var records =
+            new DataOutputStream(
+                new BufferedOutputStream(
+                    Compression.of(batch.compressionType())
+                        .build()
+                        .wrapForOutput(output, batch.magic()),
+                    BUFFER_BYTES))) {
+      cursor.openBatch(batch, source);
+      for (int index = 0; index < retained.length() && cursor.advanceRecord(); index++) {
+        if (retained.get(index)) {
+          cursor.copyRecord(records, baseTimestamp);
+          maxTimestamp = Math.max(maxTimestamp, cursor.getTimestamp());
+        }
+        if (output.position() - source.limit() > MAX_GROWTH_BYTES) {
+          throw new IOException(
+              "The batch with baseOffset="
+                  + batch.baseOffset()
+                  + " grows by more than "
+                  + MAX_GROWTH_BYTES
+                  + " bytes when it is compressed again");
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return maxTimestamp;
+  }
+}

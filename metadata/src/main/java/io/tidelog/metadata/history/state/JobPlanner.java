@@ -1,0 +1,260 @@
+package io.tidelog.metadata.history.state;
+
+import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.HistoryHost;
+import io.tidelog.metadata.history.HistorySnapshot.DeadObject;
+import io.tidelog.metadata.history.IndexCodec;
+import io.tidelog.metadata.history.JobInputs;
+import io.tidelog.metadata.history.JobKey;
+import io.tidelog.metadata.history.JobRecord;
+import io.tidelog.metadata.history.MaintenanceJob;
+import io.tidelog.metadata.history.MaintenanceJob.Deletion;
+import io.tidelog.metadata.history.MaintenanceJob.ObjectMerge;
+import io.tidelog.metadata.history.MaintenanceJob.OrphanScan;
+import io.tidelog.metadata.history.MaintenanceJob.PartitionExtents;
+import io.tidelog.metadata.history.MaintenancePolicy;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.PartitionIndex;
+import io.tidelog.metadata.history.ShardHeader;
+import io.tidelog.metadata.history.StagedObject;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns maintenance jobs to active brokers without changing any state. Shards are distributed
+ * round-robin, a broker merges its own staged objects, and the first broker deletes. Each failure
+ * passes a job to the next broker, in case the cause is local.
+ */
+final class JobPlanner {
+
+  private static final int MAX_MERGE_EXTENT_COUNT = 200_000;
+
+  private final HistoryHost host;
+  private final IndexTable indexes;
+  private final ObjectRegistry objects;
+  private final JobTable jobs;
+  private final KeyCompactionPlanner keyCompactionPlanner;
+  private final IndexJobPlanner indexJobPlanner;
+
+  JobPlanner(HistoryHost host, IndexTable indexes, ObjectRegistry objects, JobTable jobs) {
+    this.host = host;
+    this.indexes = indexes;
+    this.objects = objects;
+    this.jobs = jobs;
+    keyCompactionPlanner = new KeyCompactionPlanner(host, indexes, objects, jobs);
+    indexJobPlanner = new IndexJobPlanner(host, indexes, objects, jobs);
+  }
+
+  /** Returns whether an interval has elapsed. A clock that jumped backwards also makes it so. */
+  static boolean hasElapsed(long intervalMs, long startTimeMs, long timeMs) {
+    return Math.abs(timeMs - startTimeMs) >= intervalMs;
+  }
+
+  /** Returns the first job that is due, or null. */
+  @Nullable MaintenanceJob findJob(FindJob request) {
+    List<Integer> brokerIds =
+        host.getBrokers().stream()
+            .filter(broker -> broker.phase() == Broker.Phase.ACTIVE)
+            .map(Broker::brokerId)
+            .sorted()
+            .toList();
+    Broker broker = host.findRegistration(request.brokerEpoch());
+    int brokerIndex = broker == null ? -1 : brokerIds.indexOf(broker.brokerId());
+    if (brokerIndex < 0) {
+      return null;
+    }
+    BiPredicate<JobKey, Long> isAssigned =
+        (key, firstIndex) ->
+            (firstIndex + jobs.getFailureCount(key)) % brokerIds.size() == brokerIndex
+                && jobs.isEligible(key, request);
+    MaintenanceJob job =
+        isAssigned.test(new JobKey(JobKey.Kind.DELETION, 0), 0L) ? planDeletion(request) : null;
+    if (job == null) {
+      job =
+          planMerge(
+              request,
+              key -> {
+                int writerIndex = Collections.binarySearch(brokerIds, (int) key.subject());
+                return isAssigned.test(key, writerIndex >= 0 ? writerIndex : key.subject());
+              });
+    }
+    int shardCount = indexes.getShardCount();
+    for (int shard = 0; job == null && shard < shardCount; shard++) {
+      job = planShardJob(request, shard, key -> isAssigned.test(key, key.subject()));
+    }
+    // With more brokers than shards, several compact the partitions of one shard.
+    for (int shard = brokerIndex % shardCount;
+        job == null && shard < shardCount;
+        shard += brokerIds.size()) {
+      job = keyCompactionPlanner.planJob(shard, request);
+    }
+    return job;
+  }
+
+  private @Nullable Deletion planDeletion(FindJob request) {
+    long delayMs = request.policy().deleteDelayMs();
+    // Waiting for one object to reach twice the delay collects the others into one request.
+    if (objects.getDeadObjects().stream()
+        .noneMatch(dead -> hasElapsed(2 * delayMs, dead.unlinkTimeMs(), request.timeMs()))) {
+      return null;
+    }
+    return new Deletion(
+        objects.getDeadObjects().stream()
+            .filter(dead -> hasElapsed(delayMs, dead.unlinkTimeMs(), request.timeMs()))
+            .limit(Deletion.MAX_OBJECT_COUNT)
+            .map(DeadObject::objectId)
+            .toList());
+  }
+
+  private @Nullable ObjectMerge planMerge(FindJob request, Predicate<JobKey> isAssigned) {
+    Set<ObjectId> reservedIds = jobs.listReservedObjects(JobKey.Kind.INDEX_UPDATE);
+    List<StagedObject> assigned =
+        objects.getStagedObjects().stream()
+            .filter(
+                staged ->
+                    isAssigned.test(createMergeKey(staged))
+                        && !reservedIds.contains(staged.getObjectId()))
+            .toList();
+    List<StagedObject> inputs = selectInputs(assigned, request);
+    if (inputs.isEmpty()) {
+      return null;
+    }
+    Set<ObjectId> inputIds =
+        inputs.stream()
+            .map(StagedObject::getObjectId)
+            .collect(Collectors.toCollection(TreeSet::new));
+    List<PartitionExtents> partitions = new ArrayList<>();
+    inputs.stream()
+        .flatMapToLong(input -> Arrays.stream(input.partitionIds()))
+        .sorted()
+        .distinct()
+        .forEach(
+            partitionId -> {
+              PartitionIndex index = indexes.describePartition(partitionId);
+              List<Extent> extents = index.history().decodeRecentExtents();
+              extents.removeIf(
+                  extent ->
+                      extent.endOffset() <= index.logStartOffset()
+                          || !inputIds.contains(extent.location().objectId()));
+              if (!extents.isEmpty()) {
+                partitions.add(
+                    new PartitionExtents(partitionId, IndexCodec.encodeEntries(extents)));
+              }
+            });
+    return new ObjectMerge(
+        new JobInputs(createMergeKey(inputs.getFirst()), 0, List.copyOf(inputIds), 0), partitions);
+  }
+
+  private static JobKey createMergeKey(StagedObject staged) {
+    return new JobKey(JobKey.Kind.OBJECT_MERGE, staged.brokerId());
+  }
+
+  /**
+   * Selects the flushes' objects once they are due, and each earlier output that is at most twice
+   * their size or mostly dead. Outputs thus grow geometrically, and a byte is rewritten few times.
+   */
+  private static List<StagedObject> selectInputs(List<StagedObject> assigned, FindJob request) {
+    MaintenancePolicy policy = request.policy();
+    List<StagedObject> inputs = new ArrayList<>();
+    int extentCount = 0;
+    for (StagedObject staged : assigned) {
+      if ((!staged.merged() || needsRewrite(staged, request))
+          && extentCount < MAX_MERGE_EXTENT_COUNT) {
+        inputs.add(staged);
+        extentCount += staged.partitionIds().length;
+      }
+    }
+    if (inputs.isEmpty()
+        || (inputs.size() < policy.compactionObjectCount()
+            && !hasElapsed(
+                policy.compactionIntervalMs(),
+                inputs.getFirst().createdTimeMs(),
+                request.timeMs()))) {
+      return List.of();
+    }
+    long sizeBytes = inputs.stream().mapToLong(input -> input.usage().liveBytes()).sum();
+    for (StagedObject staged : assigned.reversed()) {
+      if (staged.merged() && !needsRewrite(staged, request)) {
+        if (staged.usage().liveBytes() > 2 * sizeBytes) {
+          break;
+        }
+        inputs.add(staged);
+        sizeBytes += staged.usage().liveBytes();
+      }
+    }
+    return inputs.size() > 1 || needsRewrite(inputs.getFirst(), request) ? inputs : List.of();
+  }
+
+  /** Returns whether the object is mostly dead, or has a released block whose erasure is due. */
+  private static boolean needsRewrite(StagedObject staged, FindJob request) {
+    // The constant exceeds the overhead of a footer, so that an output is never due by itself.
+    return staged.usage().sizeBytes() > 2 * staged.usage().liveBytes() + 1024
+        || (staged.usage().releasedBytes() > 0
+            && hasElapsed(
+                request.policy().eraseDelayMs(), staged.createdTimeMs(), request.timeMs()));
+  }
+
+  private @Nullable MaintenanceJob planShardJob(
+      FindJob request, int shard, Predicate<JobKey> isAssigned) {
+    MaintenancePolicy policy = request.policy();
+    ShardHeader header = indexes.getHeader(shard);
+    long maxReleaseTimeMs = request.timeMs() - policy.eraseDelayMs();
+    if (header.oldestReleaseTimeMs() > 0
+        && header.oldestReleaseTimeMs() <= maxReleaseTimeMs
+        && isAssigned.test(new JobKey(JobKey.Kind.ERASURE, shard))) {
+      return new MaintenanceJob.Erasure(
+          shard, header, List.copyOf(objects.getUsageChanges(shard)), maxReleaseTimeMs);
+    }
+    if (hasElapsed(policy.orphanScanIntervalMs(), header.orphanScanTimeMs(), request.timeMs())
+        && isAssigned.test(new JobKey(JobKey.Kind.ORPHAN_SCAN, shard))) {
+      return planOrphanScan(shard);
+    }
+    return isAssigned.test(new JobKey(JobKey.Kind.INDEX_UPDATE, shard))
+        ? indexJobPlanner.planJob(shard, policy, request.timeMs())
+        : null;
+  }
+
+  private OrphanScan planOrphanScan(int shard) {
+    List<ObjectId> knownIds = new ArrayList<>();
+    objects.getUsageChanges(shard).forEach(change -> knownIds.add(change.objectId()));
+    objects.getStagedObjects().forEach(staged -> knownIds.add(staged.getObjectId()));
+    objects.getDeadObjects().forEach(dead -> knownIds.add(dead.objectId()));
+    for (int rootShard = 0; rootShard < indexes.getShardCount(); rootShard++) {
+      BlockLocation usageTable = indexes.getHeader(rootShard).usageTable();
+      if (usageTable != null) {
+        knownIds.add(usageTable.objectId());
+      }
+    }
+    knownIds.removeIf(objectId -> objectId.getShard(indexes.getShardCount()) != shard);
+    Map<Long, Long> boundaries = new TreeMap<>();
+    host.getWriterEpochs()
+        .forEach(epoch -> boundaries.put(epoch, objects.getCommitBoundary(epoch)));
+    for (JobRecord job : jobs.createSnapshot()) {
+      ObjectId attemptId = job.attemptId();
+      if (attemptId != null) {
+        boundaries.computeIfPresent(
+            attemptId.writerEpoch(), (_, boundary) -> Math.min(boundary, attemptId.sequence()));
+      }
+    }
+    return new OrphanScan(
+        shard,
+        indexes.getHeader(shard).usageTable(),
+        knownIds,
+        boundaries,
+        host.getLastEpoch(),
+        indexes.getShardCount());
+  }
+}

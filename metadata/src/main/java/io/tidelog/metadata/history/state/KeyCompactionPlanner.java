@@ -1,0 +1,99 @@
+package io.tidelog.metadata.history.state;
+
+import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.HistoryHost;
+import io.tidelog.metadata.history.IndexRoot.CleanerState;
+import io.tidelog.metadata.history.IndexRoot.PassOutcome;
+import io.tidelog.metadata.history.JobInputs;
+import io.tidelog.metadata.history.JobKey;
+import io.tidelog.metadata.history.MaintenanceJob;
+import io.tidelog.metadata.history.PartitionHistory;
+import io.tidelog.metadata.history.PartitionIndex;
+import io.tidelog.metadata.history.RetentionPolicy;
+import io.tidelog.metadata.protocol.HistoryQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a partition is compacted by key. */
+final class KeyCompactionPlanner {
+  /** A pass costs two PUTs, so one over fewer new bytes waits for history.index.interval.ms. */
+  private static final long MIN_UNDELAYED_DIRTY_BYTES = 32 << 20;
+
+  private final HistoryHost host;
+  private final IndexTable indexes;
+  private final ObjectRegistry objects;
+  private final JobTable jobs;
+
+  KeyCompactionPlanner(
+      HistoryHost host, IndexTable indexes, ObjectRegistry objects, JobTable jobs) {
+    this.host = host;
+    this.indexes = indexes;
+    this.objects = objects;
+    this.jobs = jobs;
+  }
+
+  /** Returns the job of the due partition whose latest pass is the oldest, or null. */
+  @Nullable MaintenanceJob planJob(int shard, HistoryQuery.FindJob request) {
+    if (!request.kinds().contains(JobKey.Kind.KEY_COMPACTION) || jobs.isIndexUpdateRunning(shard)) {
+      return null;
+    }
+    var policies = new PolicyCache(host);
+    MaintenanceJob job = null;
+    long oldestPassTimeMs = Long.MAX_VALUE;
+    for (PartitionHistory history : indexes.getHistories(shard)) {
+      RetentionPolicy policy = policies.getPolicy(history);
+      var key = new JobKey(JobKey.Kind.KEY_COMPACTION, history.partitionId());
+      if (!policy.compacted() || !jobs.isEligible(key, request)) {
+        continue;
+      }
+      PartitionIndex index = indexes.describePartition(history.partitionId());
+      List<Extent> foldable = index.decodeFoldableExtents();
+      CleanerState state = CleanerState.of(history.root(), foldable);
+      if (state.passTimeMs() < oldestPassTimeMs && isDue(history, state, policy, request)) {
+        oldestPassTimeMs = state.passTimeMs();
+        job =
+            new MaintenanceJob.KeyCompaction(
+                new JobInputs(
+                    key,
+                    indexes.getHeader(shard).revision(),
+                    objects.listStagedIds(foldable),
+                    index.getUploadedOffset()),
+                new MaintenanceJob.IndexedPartition(index, policy, foldable.size()));
+      }
+    }
+    return job;
+  }
+
+  private static boolean isDue(
+      PartitionHistory history,
+      CleanerState state,
+      RetentionPolicy policy,
+      HistoryQuery.FindJob request) {
+    long timeMs = request.timeMs();
+    long idleMs = Math.abs(timeMs - state.passTimeMs());
+    boolean intervalElapsed = idleMs >= request.policy().indexIntervalMs();
+    if (state.passOutcome() == PassOutcome.MAP_FULL
+        || (intervalElapsed && timeMs >= state.deleteHorizonMs())) {
+      return true;
+    }
+    if (state.dirtySizeBytes() == 0
+        || policy.isWithinMinCompactionLag(state.firstDirtyTimestamp(), timeMs)
+        || (!intervalElapsed && idleMs < request.policy().pollIntervalMs())) {
+      return false;
+    }
+    // Producers choose the timestamps, and a merge raises an extent's, so the append time counts
+    // too.
+    long dirtyAgeMs =
+        timeMs
+            - Math.min(
+                state.firstDirtyTimestamp(),
+                history.dirtyTimeMs() == 0 ? timeMs : history.dirtyTimeMs());
+    boolean blocked = state.passOutcome() == PassOutcome.NO_PROGRESS;
+    if (dirtyAgeMs >= policy.maxCompactionLagMs()) {
+      return !blocked || intervalElapsed || idleMs >= policy.maxCompactionLagMs();
+    }
+    return (intervalElapsed || (!blocked && state.dirtySizeBytes() >= MIN_UNDELAYED_DIRTY_BYTES))
+        && policy.exceedsDirtyRatio(
+            state.dirtySizeBytes(), history.computeDataSizeBytes(), dirtyAgeMs);
+  }
+}
