@@ -1,6 +1,7 @@
 package io.tidelog.controller;
 
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.SteadyClock;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.ClockQuery;
 import java.util.ArrayList;
@@ -28,9 +29,10 @@ final class ClockAgreement {
   /** With the leader's, this many clocks outvote a wrong one in either direction. */
   private static final int SUFFICIENT_HOST_COUNT = 3;
 
-  private record Report(long wallTimeMs, long monotonicTimeMs) {}
+  private record Report(long wallTimeMs, long steadyTimeMs, long monotonicTimeMs) {}
 
   private final Scheduler scheduler;
+  private final SteadyClock steadyClock;
   private final Supplier<Collection<Broker>> brokers;
   private final Map<Integer, Report> reportsByBrokerId = new HashMap<>();
   private long warningTimeMs;
@@ -38,23 +40,25 @@ final class ClockAgreement {
   ClockAgreement(Scheduler scheduler, Supplier<Collection<Broker>> brokers) {
     this.scheduler = scheduler;
     this.brokers = brokers;
+    steadyClock = new SteadyClock(scheduler);
     warningTimeMs = getMonotonicTimeMs() - WARNING_INTERVAL_MS;
   }
 
   <R> R answerQuery(ClockQuery<R> query) {
     Object result =
         switch (query) {
-          case ClockQuery.ExchangeTime(int brokerId, long wallTimeMs) ->
-              exchangeTime(brokerId, wallTimeMs);
+          case ClockQuery.ExchangeTime request -> exchangeTime(request);
           case ClockQuery.ListClockProblems _ ->
               new ClockQuery.ClockProblems(listProblems(readClocks()));
         };
     return query.getResultType().cast(result);
   }
 
-  private ClockQuery.AgreedTime exchangeTime(int brokerId, long wallTimeMs) {
+  private ClockQuery.AgreedTime exchangeTime(ClockQuery.ExchangeTime request) {
     long monotonicTimeMs = getMonotonicTimeMs();
-    reportsByBrokerId.put(brokerId, new Report(wallTimeMs, monotonicTimeMs));
+    reportsByBrokerId.put(
+        request.brokerId(),
+        new Report(request.wallTimeMs(), request.steadyTimeMs(), monotonicTimeMs));
     Map<String, Long> timesByClock = readClocks();
     if (monotonicTimeMs - warningTimeMs >= WARNING_INTERVAL_MS) {
       for (String problem : listProblems(timesByClock)) {
@@ -62,7 +66,13 @@ final class ClockAgreement {
         warningTimeMs = monotonicTimeMs;
       }
     }
-    return new ClockQuery.AgreedTime(timesByClock.isEmpty() ? 0 : computeMedian(timesByClock));
+    long timeMs = timesByClock.isEmpty() ? 0 : computeMedian(timesByClock);
+    // A faulty time server steps many clocks at once.
+    long latestSteadyTimeMs =
+        reportsByBrokerId.values().stream()
+            .mapToLong(report -> report.steadyTimeMs() + monotonicTimeMs - report.monotonicTimeMs())
+            .reduce(steadyClock.readTimeMs(), Math::max);
+    return new ClockQuery.AgreedTime(timeMs, Math.min(timeMs, latestSteadyTimeMs));
   }
 
   /** Returns the time of each clock by its description, or none while too few have reported. */

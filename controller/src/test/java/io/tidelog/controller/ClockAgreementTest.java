@@ -15,6 +15,7 @@ import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,16 @@ final class ClockAgreementTest implements ControllerClient {
     scheduler.runFor(600_000);
     assertAgreedTime(startTimeMs + 5000);
     assertEquals(startTimeMs + 600_000, clocks.getFirst().getTimeMs());
+  }
+
+  @Test
+  void followsAForwardStepOfAllClocksOnlyAfterMinutes() {
+    startBrokers(3);
+    Arrays.fill(skewsMs, DAY_MS);
+    scheduler.runFor(290_000);
+    assertAgreedTime(scheduler.getWallTimeMs());
+    scheduler.runFor(320_000);
+    assertAgreedTime(scheduler.getWallTimeMs() + DAY_MS);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tidelog.controller.client;
 
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.SteadyClock;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ControllerClient;
 import java.util.concurrent.TimeUnit;
@@ -18,16 +19,18 @@ public final class SynchronizedClock implements ClusterClock {
   /** Bounds the effect of a monotonic clock that jumps, as it may when a machine resumes. */
   private static final long MAX_EXTRAPOLATION_MS = 5000;
 
-  private record Agreement(long timeMs, long receiveTimeNs) {}
+  private record Agreement(long timeMs, long expiryTimeMs, long receiveTimeNs) {}
 
   private final int brokerId;
   private final Scheduler scheduler;
+  private final SteadyClock steadyClock;
   private final ControllerClient controller;
   private volatile @Nullable Agreement agreement;
 
   private SynchronizedClock(int brokerId, Scheduler scheduler, ControllerClient controller) {
     this.brokerId = brokerId;
     this.scheduler = scheduler;
+    steadyClock = new SteadyClock(scheduler);
     this.controller = controller;
   }
 
@@ -47,7 +50,9 @@ public final class SynchronizedClock implements ClusterClock {
   @Override
   public long getAgreedTimeMs() {
     Agreement latest = agreement;
-    return latest == null ? 0 : latest.timeMs() + Math.min(getAgeMs(latest), MAX_EXTRAPOLATION_MS);
+    return latest == null
+        ? 0
+        : latest.expiryTimeMs() + Math.min(getAgeMs(latest), MAX_EXTRAPOLATION_MS);
   }
 
   private long getAgeMs(Agreement latest) {
@@ -57,7 +62,9 @@ public final class SynchronizedClock implements ClusterClock {
   private void exchangeTime() {
     long sendTimeNs = scheduler.getTimeNs();
     scheduler.onCompletion(
-        controller.runQuery(new ClockQuery.ExchangeTime(brokerId, scheduler.getWallTimeMs())),
+        controller.runQuery(
+            new ClockQuery.ExchangeTime(
+                brokerId, scheduler.getWallTimeMs(), steadyClock.readTimeMs())),
         agreed -> {
           long timeNs = scheduler.getTimeNs();
           // After a slow exchange, such as one across a pause, the answer's age is unknown.
@@ -65,7 +72,7 @@ public final class SynchronizedClock implements ClusterClock {
               agreed.timeMs() > 0
                   && TimeUnit.NANOSECONDS.toMillis(timeNs - sendTimeNs) <= MAX_EXTRAPOLATION_MS;
           if (usable) {
-            agreement = new Agreement(agreed.timeMs(), timeNs);
+            agreement = new Agreement(agreed.timeMs(), agreed.expiryTimeMs(), timeNs);
           }
           scheduler.scheduleMs(usable ? EXCHANGE_INTERVAL_MS : RETRY_DELAY_MS, this::exchangeTime);
         },

@@ -89,6 +89,25 @@ public final class IndexRepair {
   }
 
   public static CompletableFuture<Report> repairIndex(HistoryContext context, ObjectStore store) {
+    // After a merge the later copy is the live one, and after a repeated upload the earlier one.
+    return runPass(context, store, Comparator.reverseOrder())
+        .thenCompose(
+            first ->
+                first.problems.isEmpty()
+                    ? CompletableFuture.completedFuture(first)
+                    : runPass(context, store, Comparator.naturalOrder())
+                        .thenApply(
+                            second ->
+                                new Report(
+                                    Stream.concat(
+                                            first.repairedKeys.stream(),
+                                            second.repairedKeys.stream())
+                                        .toList(),
+                                    second.problems)));
+  }
+
+  private static CompletableFuture<Report> runPass(
+      HistoryContext context, ObjectStore store, Comparator<ObjectId> preference) {
     return context
         .controller()
         .runQuery(new HistoryQuery.DescribeHistory())
@@ -194,7 +213,8 @@ public final class IndexRepair {
                                     .getOrDefault(block.partitionId(), List.of())
                                     .stream()
                                     .anyMatch(page -> belongsToPage(block.entry(), page)))
-                    .toList())
+                    .toList(),
+                preference)
             .selectBlocks();
     selected.forEach(
         block ->
