@@ -109,6 +109,7 @@ public final class BrokerNode implements Node {
             controller,
             this::getView,
             () -> brokerEpoch,
+            clock,
             metrics);
     var peers = new RpcPeerClient(settings, rpcLoop.next());
     log =
@@ -178,7 +179,7 @@ public final class BrokerNode implements Node {
       return false;
     }
     synchronized (lock) {
-      return listening && log.hasOpenWal();
+      return listening && history.hasStoreAccess() && log.hasOpenWal();
     }
   }
 

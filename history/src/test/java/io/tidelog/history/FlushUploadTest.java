@@ -14,6 +14,7 @@ import io.tidelog.history.format.ObjectContent;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.PendingExtent;
 import io.tidelog.history.inspect.BucketVerifier;
+import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.history.ObjectId;
 import java.io.IOException;
 import java.io.InputStream;
@@ -167,7 +168,7 @@ class FlushUploadTest {
     batch.setByte(position, batch.getByte(position) ^ 4);
     var _ = startUpload(writer, model.createSlice(0, 0, 100));
     assertTrue(
-        assertThrows(IllegalStateException.class, () -> fixture.scheduler.runFor(1000))
+        assertThrows(CorruptDataException.class, () -> fixture.scheduler.runFor(1000))
             .getMessage()
             .endsWith("at offset=3"));
     fixture.scheduler.runFor(10_000);

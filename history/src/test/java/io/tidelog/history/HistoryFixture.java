@@ -70,12 +70,14 @@ final class HistoryFixture {
   private int lastTopicNumber;
 
   HistoryFixture(long seed, int brokerCount, Map<String, String> overrides) {
+    this(seed, brokerCount, createSmallSettings(overrides));
+  }
+
+  HistoryFixture(long seed, int brokerCount, Settings settings) {
     random = new SplittableRandom(seed);
     store = new FakeObjectStore(scheduler, random.split());
     controller = new FakeController(scheduler, random.split());
-    Map<String, String> values = new HashMap<>(SMALL_SETTINGS);
-    values.putAll(overrides);
-    settings = new Settings(values);
+    this.settings = settings;
     IntStream.range(0, brokerCount).forEach(brokerId -> members.add(startMember(brokerId)));
   }
 
@@ -327,5 +329,11 @@ final class HistoryFixture {
     RecordBatches.wrapBatch(batch, 0)
         .forEach(record -> records.put(record.offset(), new SimpleRecord(record)));
     return records.tailMap(startOffset);
+  }
+
+  private static Settings createSmallSettings(Map<String, String> overrides) {
+    Map<String, String> values = new HashMap<>(SMALL_SETTINGS);
+    values.putAll(overrides);
+    return new Settings(values);
   }
 }

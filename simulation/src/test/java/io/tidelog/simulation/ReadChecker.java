@@ -61,13 +61,35 @@ final class ReadChecker {
     List<RecordBatch> expected =
         List.copyOf(reference.getBatchesFrom(offset).headMap(result.nextOffset()).values());
     checkInvariant(
-        actual.equals(expected) && actual.getLast().nextOffset() == result.nextOffset(),
+        actual.size() == expected.size()
+            && matchesBatch(actual.getFirst(), expected.getFirst())
+            && actual.subList(1, actual.size()).equals(expected.subList(1, expected.size()))
+            && actual.getLast().nextOffset() == result.nextOffset(),
         "read",
         "%s returned %s for offset=%d, expected %s",
         reference,
         actual,
         offset,
         expected);
+  }
+
+  /** Erasure removes the deleted records of the batch that contains the logStartOffset. */
+  private boolean matchesBatch(RecordBatch actual, RecordBatch expected) {
+    if (actual.equals(expected)) {
+      return true;
+    }
+    List<Record> actualRecords = new ArrayList<>();
+    List<Record> expectedRecords = new ArrayList<>();
+    actual.forEach(actualRecords::add);
+    expected.forEach(expectedRecords::add);
+    int erasedCount = expectedRecords.size() - actualRecords.size();
+    return erasedCount > 0
+        && expected.baseOffset() + erasedCount <= reference.getLogStartOffset()
+        && actual.producerId() == expected.producerId()
+        && actual.producerEpoch() == expected.producerEpoch()
+        && actual.isTransactional() == expected.isTransactional()
+        && actual.partitionLeaderEpoch() == expected.partitionLeaderEpoch()
+        && actualRecords.equals(expectedRecords.subList(erasedCount, expectedRecords.size()));
   }
 
   /** Key compaction may remove any record but the latest value of a key. */

@@ -3,6 +3,7 @@ package io.tidelog.simulation;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.Collections;
 import java.util.HashMap;
@@ -82,7 +83,8 @@ final class Scenario {
         .getController()
         .addCommandListener(
             command -> {
-              if (commandType.isInstance(command)) {
+              if (commandType.isInstance(
+                  command instanceof HistoryCommand.FinishJob finish ? finish.result() : command)) {
                 applied.complete(command);
               }
             });

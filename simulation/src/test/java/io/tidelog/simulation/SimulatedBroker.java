@@ -8,6 +8,7 @@ import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.Address;
 import io.tidelog.controller.client.BrokerProbes;
 import io.tidelog.controller.client.ControllerSession;
+import io.tidelog.controller.client.SynchronizedClock;
 import io.tidelog.history.HistoryStores;
 import io.tidelog.history.ObjectHistory;
 import io.tidelog.log.BrokerLog;
@@ -69,6 +70,7 @@ final class SimulatedBroker {
             controller,
             this::getView,
             session::getBrokerEpoch,
+            SynchronizedClock.startClock(brokerId, process, controller),
             new PrometheusRegistry());
     log =
         new BrokerLog(

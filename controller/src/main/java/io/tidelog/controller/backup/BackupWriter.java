@@ -67,8 +67,9 @@ public final class BackupWriter implements AutoCloseable {
             request.brokerEpoch(),
             request.timeMs(),
             request.policy(),
-            Stream.concat(request.skippedQueues().stream(), Stream.of(deletion.getQueue()))
-                .toList()));
+            Stream.concat(request.excludedKeys().stream(), Stream.of(deletion.inputs().key()))
+                .toList(),
+            request.kinds()));
   }
 
   @Override

@@ -13,7 +13,8 @@ public interface History {
    * Writes one flush to objects and commits it, retrying without limit. The commit raises each
    * tail's startOffset to the slice's end if it lies in the slice; otherwise the slice is obsolete.
    * Completes with the state version of the last commit, and fails only if {@code holderEpoch} has
-   * been replaced. Either way the slices are no longer read. A WAL has one flush at a time.
+   * been replaced, or with CorruptDataException if a recovered slice has a gap or a wrong checksum.
+   * Either way the slices are no longer read. A WAL has one flush at a time.
    */
   CompletableFuture<Long> uploadFlush(long walEpoch, long holderEpoch, List<TailSlice> slices);
 

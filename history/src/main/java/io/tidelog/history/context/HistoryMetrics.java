@@ -16,6 +16,7 @@ public record HistoryMetrics(
     Counter deliveredBytes,
     Gauge cachedBytes,
     Gauge readRateLimit,
+    Gauge consecutivePutFailures,
     Counter jobs,
     Counter deletedObjects) {
 
@@ -55,6 +56,11 @@ public record HistoryMetrics(
             .help("The limit that applied to the latest read of data for a consumer")
             .withoutExemplars()
             .register(registry),
+        Gauge.builder()
+            .name("tidelog_history_consecutive_put_failures")
+            .help("PUT requests that have failed since one succeeded")
+            .withoutExemplars()
+            .register(registry),
         registerCounter(registry, "jobs", "Finished maintenance jobs", "job", "result"),
         registerCounter(registry, "deleted_objects", "Objects deleted from the store", "reason"));
   }
@@ -65,6 +71,9 @@ public record HistoryMetrics(
     return request.whenComplete(
         (_, error) -> {
           requests.labelValues(purpose, method).inc();
+          if (method.equals("put")) {
+            consecutivePutFailures.set(error == null ? 0 : consecutivePutFailures.get() + 1);
+          }
           if (error == null) {
             transferredBytes.labelValues(purpose, method).inc(sizeBytes);
           } else {

@@ -68,9 +68,13 @@ public final class Blocks {
   /** Like {@link #verifyBlock}, but returns the decompressed payload, which the caller releases. */
   public static ByteBuf decodeBlock(ByteBuf buffer, int index, BlockLocation location) {
     ByteBuf stored = verifyBlock(buffer, index, location);
-    if (buffer.getByte(index + stored.readableBytes()) == PLAIN_ENCODING) {
-      return stored.retain();
-    }
+    return buffer.getByte(index + stored.readableBytes()) == PLAIN_ENCODING
+        ? stored.retain()
+        : decompressPayload(stored, location);
+  }
+
+  /** Returns the content of a verified zstd payload, which the caller releases. */
+  public static ByteBuf decompressPayload(ByteBuf stored, BlockLocation location) {
     try {
       return stored.isDirect()
           ? decompressDirectBuffer(stored)

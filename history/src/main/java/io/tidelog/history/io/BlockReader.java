@@ -66,8 +66,9 @@ public final class BlockReader {
    * Reads neighboring blocks, in position order, with one attempt. The caller releases the
    * payloads.
    */
-  public CompletableFuture<List<ByteBuf>> readRange(List<BlockLocation> range) {
-    return rangeReader.readRange(range, true);
+  public CompletableFuture<List<ByteBuf>> readRange(
+      List<BlockLocation> range, boolean decompresses) {
+    return rangeReader.readRange(range, decompresses);
   }
 
   public CompletableFuture<ObjectLayout> readLayout(ObjectId objectId) {

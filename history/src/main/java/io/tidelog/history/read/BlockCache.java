@@ -7,8 +7,10 @@ import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.GaugeDataPoint;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.format.Blocks;
 import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.CorruptDataException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,9 +29,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Caches verified blocks and admits their reads. A read starts only once its memory is reserved and
  * the byte rate allows it. Blocks that a consumer has finished are evicted first; read-ahead uses
- * at most half of the capacity and never evicts a block that is yet to be read. Consumers and
- * timestamp searches take turns, and one request also serves the queued neighbors of its block.
- * Confined to the scheduler, on which its futures complete.
+ * at most half of the capacity and never evicts a block that is yet to be read. A prefetched block
+ * stays compressed until it is read. Consumers and timestamp searches take turns, and one request
+ * also serves the queued neighbors of its block. Confined to the scheduler, on which its futures
+ * complete.
  */
 final class BlockCache {
   /** The heap that an entry and its buffer use, so that tiny blocks are bounded too. */
@@ -55,14 +58,16 @@ final class BlockCache {
 
   private static final class Entry {
     final BlockLocation location;
-    final long weightBytes;
+    final long dataSizeBytes;
     final List<Waiter> waiters = new ArrayList<>(1);
     @Nullable ByteBuf payload;
+    long weightBytes;
     long accessTimeNs;
     boolean readAlone;
 
     Entry(BlockLocation location, long dataSizeBytes) {
       this.location = location;
+      this.dataSizeBytes = dataSizeBytes;
       weightBytes = dataSizeBytes + ENTRY_OVERHEAD_BYTES;
     }
   }
@@ -128,7 +133,7 @@ final class BlockCache {
     }
     hits.inc();
     markUnread(entry);
-    return entry.payload.retain().duplicate();
+    return retainPayload(entry);
   }
 
   /**
@@ -177,6 +182,7 @@ final class BlockCache {
       markConsumed(unread.getFirst().location);
     }
     var entry = new Entry(location, dataSizeBytes);
+    entry.weightBytes = (long) location.sizeBytes() + ENTRY_OVERHEAD_BYTES;
     if (closed
         || usedBytes - consumedBytes + queuedPrefetchBytes + entry.weightBytes
             > getPrefetchCapacityBytes()) {
@@ -199,6 +205,23 @@ final class BlockCache {
   void close() {
     closed = true;
     while (evictEntry()) {}
+  }
+
+  /** Decompresses the payload of an unread entry at its first use. */
+  private ByteBuf retainPayload(Entry entry) {
+    ByteBuf stored = requireNonNull(entry.payload);
+    ByteBuf payload = stored;
+    if (stored.readableBytes() != entry.dataSizeBytes) {
+      payload = Blocks.decompressPayload(stored, entry.location);
+      entry.payload = payload;
+      stored.release();
+    }
+    usedBytes += entry.dataSizeBytes + ENTRY_OVERHEAD_BYTES - entry.weightBytes;
+    entry.weightBytes = entry.dataSizeBytes + ENTRY_OVERHEAD_BYTES;
+    // The entry is the last of the unread ones, so it is not evicted.
+    while (usedBytes > capacityBytes && consumed.size() + unread.size() > 1 && evictEntry()) {}
+    usedBytesGauge.set((double) usedBytes);
+    return payload.retain().duplicate();
   }
 
   private void markUnread(Entry entry) {
@@ -266,7 +289,10 @@ final class BlockCache {
       // A search sends nothing to a client, so it costs only its stored bytes.
       long costBytes =
           range.stream()
-              .mapToLong(entry -> search ? entry.location.sizeBytes() : entry.weightBytes)
+              .mapToLong(
+                  entry ->
+                      ENTRY_OVERHEAD_BYTES
+                          + (search ? entry.location.sizeBytes() : entry.dataSizeBytes))
               .sum();
       nextAdmissionTimeNs =
           timeNs
@@ -274,6 +300,7 @@ final class BlockCache {
               + TimeUnit.SECONDS.toNanos(costBytes) / rateLimit.getBytesPerSecond(timeNs);
       reader.readRange(
           range.stream().map(entry -> entry.location).toList(),
+          /* decompresses= */ search,
           payloads ->
               finishRequest(
                   range,
@@ -387,8 +414,15 @@ final class BlockCache {
     List<Waiter> waiters = List.copyOf(entry.waiters);
     entry.waiters.clear();
     // A waiter may evict the entry, so all references are taken first.
-    waiters.forEach(_ -> payload.retain());
-    waiters.forEach(waiter -> waiter.payload().complete(payload.duplicate()));
+    List<ByteBuf> payloads;
+    try {
+      payloads = waiters.stream().map(_ -> retainPayload(entry)).toList();
+    } catch (CorruptDataException | OutOfMemoryError e) {
+      waiters.forEach(waiter -> waiter.payload().completeExceptionally(e));
+      return;
+    }
+    IntStream.range(0, waiters.size())
+        .forEach(index -> waiters.get(index).payload().complete(payloads.get(index)));
     if (closed) {
       close();
     }

@@ -156,7 +156,8 @@ final class IndexReader {
 
   private CompletableFuture<byte[]> readPage(BlockLocation location) {
     return pages
-        .readPayload(location, location.sizeBytes(), BlockCache.Purpose.CONSUMER, () -> false)
+        .readPayload(
+            location, location.getPayloadSizeBytes(), BlockCache.Purpose.CONSUMER, () -> false)
         .thenApply(BlockReader::consumeBytes);
   }
 

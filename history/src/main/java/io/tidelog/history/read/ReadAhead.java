@@ -74,7 +74,7 @@ final class ReadAhead {
     while (remainingBytes > 0
         && extentCount < Math.min(windowExtentCount, entries.size())
         && range.overlapsEntry(entries.get(extentCount))) {
-      remainingBytes -= entries.get(extentCount++).dataSizeBytes();
+      remainingBytes -= entries.get(extentCount++).location().sizeBytes();
     }
     // Refilling a third of the window at a time lets adjacent extents share a request.
     if (extentCount == 0 || extents.containsBlock(entries.get(2 * extentCount / 3).location())) {

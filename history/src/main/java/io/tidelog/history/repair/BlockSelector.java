@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -116,7 +117,7 @@ final class BlockSelector {
     return next != null && next.getValue().entry.startOffset() < block.entry.endOffset();
   }
 
-  private TreeMap<Long, Candidate> getSelected(Candidate block) {
+  private NavigableMap<Long, Candidate> getSelected(Candidate block) {
     return selectedByPartitionAndEnd.computeIfAbsent(block.partitionId, _ -> new TreeMap<>());
   }
 

@@ -31,7 +31,6 @@ public final class FlushUploader {
   private volatile long lastFlushStartTimeNs;
   private volatile boolean closed;
 
-  /** An exception from {@code validator} halts the process: a standby then uploads from the WAL. */
   public FlushUploader(
       HistoryContext context,
       ObjectStore store,
@@ -78,7 +77,7 @@ public final class FlushUploader {
                 context.settings().getValue(HistorySettings.SHARD_COUNT));
     return CompletableFuture.supplyAsync(
             () -> {
-              validateSlices(slices);
+              validateSlices(slices, /* recovered= */ holderEpoch != walEpoch);
               return planner.planFlush(slices);
             },
             context.executor())
@@ -103,16 +102,23 @@ public final class FlushUploader {
     closed = true;
   }
 
-  private void validateSlices(List<TailSlice> slices) {
+  /**
+   * A violation halts a WAL's writer, whose memory is damaged, and a standby uploads from the
+   * volume. It only fails the flush of a recovered WAL, which would halt one recoverer after
+   * another.
+   */
+  private void validateSlices(List<TailSlice> slices, boolean recovered) {
     try {
       slices.forEach(validator);
     } catch (RuntimeException e) {
-      context
-          .scheduler()
-          .execute(
-              () -> {
-                throw e;
-              });
+      if (!recovered) {
+        context
+            .scheduler()
+            .execute(
+                () -> {
+                  throw e;
+                });
+      }
       throw e;
     }
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TailSlice;
+import io.tidelog.metadata.history.CorruptDataException;
 import java.util.zip.CRC32C;
 
 /** Checks a slice before it replaces the WAL's copy. */
@@ -13,7 +14,7 @@ public final class SliceValidator {
   private SliceValidator() {}
 
   /**
-   * Throws {@link IllegalStateException} unless the batches have valid checksums and cover the
+   * Throws {@link CorruptDataException} unless the batches have valid checksums and cover the
    * slice's offsets once.
    */
   public static void validateSlice(TailSlice slice) {
@@ -59,9 +60,9 @@ public final class SliceValidator {
     }
   }
 
-  private static IllegalStateException createViolation(
+  private static CorruptDataException createViolation(
       TailSlice slice, long offset, String violation) {
-    return new IllegalStateException(
+    return new CorruptDataException(
         "The flush of partitionId=%d, leaderEpoch=%d %s at offset=%d"
             .formatted(slice.getPartitionId(), slice.getLeaderEpoch(), violation, offset));
   }

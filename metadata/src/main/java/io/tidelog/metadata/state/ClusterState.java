@@ -176,8 +176,10 @@ public final class ClusterState {
           new BrokerTransitions(tables).fenceBroker(brokerId, brokerEpoch);
       case SupervisorCommand.SetDegradation set ->
           new BrokerTransitions(tables).setDegradation(set);
-      case SupervisorCommand.CompleteDrain(int brokerId, long brokerEpoch) ->
-          new BrokerTransitions(tables).completeDrain(brokerId, brokerEpoch);
+      case SupervisorCommand.CompleteDrain(int brokerId, long brokerEpoch) -> {
+        new BrokerTransitions(tables).completeDrain(brokerId, brokerEpoch);
+        tables.history.cancelJobs(brokerEpoch);
+      }
       case SupervisorCommand.RemoveBroker(int brokerId, long brokerEpoch) ->
           new BrokerTransitions(tables).removeBroker(brokerId, brokerEpoch);
       case SupervisorCommand.AssignRecoverer assign ->
