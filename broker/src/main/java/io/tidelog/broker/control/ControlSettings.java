@@ -75,12 +75,12 @@ public final class ControlSettings {
           1,
           Integer.MAX_VALUE,
           "The highest transaction timeout that a producer may request.");
-  public static final Setting<Integer> TRANSACTIONAL_ID_EXPIRATION_MS =
-      Setting.ofInt(
+  public static final Setting<Long> TRANSACTIONAL_ID_EXPIRATION_MS =
+      Setting.ofLong(
           "transactional.id.expiration.ms",
-          7 * 24 * 3_600_000,
+          7 * 24 * 3_600_000L,
           1000,
-          Integer.MAX_VALUE,
+          Long.MAX_VALUE / 2,
           "How long a transactional id without activity is kept.");
   public static final Setting<Long> TRANSACTION_STATE_MAX_BYTES =
       Setting.ofLong(

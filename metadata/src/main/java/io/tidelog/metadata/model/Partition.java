@@ -1,6 +1,7 @@
 package io.tidelog.metadata.model;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,43 @@ public record Partition(
     long walEpoch,
     @Nullable Attempt attempt,
     long logStartOffset,
-    List<Tail> tails) {
+    List<Tail> tails,
+    List<LostRange> lostRanges) {
+  /** Creates a partition that has lost no offsets. */
+  public Partition(
+      long partitionId,
+      int leaderEpoch,
+      long walEpoch,
+      @Nullable Attempt attempt,
+      long logStartOffset,
+      List<Tail> tails) {
+    this(partitionId, leaderEpoch, walEpoch, attempt, logStartOffset, tails, List.of());
+  }
+
+  /** Returns whether a consumer at {@code offset} has read records that were lost since. */
+  public boolean followsLostRecord(long offset) {
+    return offset > logStartOffset
+        && !lostRanges.isEmpty()
+        && lostRanges.stream().anyMatch(range -> range.followsLostRecord(offset));
+  }
+
+  /** Returns the offset at which the records of {@code epoch} were truncated, if they were. */
+  public OptionalLong findTruncationOffset(int epoch) {
+    return lostRanges.stream()
+        .filter(range -> range.leaderEpoch() == epoch)
+        .mapToLong(LostRange::startOffset)
+        .findFirst();
+  }
+
+  /**
+   * Returns whether the aborted transactions that overlap {@code offset} are unknown until a tail
+   * is uploaded, because the state that listed them was lost.
+   */
+  public boolean lacksAbortedTransactions(long offset) {
+    return lostRanges.stream()
+        .anyMatch(range -> Math.max(offset, tails.getFirst().startOffset()) < range.startOffset());
+  }
+
   /**
    * Returns whether the owner, the attempt's target or the WAL of a tail is in {@code walEpochs}.
    */

@@ -8,11 +8,75 @@ import java.util.UUID;
  *
  * @param topicNumber positive and never reused; the prefix of its {@link PartitionIds}
  * @param configs the settings that override the cluster's defaults, under Kafka's names
+ * @param firstNewProducerId lower ids may have written to an earlier topic of this name
+ * @param wasCompacted whether an earlier cleanup policy included key compaction
+ * @param deletionVersion the version at which its deletion began, or 0
  */
 public record Topic(
-    int topicNumber, UUID topicId, String name, int partitionCount, Map<String, String> configs) {
+    int topicNumber,
+    UUID topicId,
+    String name,
+    int partitionCount,
+    Map<String, String> configs,
+    long firstNewProducerId,
+    boolean wasCompacted,
+    long deletionVersion) {
   public static final String CONSUMER_OFFSETS = "__consumer_offsets";
   public static final String TRANSACTION_STATE = "__transaction_state";
+
+  /** Creates a topic in a cluster that has had no producer. */
+  public Topic(
+      int topicNumber, UUID topicId, String name, int partitionCount, Map<String, String> configs) {
+    this(topicNumber, topicId, name, partitionCount, configs, 0, false, 0);
+  }
+
+  public Topic withPartitionCount(int count) {
+    return new Topic(
+        topicNumber,
+        topicId,
+        name,
+        count,
+        configs,
+        firstNewProducerId,
+        wasCompacted,
+        deletionVersion);
+  }
+
+  public Topic withConfigs(Map<String, String> newConfigs) {
+    return new Topic(
+        topicNumber,
+        topicId,
+        name,
+        partitionCount,
+        newConfigs,
+        firstNewProducerId,
+        mayBeCompacted(),
+        deletionVersion);
+  }
+
+  public Topic withDeletionVersion(long version) {
+    return new Topic(
+        topicNumber,
+        topicId,
+        name,
+        partitionCount,
+        configs,
+        firstNewProducerId,
+        wasCompacted,
+        version);
+  }
+
+  /** Returns whether its deletion has begun, after which its partitions accept no append. */
+  public boolean isDeleting() {
+    return deletionVersion > 0;
+  }
+
+  /** Returns whether key compaction may have removed records, under any policy so far. */
+  public boolean mayBeCompacted() {
+    return wasCompacted
+        || isInternal()
+        || configs.getOrDefault("cleanup.policy", "").contains("compact");
+  }
 
   /**
    * Returns whether a coordinator writes this topic, whose partition state then has its records.

@@ -2,6 +2,7 @@ package io.tidelog.metadata.protocol;
 
 import io.tidelog.common.Address;
 import io.tidelog.common.codec.Tag;
+import io.tidelog.metadata.model.OpenTransaction;
 import java.util.List;
 import java.util.UUID;
 
@@ -72,5 +73,11 @@ public sealed interface BrokerCommand extends Command {
   record AllocateProducerIds(int count) implements BrokerCommand {}
 
   /** The attempt with {@code leaderEpoch}, which seals the open tail at {@code endOffset}. */
-  record Handoff(long partitionId, int leaderEpoch, long endOffset) {}
+  record Handoff(
+      long partitionId, int leaderEpoch, long endOffset, List<OpenTransaction> openTransactions) {
+    /** Creates a handoff without open transactions. */
+    public Handoff(long partitionId, int leaderEpoch, long endOffset) {
+      this(partitionId, leaderEpoch, endOffset, List.of());
+    }
+  }
 }

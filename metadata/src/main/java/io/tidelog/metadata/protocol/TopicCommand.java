@@ -21,7 +21,11 @@ public sealed interface TopicCommand extends Command {
       Map<String, String> configs,
       List<Integer> brokerIds) {}
 
-  /** Deletes topics. An unknown id counts as deleted. */
+  /** Stops the appends to topics. The supervisor then removes them. An unknown id is ignored. */
+  @Tag(520)
+  record BeginTopicDeletions(List<UUID> topicIds) implements TopicCommand {}
+
+  /** Removes topics to which no broker can append. An unknown id counts as deleted. */
   @Tag(502)
   record DeleteTopics(List<UUID> topicIds) implements TopicCommand {}
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Attempt;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Wal;
@@ -86,7 +87,7 @@ final class HandoffTransitions {
     for (Handoff handoff : command.handoffs()) {
       Partition partition = findAttemptedPartition(handoff);
       if (partition != null) {
-        commitAttempt(partition, handoff.endOffset());
+        commitAttempt(partition, handoff.endOffset(), handoff.openTransactions());
         committedCount++;
       }
     }
@@ -127,15 +128,21 @@ final class HandoffTransitions {
         : null;
   }
 
-  private void commitAttempt(Partition partition, long endOffset) {
+  private void commitAttempt(Partition partition, long endOffset, List<OpenTransaction> open) {
     Attempt attempt = requireNonNull(partition.attempt());
     List<Tail> tails = new ArrayList<>(partition.tails());
     Tail openTail = tails.removeLast();
     if (openTail.startOffset() < endOffset) {
-      tails.add(
-          new Tail(openTail.leaderEpoch(), openTail.walEpoch(), openTail.startOffset(), endOffset));
+      tails.add(openTail.withEnd(endOffset, open));
     }
-    tails.add(new Tail(attempt.leaderEpoch(), attempt.targetWalEpoch(), endOffset, Tail.OPEN_END));
+    tails.add(
+        new Tail(
+            attempt.leaderEpoch(),
+            attempt.targetWalEpoch(),
+            endOffset,
+            Tail.OPEN_END,
+            open,
+            List.of()));
     partitions.putPartition(
         new Partition(
             partition.partitionId(),
@@ -143,7 +150,8 @@ final class HandoffTransitions {
             attempt.targetWalEpoch(),
             null,
             partition.logStartOffset(),
-            List.copyOf(tails)));
+            List.copyOf(tails),
+            partition.lostRanges()));
   }
 
   private void setAttempt(Partition partition, @Nullable Attempt attempt) {
@@ -154,6 +162,7 @@ final class HandoffTransitions {
             partition.walEpoch(),
             attempt,
             partition.logStartOffset(),
-            partition.tails()));
+            partition.tails(),
+            partition.lostRanges()));
   }
 }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Attempt;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.LostRange;
+import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -139,33 +142,61 @@ public final class PartitionTable {
   /**
    * Raises the startOffset of a tail if it exists, and removes a sealed tail that becomes empty.
    */
-  void raiseTailStartOffset(long partitionId, int leaderEpoch, long offset) {
+  void raiseTailStartOffset(
+      long partitionId, int leaderEpoch, long offset, List<OpenTransaction> open) {
     Partition partition = findPartition(partitionId);
     if (partition != null) {
       raiseOffsets(
           partition,
           partition.logStartOffset(),
-          tail -> tail.leaderEpoch() == leaderEpoch ? offset : 0);
+          tail -> tail.leaderEpoch() == leaderEpoch ? offset : 0,
+          open);
     }
+  }
+
+  void raiseTailStartOffset(long partitionId, int leaderEpoch, long offset) {
+    raiseTailStartOffset(partitionId, leaderEpoch, offset, List.of());
   }
 
   /** Raises logStartOffset and the tails' startOffset. */
   void raiseLogStartOffset(long partitionId, long offset) {
     Partition partition = findPartition(partitionId);
     if (partition != null && offset > partition.logStartOffset()) {
-      raiseOffsets(partition, offset, _ -> offset);
+      raiseOffsets(partition, offset, _ -> offset, List.of());
+    }
+  }
+
+  /** Records the offsets of every tail in the WAL as lost. */
+  void recordLostTails(long walEpoch) {
+    for (long partitionId : List.copyOf(getTailIds(walEpoch))) {
+      Partition partition = getPartition(partitionId);
+      Stream<LostRange> added =
+          partition.tails().stream().filter(tail -> tail.walEpoch() == walEpoch).map(LostRange::of);
+      replaceOffsets(
+          partition,
+          partition.logStartOffset(),
+          partition.tails(),
+          Stream.concat(partition.lostRanges().stream(), added));
     }
   }
 
   private void raiseOffsets(
-      Partition partition, long logStartOffset, ToLongFunction<Tail> getMinStartOffset) {
+      Partition partition,
+      long logStartOffset,
+      ToLongFunction<Tail> getMinStartOffset,
+      List<OpenTransaction> open) {
     List<Tail> tails = new ArrayList<>(partition.tails().size());
     for (Tail tail : partition.tails()) {
-      long startOffset = Math.max(tail.startOffset(), getMinStartOffset.applyAsLong(tail));
+      long startOffset = getMinStartOffset.applyAsLong(tail);
       if (startOffset < tail.endOffset() || tail.endOffset() == Tail.OPEN_END) {
-        tails.add(new Tail(tail.leaderEpoch(), tail.walEpoch(), startOffset, tail.endOffset()));
+        tails.add(startOffset > tail.startOffset() ? tail.withStart(startOffset, open) : tail);
       }
     }
+    replaceOffsets(partition, logStartOffset, List.copyOf(tails), partition.lostRanges().stream());
+  }
+
+  private void replaceOffsets(
+      Partition partition, long logStartOffset, List<Tail> tails, Stream<LostRange> lostRanges) {
     putPartition(
         new Partition(
             partition.partitionId(),
@@ -173,7 +204,8 @@ public final class PartitionTable {
             partition.walEpoch(),
             partition.attempt(),
             logStartOffset,
-            List.copyOf(tails)));
+            tails,
+            List.copyOf(lostRanges.filter(range -> range.endOffset() > logStartOffset).toList())));
   }
 
   private Set<Long> getIds(long walEpoch, Role role) {

@@ -57,6 +57,8 @@ final class TopicTransitions {
     switch (command) {
       case CreateTopics(List<NewTopic> newTopics) ->
           newTopics.forEach(newTopic -> items.add(tryCreateTopic(newTopic)));
+      case TopicCommand.BeginTopicDeletions(List<UUID> topicIds) ->
+          topicIds.forEach(this::beginDeletion);
       case DeleteTopics(List<UUID> topicIds) -> topicIds.forEach(this::deleteTopic);
       case CreatePartitions create -> createPartitions(create);
       case AlterTopicConfigs alter -> alterConfigs(alter);
@@ -103,7 +105,10 @@ final class TopicTransitions {
             newTopic.topicId(),
             name,
             newTopic.partitionCount(),
-            configs),
+            configs,
+            /* firstNewProducerId= */ tables.fleet.allocateProducerIds(0),
+            /* wasCompacted= */ false,
+            /* deletionVersion= */ 0),
         owners);
   }
 
@@ -115,14 +120,7 @@ final class TopicTransitions {
               command.partitionCount() - topic.partitionCount(),
               command.brokerIds(),
               topic.isInternal());
-      addPartitions(
-          new Topic(
-              topic.topicNumber(),
-              topic.topicId(),
-              topic.name(),
-              command.partitionCount(),
-              topic.configs()),
-          owners);
+      addPartitions(topic.withPartitionCount(command.partitionCount()), owners);
     }
   }
 
@@ -166,6 +164,13 @@ final class TopicTransitions {
     }
   }
 
+  private void beginDeletion(UUID topicId) {
+    Topic topic = topics.findTopicById(topicId);
+    if (topic != null && !topic.isDeleting()) {
+      topics.putTopic(topic.withDeletionVersion(tables.changes.getVersion()));
+    }
+  }
+
   private void deleteTopic(UUID topicId) {
     Topic topic = topics.findTopicById(topicId);
     if (topic != null) {
@@ -179,12 +184,7 @@ final class TopicTransitions {
   private void alterConfigs(AlterTopicConfigs command) {
     Topic topic = requireTopic(command.topicId());
     topics.putTopic(
-        new Topic(
-            topic.topicNumber(),
-            topic.topicId(),
-            topic.name(),
-            topic.partitionCount(),
-            mergeConfigs(topic.configs(), command.updates(), command.removedKeys())));
+        topic.withConfigs(mergeConfigs(topic.configs(), command.updates(), command.removedKeys())));
   }
 
   private void reassignPartitions(Map<Long, Integer> brokerIdByPartitionId) {

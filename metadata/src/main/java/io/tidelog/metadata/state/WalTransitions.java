@@ -162,6 +162,7 @@ final class WalTransitions {
         wal.holderBrokerId());
     if (!wal.isLost()) {
       replaceHolder(wal, Broker.NO_BROKER, Wal.LOST_END);
+      partitions.recordLostTails(walEpoch);
     }
   }
 
