@@ -10,12 +10,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.history.format.ObjectKeys;
 import io.tidelog.metadata.history.IndexEntry;
+import io.tidelog.metadata.history.IndexRoot;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +30,8 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -257,6 +262,64 @@ final class HistoryLifecycleTest {
       HistoryCluster.pollUntil(consumer, records, () -> records.size() >= 500);
     }
     assertRecords(0, 500, records);
+  }
+
+  @Test
+  void compactsABatchOfTenMillionHeaders() {
+    TopicPartition partition =
+        HISTORY.createTopic(
+            "headers", Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1"));
+    List<Header> headers = Collections.nCopies(100, new RecordHeader("h", new byte[1]));
+    try (var producer =
+        HISTORY.createProducer(
+            Map.of(
+                "compression.type",
+                "zstd",
+                "batch.size",
+                64 << 20,
+                "buffer.memory",
+                256 << 20,
+                "linger.ms",
+                60_000))) {
+      for (int index = 0; index < 100_000; index++) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    partition.topic(), 0, timeMs, "key-" + Math.max(1, index), "", headers));
+      }
+    }
+    assertEquals(100_000, HISTORY.findOffset(partition, OffsetSpec.latest()));
+    TestCluster.waitUntil(
+        "the batch is compacted",
+        () -> {
+          IndexRoot root = HISTORY.describeIndex(partition).history().root();
+          return root != null && root.cleanerState().cleanOffset() == 100_000;
+        });
+    HISTORY.runHistoryCommand(0, "jobs");
+    assertTrue(
+        HISTORY.cluster.getBroker(0).isRunning() && HISTORY.cluster.getBroker(1).isRunning());
+  }
+
+  @Test
+  void rebuildsADeletedRootObject() {
+    TopicPartition partition = HISTORY.createTopic("repaired", Map.of());
+    HISTORY.produceRecords(partition, 0, 1000, timeMs);
+    HISTORY.evictFromHotCache(partition);
+    // A job that is running may still replace the deleted object.
+    TestCluster.waitUntil(
+        "the current root object is deleted and rebuilt",
+        () -> {
+          IndexRoot root = HISTORY.describeIndex(partition).history().root();
+          if (root == null) {
+            return false;
+          }
+          String key =
+              ObjectKeys.formatKey(
+                  HISTORY.clusterAdmin.fetchView().clusterId(), root.location().objectId());
+          HISTORY.store.deleteObjects(List.of(key)).join();
+          return HISTORY.runHistoryCommand(0, "repair").contains("Rebuilt " + key);
+        });
+    assertRecords(0, 1000, HISTORY.readRecords(partition, 0));
   }
 
   private static Map<String, String> loadObjectStoreSettings() {
