@@ -59,6 +59,7 @@ public final class ObjectHistory implements History, AutoCloseable {
    *
    * @param scheduler confines the cold cache; it should not be the log's
    * @param executor runs planning, searching and maintenance
+   * @param view is read only once the broker is registered
    * @param brokerEpoch the current registration's epoch, or at most 0 if there is none
    */
   public static ObjectHistory startHistory(
@@ -75,7 +76,7 @@ public final class ObjectHistory implements History, AutoCloseable {
     var history = new ObjectHistory(context, stores, brokerEpoch, clock);
     history.maintenance.startPolling();
     scheduler.execute(history.probe::sendProbes);
-    scheduler.execute(history.reader::startIndexRefresh);
+    scheduler.execute(() -> history.reader.startIndexRefresh(() -> brokerEpoch.getAsLong() > 0));
     return history;
   }
 

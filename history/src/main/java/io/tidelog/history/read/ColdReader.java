@@ -66,18 +66,20 @@ public final class ColdReader {
    * Keeps the indexes of this broker's partitions younger than history.delete.delay.ms, so that
    * their objects exist if the controllers stop. Called on the scheduler.
    */
-  public void startIndexRefresh() {
+  public void startIndexRefresh(BooleanSupplier registered) {
     if (closed) {
       return;
     }
-    indexes.refreshIndexes(
-        context.view().get().topicsByNumber().values().stream()
-            .flatMap(topic -> topic.partitions().stream())
-            .filter(partition -> !partition.tails().isEmpty())
-            .toList(),
-        TimeUnit.MILLISECONDS.toNanos(
-            HistorySettings.readMaintenancePolicy(context.settings()).deleteDelayMs() / 2));
-    context.scheduler().scheduleMs(INDEX_REFRESH_INTERVAL_MS, this::startIndexRefresh);
+    if (registered.getAsBoolean()) {
+      indexes.refreshIndexes(
+          context.view().get().topicsByNumber().values().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .filter(partition -> !partition.tails().isEmpty())
+              .toList(),
+          TimeUnit.MILLISECONDS.toNanos(
+              HistorySettings.readMaintenancePolicy(context.settings()).deleteDelayMs() / 2));
+    }
+    context.scheduler().scheduleMs(INDEX_REFRESH_INTERVAL_MS, () -> startIndexRefresh(registered));
   }
 
   /** Implements {@link io.tidelog.history.api.History#readBatches}. */
