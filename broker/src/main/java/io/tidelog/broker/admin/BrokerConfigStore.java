@@ -25,7 +25,7 @@ import org.apache.kafka.server.config.ServerTopicConfigSynonyms;
  * throttles that Kafka's reassignment tool sets and clears: those are stored, and have no effect
  * because a move copies no records. The empty resource name stands for the cluster's defaults.
  */
-final class BrokerConfigStore implements ConfigStore {
+final class BrokerConfigStore implements ReplicatedConfigStore {
   private static final Set<String> THROTTLE_KEYS =
       Set.of(
           "leader.replication.throttled.rate",

@@ -98,7 +98,11 @@ final class ClusterHandlers {
     return controller
         .runQuery(new HistoryQuery.DescribeSizes(ownedIds), ControllerAccess.DEFAULT_TIMEOUT_MS)
         .thenCombineAsync(
-            Futures.mapConcurrently(ownedIds, logAccess::getUnuploadedBytes),
+            Futures.mapInBatches(
+                Futures.DEFAULT_BATCH_SIZE,
+                request.executor(),
+                ownedIds,
+                logAccess::getUnuploadedBytes),
             (uploaded, unuploadedBytes) -> {
               Map<Long, Long> sizeBytesById = new HashMap<>(uploaded.sizeBytesByPartitionId());
               for (int index = 0; index < ownedIds.size(); index++) {

@@ -1,11 +1,15 @@
 package io.tidelog.broker.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.Arrays;
@@ -48,6 +52,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers DescribeConfigs, AlterConfigs, IncrementalAlterConfigs and ListConfigResources. */
 final class ConfigHandlers {
+  /** A described config takes about 256 bytes, so a response takes at most 1/8 of the heap. */
+  private static final long MAX_DESCRIBED_CONFIG_COUNT = HeapShare.getBytes(8) / 256;
+
   private final LogAccess logAccess;
   private final ControllerAccess controller;
   private final Map<Byte, ConfigStore> storesByType = new TreeMap<>();
@@ -70,6 +77,9 @@ final class ConfigHandlers {
     storesByType.put(ConfigResource.Type.TOPIC.id(), new TopicConfigStore(logAccess.getLog()));
     storesByType.put(
         ConfigResource.Type.BROKER.id(), new BrokerConfigStore(settings, groupSettings));
+    storesByType.put(
+        ConfigResource.Type.BROKER_LOGGER.id(),
+        new LoggerConfigStore(settings.getValue(NodeSettings.NODE_ID)));
     storesByType.put(ConfigResource.Type.GROUP.id(), new GroupConfigStore(groupSettings));
   }
 
@@ -80,6 +90,7 @@ final class ConfigHandlers {
     // A result is a thousand times the size of its request, so a repeated resource is answered
     // once.
     Set<ResourceKey> described = new HashSet<>();
+    long configCount = 0;
     for (DescribeConfigsResource resource : data.resources()) {
       if (!described.add(new ResourceKey(resource.resourceType(), resource.resourceName()))) {
         continue;
@@ -88,19 +99,26 @@ final class ConfigHandlers {
           new DescribeConfigsResponseData.DescribeConfigsResult()
               .setResourceType(resource.resourceType())
               .setResourceName(resource.resourceName());
-      List<String> keys = resource.configurationKeys();
+      Set<String> keys = new HashSet<>(requireNonNullElse(resource.configurationKeys(), List.of()));
       try {
         result.setConfigs(
             getStore(resource.resourceType())
                 .describeConfigs(view, resource.resourceName())
                 .stream()
-                .filter(config -> keys == null || keys.isEmpty() || keys.contains(config.name()))
+                .filter(config -> keys.isEmpty() || keys.contains(config.name()))
                 .map(config -> buildResult(config, data))
                 .toList());
       } catch (ApiException e) {
         result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
       }
       response.results().add(result);
+      configCount += result.configs().size();
+      if (configCount > MAX_DESCRIBED_CONFIG_COUNT) {
+        throw new InvalidRequestException(
+            "The response would have more than "
+                + MAX_DESCRIBED_CONFIG_COUNT
+                + " configs; describe fewer resources at once");
+      }
     }
     return CompletableFuture.completedFuture(response);
   }
@@ -108,6 +126,7 @@ final class ConfigHandlers {
   CompletableFuture<AlterConfigsResponseData> alterConfigs(KafkaRequest request) {
     AlterConfigsRequestData data = request.getBody(AlterConfigsRequest.class).data();
     return applyAlterations(
+            request,
             data.resources().stream().map(ConfigHandlers::toReplacement).toList(),
             data.validateOnly(),
             (resource, error) ->
@@ -124,6 +143,7 @@ final class ConfigHandlers {
     IncrementalAlterConfigsRequestData data =
         request.getBody(IncrementalAlterConfigsRequest.class).data();
     return applyAlterations(
+            request,
             data.resources().stream().map(ConfigHandlers::toIncrementalAlteration).toList(),
             data.validateOnly(),
             (resource, error) ->
@@ -188,13 +208,16 @@ final class ConfigHandlers {
 
   /** Returns a result for each alteration, in order. */
   private <R> CompletableFuture<List<R>> applyAlterations(
+      KafkaRequest request,
       List<Alteration> alterations,
       boolean validateOnly,
       BiFunction<ResourceKey, ApiError, R> buildResult) {
     Map<ResourceKey, Long> countsByResource =
         alterations.stream()
             .collect(Collectors.groupingBy(Alteration::resource, Collectors.counting()));
-    return Futures.mapConcurrently(
+    return Futures.mapInBatches(
+        Futures.DEFAULT_BATCH_SIZE,
+        request.executor(),
         alterations,
         alteration ->
             Futures.captureApiError(
@@ -234,11 +257,8 @@ final class ConfigHandlers {
     // This view may lag, so a change that looks redundant is submitted too.
     return validateOnly
         ? CompletableFuture.completedFuture(null)
-        : controller
-            .submitAndAwaitView(
-                store.buildCommand(view, new ConfigChange(name, updates, List.copyOf(removedKeys))),
-                ControllerAccess.DEFAULT_TIMEOUT_MS)
-            .thenAccept(_ -> {});
+        : store.applyChange(
+            view, new ConfigChange(name, updates, List.copyOf(removedKeys)), controller);
   }
 
   private static String computeValue(Edit edit, Supplier<List<ConfigDescription>> currentConfigs) {

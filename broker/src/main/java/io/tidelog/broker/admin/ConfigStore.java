@@ -1,10 +1,11 @@
 package io.tidelog.broker.admin;
 
 import io.tidelog.broker.control.ConfigChange;
+import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.protocol.Command;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The settings of one type of resource. Methods throw an ApiException for an invalid resource.
@@ -20,5 +21,7 @@ interface ConfigStore {
   /** Throws {@link InvalidConfigurationException} unless the resource may have these overrides. */
   void validateOverrides(String resourceName, Map<String, String> overrides);
 
-  Command buildCommand(ClusterView view, ConfigChange change);
+  /** Completes once this broker acts on the change. */
+  CompletableFuture<Void> applyChange(
+      ClusterView view, ConfigChange change, ControllerAccess controller);
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -45,7 +46,7 @@ final class DeleteRecordsHandler implements ApiHandler {
   public CompletableFuture<DeleteRecordsResponseData> handleRequest(KafkaRequest request) {
     DeleteRecordsRequestData data = request.getBody(DeleteRecordsRequest.class).data();
     var response = new DeleteRecordsResponseData();
-    List<CompletableFuture<Optional<Deletion>>> checks = new ArrayList<>();
+    List<Supplier<CompletableFuture<Optional<Deletion>>>> checks = new ArrayList<>();
     for (DeleteRecordsTopic topic : data.topics()) {
       var topicResult = new DeleteRecordsTopicResult().setName(topic.name());
       response.topics().add(topicResult);
@@ -54,16 +55,18 @@ final class DeleteRecordsHandler implements ApiHandler {
             new DeleteRecordsPartitionResult().setPartitionIndex(partition.partitionIndex());
         topicResult.partitions().add(result);
         checks.add(
-            Futures.captureApiException(
-                    () -> checkDeletion(topic.name(), partition.offset(), result))
-                .exceptionally(
-                    failure -> {
-                      setError(result, failure);
-                      return Optional.empty();
-                    }));
+            () ->
+                Futures.captureApiException(
+                        () -> checkDeletion(topic.name(), partition.offset(), result))
+                    .exceptionally(
+                        failure -> {
+                          setError(result, failure);
+                          return Optional.empty();
+                        }));
       }
     }
-    return Futures.collectResults(checks)
+    return Futures.mapInBatches(
+            Futures.DEFAULT_BATCH_SIZE, request.executor(), checks, Supplier::get)
         .thenCompose(
             deletions ->
                 commitDeletions(

@@ -17,7 +17,7 @@ import org.apache.kafka.coordinator.group.GroupConfig;
  * The settings of consumer and streams groups, which override the brokers' {@code group.*}
  * settings.
  */
-final class GroupConfigStore implements ConfigStore {
+final class GroupConfigStore implements ReplicatedConfigStore {
 
   private final GroupSettings groupSettings;
   private final ConfigEntries configEntries = ConfigEntries.createForGroups();

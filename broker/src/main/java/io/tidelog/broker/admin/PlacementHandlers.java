@@ -60,7 +60,8 @@ final class PlacementHandlers {
         cancels
             ? queryReassignments(data.timeoutMs())
             : CompletableFuture.completedFuture(Map.of());
-    return ongoing.thenCompose(reassignments -> submitReassignments(data, reassignments.keySet()));
+    return ongoing.thenComposeAsync(
+        reassignments -> submitReassignments(data, reassignments.keySet()), request.executor());
   }
 
   CompletableFuture<ListPartitionReassignmentsResponseData> listReassignments(
@@ -68,7 +69,7 @@ final class PlacementHandlers {
     ListPartitionReassignmentsRequestData data =
         request.getBody(ListPartitionReassignmentsRequest.class).data();
     return queryReassignments(data.timeoutMs())
-        .thenApply(targetIds -> buildListing(data, targetIds));
+        .thenApplyAsync(targetIds -> buildListing(data, targetIds), request.executor());
   }
 
   /** A partition's only replica is its leader, so no election is ever needed. */
@@ -156,6 +157,7 @@ final class PlacementHandlers {
                         topic.partitionIndexes().stream()
                             .map(index -> TopicLookup.findPartitionId(view, topic.name(), index)))
                 .filter(targetIds::containsKey)
+                .distinct()
                 .toList();
     var response = new ListPartitionReassignmentsResponseData().setErrorMessage(null);
     for (var entry : TopicLookup.groupByTopicName(view, partitionIds).entrySet()) {

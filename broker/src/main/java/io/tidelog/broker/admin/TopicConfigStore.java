@@ -13,7 +13,7 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 
 /** Topic settings, which the controller keeps with each topic. */
-final class TopicConfigStore implements ConfigStore {
+final class TopicConfigStore implements ReplicatedConfigStore {
   private final Log log;
 
   TopicConfigStore(Log log) {

@@ -1,5 +1,7 @@
 package io.tidelog.broker.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
@@ -88,12 +90,18 @@ final class TopicHandlers {
 
   CompletableFuture<CreatePartitionsResponseData> createPartitions(KafkaRequest request) {
     CreatePartitionsRequestData data = request.getBody(CreatePartitionsRequest.class).data();
-    List<String> names =
-        data.topics().stream().map(CreatePartitionsTopic::name).distinct().toList();
-    return Futures.mapConcurrently(
-            names,
+    Map<String, List<CreatePartitionsTopic>> entriesByName =
+        data.topics().stream()
+            .collect(
+                Collectors.groupingBy(
+                    CreatePartitionsTopic::name, LinkedHashMap::new, Collectors.toList()));
+    return Futures.mapInBatches(
+            Futures.DEFAULT_BATCH_SIZE,
+            request.executor(),
+            entriesByName.keySet(),
             name ->
-                Futures.captureApiError(() -> addPartitions(data, name))
+                Futures.captureApiError(
+                        () -> addPartitions(data, name, requireNonNull(entriesByName.get(name))))
                     .thenApply(
                         error ->
                             new CreatePartitionsTopicResult()
@@ -135,11 +143,12 @@ final class TopicHandlers {
                             .setErrorMessage(error.message())));
   }
 
-  private CompletableFuture<Void> addPartitions(CreatePartitionsRequestData data, String name) {
-    if (data.topics().findAll(name).size() > 1) {
+  private CompletableFuture<Void> addPartitions(
+      CreatePartitionsRequestData data, String name, List<CreatePartitionsTopic> entries) {
+    if (entries.size() > 1) {
       throw new InvalidRequestException("Duplicate topic name.");
     }
-    CreatePartitionsTopic requested = data.topics().find(name);
+    CreatePartitionsTopic requested = entries.getFirst();
     ClusterView view = logAccess.getView();
     Topic topic = TopicLookup.getTopic(view, name);
     if (topic.isInternal()) {

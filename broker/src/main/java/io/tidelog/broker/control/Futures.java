@@ -13,7 +13,9 @@ import org.apache.kafka.common.requests.ApiError;
 
 /** Operations on futures that the JDK lacks. */
 public final class Futures {
-  private static final int BATCH_SIZE = 16;
+
+  /** The batch size for short operations on the log's thread or in the controller. */
+  public static final int DEFAULT_BATCH_SIZE = 256;
 
   private Futures() {}
 
@@ -30,20 +32,23 @@ public final class Futures {
   }
 
   /**
-   * As {@link #mapConcurrently}, but with few operations in progress at a time, so that one request
-   * does not fill a queue that it shares with others.
+   * As {@link #mapConcurrently}, but with at most {@code batchSize} operations in progress, so that
+   * one request does not fill a queue that it shares with others.
    */
   public static <I, T> CompletableFuture<List<T>> mapInBatches(
-      List<I> items, Function<I, CompletableFuture<T>> operation, Executor executor) {
+      int batchSize,
+      Executor executor,
+      Collection<I> items,
+      Function<I, CompletableFuture<T>> operation) {
     List<T> results = new ArrayList<>(items.size());
     CompletableFuture<Void> progress = CompletableFuture.completedFuture(null);
-    for (List<I> batch : items.stream().gather(Gatherers.windowFixed(BATCH_SIZE)).toList()) {
+    for (List<I> batch : items.stream().gather(Gatherers.windowFixed(batchSize)).toList()) {
       progress =
           progress
               .thenComposeAsync(_ -> mapConcurrently(batch, operation), executor)
               .thenAccept(results::addAll);
     }
-    return progress.thenApply(_ -> results);
+    return progress.thenApplyAsync(_ -> results, executor);
   }
 
   /** Calls {@code operation}, and returns an ApiException that it throws as a failed future. */

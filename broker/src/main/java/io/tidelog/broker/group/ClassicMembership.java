@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class ClassicMembership {
   private static final RateLimitedLogger LOGGER =
       new RateLimitedLogger(LoggerFactory.getLogger(ClassicMembership.class));
+  private static final int MAX_PROTOCOL_COUNT = 64;
   private static final long RECONCILIATION_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final GroupService service;
@@ -35,6 +36,13 @@ final class ClassicMembership {
 
   CompletableFuture<JoinGroupResponseData> joinGroup(KafkaRequest request) {
     JoinGroupRequestData data = request.getBody(JoinGroupRequest.class).data();
+    // The coordinator cannot complete the rebalance of a group in which a member repeats a
+    // protocol.
+    if (data.protocols().size() > MAX_PROTOCOL_COUNT
+        || data.protocols().stream().map(protocol -> protocol.name()).distinct().count()
+            < data.protocols().size()) {
+      throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
+    }
     reconcileMembers(request);
     var allocation =
         requireAllocation(

@@ -45,6 +45,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   static final short DEDUPLICATED_MARKER = 2;
 
   private static final short UNCONDITIONAL_MARKER = 0;
+  private static final int OPERATIONS_PER_SHARD = 16;
   private static final long CLOCK_POLL_INTERVAL_MS = 10;
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupService.class);
   private static final RateLimitedLogger CLIENT_LOGGER = new RateLimitedLogger(LOGGER);
@@ -211,6 +212,8 @@ public final class GroupService implements Log.Listener, AutoCloseable {
                   getGroupId.apply(shardItems.getFirst()),
                   shard ->
                       Futures.mapInBatches(
+                              OPERATIONS_PER_SHARD,
+                              request.executor(),
                               shardItems,
                               item ->
                                   operation
@@ -218,8 +221,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
                                       .exceptionally(
                                           failure ->
                                               describeError.apply(
-                                                  item, Errors.forException(failure))),
-                              request.executor())
+                                                  item, Errors.forException(failure))))
                           .thenCompose(
                               answers -> logAccess.confirmAnswer(shard.getPartition(), answers)))
               .whenCompleteAsync(

@@ -10,6 +10,7 @@ import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
@@ -75,7 +76,8 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
 
   private long walFullDeadlineMs;
 
-  private record StoredShard(GroupShard shard, Iterable<KeyedRecord> records, long endOffset) {}
+  private record StoredShard(
+      GroupShard shard, Supplier<List<KeyedRecord>> records, long endOffset) {}
 
   /** The producer's latest marker on a leader epoch when a verification began. */
   private record Verification(int leaderEpoch, int markerSequence) {
@@ -108,7 +110,8 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     StoredShard stored = found.get();
     try {
       loadedTopicNames.put(
-          topicPartition.partition(), replayRecords(topicPartition, stored.records(), playback));
+          topicPartition.partition(),
+          replayRecords(topicPartition, stored.records().get(), playback));
     } catch (RuntimeException e) {
       stored.shard().getLoading().complete(null);
       return CompletableFuture.failedFuture(e);
@@ -281,7 +284,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     return Optional.of(
         new StoredShard(
             shard,
-            shard.getPartition().getKeyedRecords(),
+            shard.getPartition().copyKeyedRecords(),
             shard.getPartition().getHighWatermark()));
   }
 

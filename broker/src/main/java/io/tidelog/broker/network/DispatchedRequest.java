@@ -7,6 +7,7 @@ import io.tidelog.broker.network.RequestCodec.ParsedRequest;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.errors.ApiException;
@@ -27,6 +28,7 @@ final class DispatchedRequest {
   private static final RateLimitedLogger LOGGER =
       new RateLimitedLogger(LoggerFactory.getLogger(DispatchedRequest.class));
   private static final int CONCURRENT_LISTING_COUNT = 8;
+  private static final int QUEUE_ENTRY_BYTES = 1024;
   private static final int MAX_ERROR_MESSAGE_LENGTH = 300;
 
   /** Kafka's coordinator never answers a JoinGroup or SyncGroup that its member has repeated. */
@@ -41,6 +43,10 @@ final class DispatchedRequest {
   final CompletableFuture<ByteBuf> response = new CompletableFuture<>();
 
   private volatile BooleanSupplier cancelQueuedTask = () -> false;
+
+  /** Whether the request still runs once cancelled, as a commit just before a disconnect must. */
+  private volatile boolean essential;
+
   private volatile boolean cancelled;
   private volatile boolean holdsLargeResponse;
   private volatile long responseTimeNs;
@@ -56,13 +62,15 @@ final class DispatchedRequest {
   void startRequest(byte[] bytes, int maxFieldCount) {
     FairExecutor executor =
         executors.selectExecutor(ApiKeys.forId(ByteBuffer.wrap(bytes).getShort()), bytes.length);
+    essential = bytes.length <= RequestExecutors.SMALL_REQUEST_BYTES;
     submitTask(
         executor,
-        bytes.length,
+        bytes.length + QUEUE_ENTRY_BYTES,
         () -> {
           ParsedRequest parsed = RequestCodec.parseRequest(bytes, client, maxFieldCount);
           chargeUntilAnswered(executor, parsed.heapBytes());
           int listingCount = RequestExecutors.countListings(parsed.body());
+          essential = listingCount == 0;
           if (listingCount == 0) {
             handleRequest(executor, parsed);
           } else {
@@ -71,10 +79,10 @@ final class DispatchedRequest {
         });
   }
 
-  /** Drops the request if it is waiting, and otherwise its response. */
+  /** Drops the response, and also the request unless it is {@link #essential}. */
   void cancelRequest() {
     cancelled = true;
-    if (cancelQueuedTask.getAsBoolean()) {
+    if (!essential && cancelQueuedTask.getAsBoolean()) {
       response.cancel(false);
     }
     var _ =
@@ -107,7 +115,15 @@ final class DispatchedRequest {
   private void handleRequest(FairExecutor executor, ParsedRequest parsed) {
     var request =
         new KafkaRequest(
-            parsed.context(), parsed.body(), task -> executor.submitContinuation(tenant, task));
+            parsed.context(),
+            parsed.body(),
+            task -> {
+              if (isAbandoned()) {
+                response.cancel(false);
+                throw new RejectedExecutionException("The request's connection has closed");
+              }
+              executor.submitContinuation(tenant, task);
+            });
     var _ =
         CompletableFuture.completedFuture(request)
             .thenCompose(_ -> handler.handleRequest(request, client))
@@ -145,6 +161,7 @@ final class DispatchedRequest {
       completeResponse(RequestCodec.frameResponse(header, body.encoder().get(), () -> {}));
       return;
     }
+    essential = false;
     submitTask(
         executors.largeResponses,
         0,
@@ -164,6 +181,10 @@ final class DispatchedRequest {
         });
   }
 
+  private boolean isAbandoned() {
+    return cancelled && (!essential || response.isDone());
+  }
+
   private void completeResponse(ByteBuf frame) {
     if (!response.complete(frame)) {
       frame.release();
@@ -175,7 +196,7 @@ final class DispatchedRequest {
         () -> {
           cancelQueuedTask = () -> false;
           try {
-            if (cancelled) {
+            if (isAbandoned()) {
               response.cancel(false);
             } else {
               step.run();

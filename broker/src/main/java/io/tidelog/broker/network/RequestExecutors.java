@@ -33,7 +33,7 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
  */
 public final class RequestExecutors implements AutoCloseable {
   private static final int THREAD_COUNT = 2;
-  private static final int SMALL_REQUEST_BYTES = 8 << 10;
+  static final int SMALL_REQUEST_BYTES = 8 << 10;
 
   /** The APIs that running producers and consumers need, whose cost follows the request's size. */
   private static final Set<ApiKeys> CLIENT_APIS =

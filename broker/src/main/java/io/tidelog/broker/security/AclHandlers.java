@@ -33,7 +33,7 @@ import org.apache.kafka.server.authorizer.internals.CidrUtils;
 
 /** Answers DescribeAcls, CreateAcls and DeleteAcls. */
 final class AclHandlers {
-  /** Bounds the product of filters and ACLs, which is matched on the control plane's thread. */
+  /** Bounds the product of filters and ACLs, which one task matches. */
   private static final int MAX_FILTER_COUNT = 10_000;
 
   private final AccessControl access;
@@ -89,7 +89,7 @@ final class AclHandlers {
     }
     return store
         .readCurrentRecords(AccessControl.FORMAT)
-        .thenCompose(records -> deleteMatches(records, filters));
+        .thenComposeAsync(records -> deleteMatches(records, filters), request.executor());
   }
 
   private CompletableFuture<DeleteAclsResponseData> deleteMatches(
@@ -133,6 +133,10 @@ final class AclHandlers {
 
   /** The constructors of AclBinding have already refused the values that only filters may have. */
   private static AclBinding validateAcl(AclBinding acl) {
+    if (acl.isUnknown()) {
+      throw new IllegalArgumentException(
+          "The resource type, pattern type, operation or permission is unknown");
+    }
     ResourcePattern resource = acl.pattern();
     if (resource.name().isEmpty() || acl.entry().host().isEmpty()) {
       throw new IllegalArgumentException("The resource name and the host must not be empty");

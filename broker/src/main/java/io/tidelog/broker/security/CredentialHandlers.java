@@ -58,7 +58,7 @@ final class CredentialHandlers {
         request.getBody(AlterUserScramCredentialsRequest.class).data();
     return store
         .readCurrentRecords(Credentials.FORMAT)
-        .thenCompose(existing -> applyAlterations(data, existing));
+        .thenComposeAsync(existing -> applyAlterations(data, existing), request.executor());
   }
 
   /** The alterations of one user take effect together or not at all. */

@@ -49,6 +49,8 @@ final class TransactionAdminHandlers {
               Stream.of("Dead", "PrepareEpochFence"))
           .collect(Collectors.toUnmodifiableSet());
 
+  private static final int CONCURRENT_TOPIC_COUNT = 16;
+
   private final TransactionCoordinator coordinator;
   private final MarkerWriter markerWriter;
   private final LogAccess logAccess;
@@ -108,7 +110,9 @@ final class TransactionAdminHandlers {
   CompletableFuture<DescribeTransactionsResponseData> describeTransactions(KafkaRequest request) {
     List<String> transactionalIds =
         request.getBody(DescribeTransactionsRequest.class).data().transactionalIds();
-    return Futures.mapConcurrently(
+    return Futures.mapInBatches(
+            Futures.DEFAULT_BATCH_SIZE,
+            request.executor(),
             new LinkedHashSet<>(transactionalIds),
             id ->
                 coordinator
@@ -127,10 +131,14 @@ final class TransactionAdminHandlers {
 
   CompletableFuture<DescribeProducersResponseData> describeProducers(KafkaRequest request) {
     DescribeProducersRequestData data = request.getBody(DescribeProducersRequest.class).data();
-    return Futures.mapConcurrently(
+    return Futures.mapInBatches(
+            CONCURRENT_TOPIC_COUNT,
+            request.executor(),
             data.topics().stream().map(topic -> topic.name()).distinct().toList(),
             name ->
-                Futures.mapConcurrently(
+                Futures.mapInBatches(
+                        Futures.DEFAULT_BATCH_SIZE,
+                        request.executor(),
                         new LinkedHashSet<>(data.topics().find(name).partitionIndexes()),
                         index -> describePartition(name, index))
                     .thenApply(
@@ -143,13 +151,19 @@ final class TransactionAdminHandlers {
 
   /** Answers WriteTxnMarkers, with which a client may only abort. Coordinators use node RPC. */
   CompletableFuture<WriteTxnMarkersResponseData> writeMarkers(KafkaRequest request) {
-    return Futures.mapConcurrently(
+    return Futures.mapInBatches(
+            1,
+            request.executor(),
             request.getBody(WriteTxnMarkersRequest.class).data().markers(),
             marker ->
-                Futures.mapConcurrently(
+                Futures.mapInBatches(
+                        CONCURRENT_TOPIC_COUNT,
+                        request.executor(),
                         marker.topics(),
                         topic ->
-                            Futures.mapConcurrently(
+                            Futures.mapInBatches(
+                                    Futures.DEFAULT_BATCH_SIZE,
+                                    request.executor(),
                                     topic.partitionIndexes(),
                                     index -> abortOnPartition(marker, topic.name(), index))
                                 .thenApply(

@@ -1,0 +1,149 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.control.ConfigChange;
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.metadata.model.ClusterView;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log levels of this process, which last until it restarts, as in Kafka. SLF4J's simple logger
+ * reads its level from the system properties once, so this class also updates the existing loggers.
+ */
+final class LoggerConfigStore implements ConfigStore {
+  private static final String PROPERTY_PREFIX = "org.slf4j.simpleLogger.log.";
+  private static final String ROOT_NAME = "root";
+  private static final List<String> LEVELS =
+      List.of("TRACE", "DEBUG", "INFO", "WARN", "ERROR", "OFF");
+
+  /** The simple logger numbers {@link #LEVELS} in steps of this size. */
+  private static final int LEVEL_STEP = 10;
+
+  private final String brokerName;
+
+  LoggerConfigStore(int brokerId) {
+    brokerName = String.valueOf(brokerId);
+  }
+
+  @Override
+  public List<String> listResources(ClusterView view) {
+    return view.brokers().keySet().stream().map(String::valueOf).toList();
+  }
+
+  @Override
+  public List<ConfigDescription> describeConfigs(ClusterView view, String resourceName) {
+    verifyBroker(resourceName);
+    Map<String, Integer> levelsByName = new TreeMap<>();
+    levelsByName.put(ROOT_NAME, (Integer) readField(getConfiguration(), "defaultLogLevel"));
+    listLoggers()
+        .forEach(
+            logger ->
+                levelsByName.put(logger.getName(), (Integer) readField(logger, "currentLogLevel")));
+    return levelsByName.entrySet().stream()
+        .map(
+            entry ->
+                new ConfigDescription(
+                    entry.getKey(),
+                    LEVELS.get(entry.getValue() / LEVEL_STEP),
+                    ConfigSource.DYNAMIC_BROKER_LOGGER_CONFIG,
+                    false,
+                    null))
+        .toList();
+  }
+
+  @Override
+  public Map<String, String> getOverrides(ClusterView view, String resourceName) {
+    verifyBroker(resourceName);
+    return Map.of();
+  }
+
+  @Override
+  public void validateOverrides(String resourceName, Map<String, String> overrides) {
+    overrides.forEach(
+        (name, level) -> {
+          if (!LEVELS.contains(level)) {
+            throw new InvalidConfigurationException(
+                "The log level " + level + " is not one of " + LEVELS);
+          }
+          if (!name.equals(ROOT_NAME)
+              && listLoggers().stream()
+                  .noneMatch(logger -> (logger.getName() + ".").startsWith(name + "."))) {
+            throw new InvalidConfigurationException("No logger has the name or package " + name);
+          }
+        });
+  }
+
+  @Override
+  public synchronized CompletableFuture<Void> applyChange(
+      ClusterView view, ConfigChange change, ControllerAccess controller) {
+    if (change.removedKeys().contains(ROOT_NAME)) {
+      throw new InvalidRequestException("The level of the root logger cannot be removed");
+    }
+    change.removedKeys().forEach(name -> System.clearProperty(PROPERTY_PREFIX + name));
+    change.updates().forEach((name, level) -> System.setProperty(PROPERTY_PREFIX + name, level));
+    try {
+      Field rootLevel = openField(getConfiguration(), "defaultLogLevel");
+      String newRootLevel = change.updates().get(ROOT_NAME);
+      if (newRootLevel != null) {
+        rootLevel.setInt(getConfiguration(), toLevelNumber(newRootLevel));
+      }
+      for (Logger logger : listLoggers()) {
+        Method findLevel = logger.getClass().getDeclaredMethod("recursivelyComputeLevelString");
+        findLevel.setAccessible(true);
+        openField(logger, "currentLogLevel")
+            .setInt(
+                logger,
+                findLevel.invoke(logger) instanceof String level
+                    ? toLevelNumber(level)
+                    : rootLevel.getInt(getConfiguration()));
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("The logging back end is not slf4j-simple", e);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private void verifyBroker(String resourceName) {
+    if (!resourceName.equals(brokerName)) {
+      throw new InvalidRequestException(
+          "Unexpected broker id, expected " + brokerName + " but received " + resourceName);
+    }
+  }
+
+  private static int toLevelNumber(String level) {
+    return LEVELS.indexOf(level.toUpperCase(Locale.ROOT)) * LEVEL_STEP;
+  }
+
+  private static List<Logger> listLoggers() {
+    return ((Map<?, ?>) readField(LoggerFactory.getILoggerFactory(), "loggerMap"))
+        .values().stream().map(Logger.class::cast).toList();
+  }
+
+  private static Object getConfiguration() {
+    return readField(LoggerFactory.getLogger(LoggerConfigStore.class), "CONFIG_PARAMS");
+  }
+
+  private static Object readField(Object owner, String name) {
+    try {
+      return openField(owner, name).get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("The logging back end is not slf4j-simple", e);
+    }
+  }
+
+  private static Field openField(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+}
