@@ -2,114 +2,16 @@ package io.tidelog.system.compatibility;
 
 import io.tidelog.common.Address;
 import io.tidelog.system.TestCluster;
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.tidelog.tools.client.KafkaConnection;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.RequestUtils;
 
-/** A connection that sends single requests at a chosen version, and retries nothing. */
-public final class WireClient implements AutoCloseable {
-  private final Socket socket;
-  private final Queue<RequestHeader> pendingHeaders = new ArrayDeque<>();
-  private int nextCorrelationId;
-
+/** A {@link KafkaConnection} with the timeout of the tests. */
+public final class WireClient extends KafkaConnection {
   public WireClient(Address address) {
-    this(connectTo(address));
+    super(address.host(), address.port(), TestCluster.TIMEOUT);
   }
 
   public WireClient(Socket socket) {
-    this.socket = socket;
-    try {
-      socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
-      socket.setTcpNoDelay(true);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  @SuppressWarnings({
-    "unchecked",
-    "TypeParameterUnusedInFormals"
-  }) // The API key determines the type.
-  public <R extends ApiMessage> R callBroker(ApiMessage request, int version) {
-    sendRequest(request, version);
-    return (R) receiveResponse();
-  }
-
-  public void sendRequest(ApiMessage request, int version) {
-    var header =
-        new RequestHeader(
-            ApiKeys.forId(request.apiKey()), (short) version, "wire-client", nextCorrelationId++);
-    pendingHeaders.add(header);
-    sendBytes(encodeRequest(header, request));
-  }
-
-  /** Returns the request with its size field. */
-  public static byte[] encodeRequest(RequestHeader header, ApiMessage request) {
-    ByteBuffer body =
-        RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
-    return ByteBuffer.allocate(Integer.BYTES + body.remaining())
-        .putInt(body.remaining())
-        .put(body)
-        .array();
-  }
-
-  public void sendBytes(byte[] bytes) {
-    try {
-      socket.getOutputStream().write(bytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  public ApiMessage receiveResponse() {
-    return AbstractResponse.parseResponse(receiveFrame(), pendingHeaders.remove()).data();
-  }
-
-  /** Returns the next response without its size field. */
-  public ByteBuffer receiveFrame() {
-    try {
-      var input = new DataInputStream(socket.getInputStream());
-      return ByteBuffer.wrap(input.readNBytes(input.readInt()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Waits for the next byte, and returns whether the server closed the connection instead. */
-  public boolean isClosedByServer() {
-    try {
-      return socket.getInputStream().read() < 0;
-    } catch (SocketTimeoutException e) {
-      throw new UncheckedIOException(e);
-    } catch (IOException e) {
-      return true;
-    }
-  }
-
-  private static Socket connectTo(Address address) {
-    try {
-      return new Socket(address.host(), address.port());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  @Override
-  public void close() {
-    try {
-      socket.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    super(socket, TestCluster.TIMEOUT);
   }
 }

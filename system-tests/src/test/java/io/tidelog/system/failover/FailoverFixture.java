@@ -5,19 +5,14 @@ import static io.tidelog.system.TestCluster.waitUntil;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
-import io.tidelog.emulator.object.ObjectFault;
-import io.tidelog.emulator.object.ObjectServiceAdmin;
 import io.tidelog.emulator.volume.VolumeServiceAdmin;
-import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.tidelog.tools.harness.ClusterHarness;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -45,15 +40,15 @@ public final class FailoverFixture implements AutoCloseable, BeforeEachCallback,
   public final TestCluster cluster;
   public final ClusterAdmin admin;
   final VolumeServiceAdmin volumes;
-  private final ObjectServiceAdmin objects;
+  private final ClusterHarness harness;
 
   public FailoverFixture(int brokerCount, Map<String, String> overrides) {
     var settings = new HashMap<>(SETTINGS);
     settings.putAll(overrides);
     cluster = TestCluster.startCluster(brokerCount, settings);
-    admin = cluster.createClusterAdmin();
-    volumes = new VolumeServiceAdmin(cluster.getCluster().getClientSettings());
-    objects = cluster.createObjectServiceAdmin();
+    harness = new ClusterHarness(cluster.getCluster());
+    admin = harness.getAdmin();
+    volumes = harness.getVolumeService();
   }
 
   /** Waits until 50 more records are acknowledged. */
@@ -85,11 +80,9 @@ public final class FailoverFixture implements AutoCloseable, BeforeEachCallback,
 
   /** Moves every partition of the topic, and leaves none pinned. */
   public void moveTopic(String name, int brokerId) {
-    reassignTopic(name, brokerId);
-    waitUntil(
-        "broker " + brokerId + " owns " + name,
-        () -> getLeaderIds(name).stream().allMatch(id -> id == brokerId));
-    reassignTopic(name, -1);
+    harness.assignPartitions(
+        getPartitions(name).stream()
+            .collect(Collectors.toMap(Partition::partitionId, _ -> brokerId)));
   }
 
   List<Partition> getPartitions(String name) {
@@ -108,10 +101,7 @@ public final class FailoverFixture implements AutoCloseable, BeforeEachCallback,
 
   /** Returns the WAL that the broker writes. */
   public WalStatus getWal(int brokerId) {
-    return listWals().stream()
-        .filter(status -> status.wal().holderBrokerId() == brokerId && status.wal().isWritable())
-        .findFirst()
-        .orElseThrow();
+    return harness.findWritableWal(brokerId).orElseThrow();
   }
 
   /** Waits until a broker other than {@code previousId} holds the WAL, and returns its id. */
@@ -126,11 +116,7 @@ public final class FailoverFixture implements AutoCloseable, BeforeEachCallback,
   void waitUntilEvacuated(Wal wal) {
     waitUntil(
         "every partition of WAL " + wal.walEpoch() + " has a new owner",
-        () ->
-            listWals().stream()
-                .noneMatch(
-                    status ->
-                        status.wal().walEpoch() == wal.walEpoch() && status.partitionCount() > 0));
+        () -> harness.isEvacuated(wal));
   }
 
   /** Waits until the WAL's tails are uploaded and it has been removed. */
@@ -141,21 +127,16 @@ public final class FailoverFixture implements AutoCloseable, BeforeEachCallback,
   }
 
   public void setVolumeStalled(Wal wal, boolean stalled) {
-    volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), stalled ? 1 : 0);
+    harness.setVolumeStalled(wal, stalled);
   }
 
   public void setObjectStoreAvailable(boolean available) {
-    objects.setFaultProbability(ObjectFault.UNAVAILABLE, available ? 0 : 1);
+    harness.setObjectStoreAvailable(available);
   }
 
   double getEventCount(int brokerId, String eventName) {
-    try {
-      return getBroker(brokerId)
-          .scrapeMetrics()
-          .getSum("tidelog_log_events_total", '"' + eventName + '"');
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return ClusterHarness.sumMetric(
+        getBroker(brokerId), "tidelog_log_events_total", '"' + eventName + '"');
   }
 
   public LocalNode getBroker(int brokerId) {
@@ -175,20 +156,11 @@ public final class FailoverFixture implements AutoCloseable, BeforeEachCallback,
 
   @Override
   public void close() {
-    admin.close();
-    volumes.close();
-    objects.close();
+    harness.close();
     cluster.close();
   }
 
   private int getHolderId(Wal wal) {
     return admin.fetchView().wals().get(wal.walEpoch()).holderBrokerId();
-  }
-
-  private void reassignTopic(String name, int brokerId) {
-    admin.submitCommand(
-        new TopicCommand.ReassignPartitions(
-            getPartitions(name).stream()
-                .collect(Collectors.toMap(Partition::partitionId, _ -> brokerId))));
   }
 }

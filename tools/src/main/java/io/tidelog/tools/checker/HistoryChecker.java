@@ -186,10 +186,13 @@ public final class HistoryChecker {
 
   /** A producer without retries may be refused, but it too must get its response in time. */
   private void checkMoveDelays() {
+    var recreatedPartitions =
+        groupEvents(Event.TopicDeletion.class, Event.TopicDeletion::partition).keySet();
     for (FaultFreePeriod period : history.getEvents(FaultFreePeriod.class)) {
       for (Send send : history.getEvents(Send.class)) {
         long deadlineNs = send.startNs() + MAX_MOVE_DELAY_NS;
         if (send.transactionId() == Event.NO_TRANSACTION
+            && !recreatedPartitions.contains(send.partition())
             && send.startNs() >= period.startNs()
             && Math.min(deadlineNs, send.endNs()) <= period.endNs()
             && (send.endNs() > deadlineNs

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -125,6 +126,10 @@ public final class ClusterClient implements AutoCloseable {
                         .map(partition -> partition.leader() == null ? -1 : partition.leader().id())
                         .toList()));
     return layout;
+  }
+
+  public void deleteRecords(Map<TopicPartition, RecordsToDelete> deletions) {
+    startStep("Deleting records").retryCall(() -> admin.deleteRecords(deletions).all());
   }
 
   public void deleteTopics(List<String> names) {

@@ -9,12 +9,13 @@ import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
 import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.emulator.volume.VolumeServiceAdmin;
-import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.tools.bench.BenchResult;
+import io.tidelog.tools.bench.VerifiedRecords;
+import io.tidelog.tools.bench.traffic.Payload;
+import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.tools.harness.VirtualNetwork;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,7 +47,7 @@ final class BrokerFailureScenario implements Scenario {
   private final ScenarioOptions options;
   private final Fault fault;
   private final int victimId;
-  private @Nullable Backlog backlog;
+  private @Nullable VerifiedRecords backlog;
   private @Nullable VirtualNetwork network;
 
   BrokerFailureScenario(ScenarioOptions options, Fault fault) {
@@ -91,67 +92,67 @@ final class BrokerFailureScenario implements Scenario {
   }
 
   @Override
-  public void prepareRun(Testbed testbed) {
+  public void prepareRun(ClusterHarness harness) {
     int brokerCount = options.brokerCount + options.drainingCount;
-    testbed.cluster.scaleBrokers(brokerCount);
-    testbed.waitUntilSettled(brokerCount);
-    List<Long> victimPartitionIds = assignPartitions(testbed, brokerCount);
+    harness.getCluster().scaleBrokers(brokerCount);
+    harness.waitUntilSettled(brokerCount);
+    List<Long> victimPartitionIds = assignPartitions(harness, brokerCount);
     if (options.backlogMb > 0) {
-      testbed.setObjectStoreAvailable(false);
+      harness.setObjectStoreAvailable(false);
       backlog =
-          Backlog.writeRecords(
-              testbed.getBootstrap(),
-              testbed.toTopicPartitions(victimPartitionIds),
-              options.backlogMb * 1_000_000L);
+          new VerifiedRecords(
+              harness.getBootstrap(),
+              harness.toTopicPartitions(victimPartitionIds),
+              Payload.RANDOM,
+              ClusterHarness.TIMEOUT);
+      backlog.skipExistingRecords();
+      backlog.writeRecords(
+          sentCount ->
+              sentCount * VerifiedRecords.VALUE_SIZE_BYTES < options.backlogMb * 1_000_000L);
+      backlog.requireNoViolation(
+          "Cannot write the backlog, which must fit into wal.capacity.bytes");
     }
   }
 
   @Override
-  public void runEvent(Testbed testbed, Figures figures) {
-    ClusterStatus status = testbed.admin.describeCluster();
-    Wal wal =
-        status.wals().stream()
-            .map(ClusterStatus.WalStatus::wal)
-            .filter(held -> held.holderBrokerId() == victimId && held.isWritable())
-            .findFirst()
-            .orElseThrow();
+  public void runEvent(ClusterHarness harness, Figures figures) {
+    ClusterStatus status = harness.getAdmin().describeCluster();
+    Wal wal = harness.findWritableWal(victimId).orElseThrow().wal();
     figures.addFigure(
         "unuploaded data of the broker, MB",
         status.brokers().get(victimId).unuploadedBytes() / 1e6);
-    testbed.setObjectStoreAvailable(!options.objectStoreDown);
+    harness.setObjectStoreAvailable(!options.objectStoreDown);
     if (options.drainingCount > 0) {
-      testbed.admin.requestDrain(listDrainingIds());
+      harness.getAdmin().requestDrain(listDrainingIds());
       Polling.sleepFor(DRAIN_LEAD_TIME);
     }
-    LocalNode victim = testbed.cluster.getNode(Role.BROKER, victimId);
-    try (var volumes = new VolumeServiceAdmin(testbed.cluster.getClientSettings())) {
-      long startTimeNs = System.nanoTime();
-      Runnable endFault = injectFault(victim, volumes, wal);
-      figures.addFigure(
-          "failure to all partitions writable, ms",
-          Testbed.measureUntil(
-              startTimeNs, "every partition has a new owner", () -> isEvacuated(testbed, wal)));
-      Polling.sleepFor(FAULT_DURATION);
-      endFault.run();
-    }
+    LocalNode victim = harness.getCluster().getNode(Role.BROKER, victimId);
+    long startTimeNs = System.nanoTime();
+    Runnable endFault = injectFault(victim, harness, wal);
+    figures.addFigure(
+        "failure to all partitions writable, ms",
+        Measurements.measureUntil(
+            startTimeNs, "every partition has a new owner", () -> harness.isEvacuated(wal)));
+    Polling.sleepFor(FAULT_DURATION);
+    endFault.run();
   }
 
   @Override
-  public void finishRun(Testbed testbed, BenchResult result, Figures figures) {
+  public void finishRun(ClusterHarness harness, BenchResult result, Figures figures) {
     if (backlog != null) {
       long startTimeNs = System.nanoTime();
       backlog.verifyRecords();
       figures.addFigure("reading back the backlog, s", (System.nanoTime() - startTimeNs) / 1e9);
       backlog.deleteRecords();
     }
-    testbed.setObjectStoreAvailable(true);
+    harness.setObjectStoreAvailable(true);
     if (options.drainingCount > 0) {
-      testbed.cluster.drainBrokers(listDrainingIds());
+      harness.getCluster().drainBrokers(listDrainingIds());
     }
   }
 
   /** Returns the task that ends the fault. The next run restarts a killed broker. */
-  private Runnable injectFault(LocalNode victim, VolumeServiceAdmin volumes, Wal wal) {
+  private Runnable injectFault(LocalNode victim, ClusterHarness harness, Wal wal) {
     return switch (fault) {
       case KILL -> {
         ProcessHandle.of(requireNonNull(victim.getPid())).ifPresent(ProcessHandle::destroyForcibly);
@@ -166,8 +167,8 @@ final class BrokerFailureScenario implements Scenario {
         yield requireNonNull(network).dropPackets(hosts, hosts);
       }
       case STALL -> {
-        volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), 1);
-        yield () -> volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), 0);
+        harness.setVolumeStalled(wal, true);
+        yield () -> harness.setVolumeStalled(wal, false);
       }
     };
   }
@@ -179,8 +180,8 @@ final class BrokerFailureScenario implements Scenario {
   }
 
   /** Gives the victim an even sample of the loaded partitions, and returns that sample. */
-  private List<Long> assignPartitions(Testbed testbed, int brokerCount) {
-    List<Long> partitionIds = testbed.listLoadedPartitions();
+  private List<Long> assignPartitions(ClusterHarness harness, int brokerCount) {
+    List<Long> partitionIds = Measurements.listLoadedPartitions(harness);
     if (options.victimPartitionCount > partitionIds.size()) {
       throw new ConfigurationException(
           "--victim-partitions exceeds the load's " + partitionIds.size() + " partitions.");
@@ -198,14 +199,8 @@ final class BrokerFailureScenario implements Scenario {
         brokerIds.put(partitionId, rank < victimId ? rank : rank + 1);
       }
     }
-    testbed.listPartitions(Topic::isInternal).forEach(id -> brokerIds.put(id, victimId));
-    testbed.assignPartitions(brokerIds);
+    harness.listPartitionIds(Topic::isInternal).forEach(id -> brokerIds.put(id, victimId));
+    harness.assignPartitions(brokerIds);
     return victimPartitionIds;
-  }
-
-  private static boolean isEvacuated(Testbed testbed, Wal wal) {
-    return testbed.admin.describeCluster().wals().stream()
-        .noneMatch(
-            status -> status.wal().walEpoch() == wal.walEpoch() && status.partitionCount() > 0);
   }
 }

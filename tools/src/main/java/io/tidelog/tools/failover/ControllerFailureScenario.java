@@ -5,8 +5,7 @@ import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.tools.bench.BenchResult;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.tidelog.tools.harness.ClusterHarness;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,16 +17,17 @@ record ControllerFailureScenario(ScenarioOptions options, boolean freezes) imple
   }
 
   @Override
-  public void prepareRun(Testbed testbed) {
-    Polling.waitUntil("a controller leads", Testbed.TIMEOUT, () -> findLeader(testbed).isPresent());
+  public void prepareRun(ClusterHarness harness) {
+    Polling.waitUntil(
+        "a controller leads", ClusterHarness.TIMEOUT, () -> findLeader(harness).isPresent());
   }
 
   @Override
-  public void runEvent(Testbed testbed, Figures figures) {
+  public void runEvent(ClusterHarness harness, Figures figures) {
     // The clients' figures should show the controller's failure, and not this move.
-    long partitionId = testbed.listLoadedPartitions().getLast();
+    long partitionId = Measurements.listLoadedPartitions(harness).getLast();
     LocalNode leader =
-        findLeader(testbed).orElseThrow(() -> new OperationException("No controller leads."));
+        findLeader(harness).orElseThrow(() -> new OperationException("No controller leads."));
     long startTimeNs = System.nanoTime();
     if (freezes) {
       leader.pauseProcess();
@@ -36,27 +36,19 @@ record ControllerFailureScenario(ScenarioOptions options, boolean freezes) imple
     }
     figures.addFigure(
         "failure to the next committed move, ms",
-        testbed.measureMove(partitionId, options.brokerCount, startTimeNs));
+        Measurements.measureMove(harness, partitionId, options.brokerCount, startTimeNs));
   }
 
   @Override
-  public void finishRun(Testbed testbed, BenchResult result, Figures figures) {
-    List<LocalNode> controllers = testbed.cluster.getNodes(Role.CONTROLLER);
+  public void finishRun(ClusterHarness harness, BenchResult result, Figures figures) {
+    List<LocalNode> controllers = harness.getCluster().getNodes(Role.CONTROLLER);
     controllers.forEach(LocalNode::resumeProcess);
-    testbed.cluster.startCluster();
+    harness.getCluster().startCluster();
   }
 
-  private static Optional<LocalNode> findLeader(Testbed testbed) {
-    return testbed.cluster.getNodes(Role.CONTROLLER).stream()
-        .filter(ControllerFailureScenario::isLeader)
+  private static Optional<LocalNode> findLeader(ClusterHarness harness) {
+    return harness.getCluster().getNodes(Role.CONTROLLER).stream()
+        .filter(node -> ClusterHarness.sumMetric(node, "tidelog_controller_leader") > 0)
         .findFirst();
-  }
-
-  private static boolean isLeader(LocalNode controller) {
-    try {
-      return controller.scrapeMetrics().getSum("tidelog_controller_leader") > 0;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

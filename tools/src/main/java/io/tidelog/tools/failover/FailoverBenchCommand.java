@@ -6,6 +6,7 @@ import io.tidelog.cli.local.ClusterDirectory;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.tools.failover.BrokerFailureScenario.Fault;
+import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.tools.harness.Sandbox;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -88,12 +89,12 @@ public final class FailoverBenchCommand implements Callable<Integer> {
     scenario.configureCluster(cluster);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopCluster, "shutdown"));
     cluster.startCluster();
-    try (var testbed = new Testbed(cluster)) {
-      testbed.waitUntilSettled(options.brokerCount);
-      runner.prepareCluster(testbed);
+    try (var harness = new ClusterHarness(cluster)) {
+      harness.waitUntilSettled(options.brokerCount);
+      runner.prepareCluster(harness);
       for (int number = 1; number <= runCount; number++) {
         System.err.println("Run " + number + " of " + runCount);
-        runner.runScenario(testbed);
+        runner.runScenario(harness);
       }
     } finally {
       System.out.print(runner.formatFigures());

@@ -2,6 +2,7 @@ package io.tidelog.tools.failover;
 
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.tools.bench.BenchResult;
+import io.tidelog.tools.harness.ClusterHarness;
 import java.time.Duration;
 import java.util.List;
 
@@ -16,16 +17,17 @@ record MoveScenario(ScenarioOptions options) implements Scenario {
   }
 
   @Override
-  public void runEvent(Testbed testbed, Figures figures) {
+  public void runEvent(ClusterHarness harness, Figures figures) {
     long startTimeNs = System.nanoTime();
-    List<Long> partitionIds = testbed.listLoadedPartitions();
+    List<Long> partitionIds = Measurements.listLoadedPartitions(harness);
     for (int index = 0; index < MOVE_COUNT; index++) {
       Duration delay =
           OFFSET_IN_SECOND.plusSeconds(index).minusNanos(System.nanoTime() - startTimeNs);
       Polling.sleepFor(delay.isNegative() ? Duration.ZERO : delay);
       figures.addFigure(
           "request to commit of each move, ms",
-          testbed.measureMove(
+          Measurements.measureMove(
+              harness,
               partitionIds.get(index % partitionIds.size()),
               options.brokerCount,
               System.nanoTime()));
@@ -33,7 +35,7 @@ record MoveScenario(ScenarioOptions options) implements Scenario {
   }
 
   @Override
-  public void finishRun(Testbed testbed, BenchResult result, Figures figures) {
+  public void finishRun(ClusterHarness harness, BenchResult result, Figures figures) {
     result.timeline().stream()
         .filter(sample -> !sample.warmup())
         .skip(1)

@@ -2,6 +2,7 @@ package io.tidelog.tools.failover;
 
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.tools.harness.ClusterHarness;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -35,20 +36,21 @@ record ResizeScenario(ScenarioOptions options) implements Scenario {
   }
 
   @Override
-  public void runEvent(Testbed testbed, Figures figures) {
-    resizeFleet(testbed, options.peakBrokerCount, "grow", figures);
-    resizeFleet(testbed, options.brokerCount, "shrink", figures);
+  public void runEvent(ClusterHarness harness, Figures figures) {
+    resizeFleet(harness, options.peakBrokerCount, "grow", figures);
+    resizeFleet(harness, options.brokerCount, "shrink", figures);
   }
 
-  private static void resizeFleet(Testbed testbed, int brokerCount, String name, Figures figures) {
+  private static void resizeFleet(
+      ClusterHarness harness, int brokerCount, String name, Figures figures) {
     long startTimeNs = System.nanoTime();
-    testbed.cluster.scaleBrokers(brokerCount);
+    harness.getCluster().scaleBrokers(brokerCount);
     figures.addFigure(name + ": `scale` returns, s", (System.nanoTime() - startTimeNs) / 1e9);
     Deque<Sample> window = new ArrayDeque<>();
     double partitionDeviation;
     double byteDeviation;
     do {
-      window.addLast(sampleBrokers(testbed));
+      window.addLast(sampleBrokers(harness));
       if (window.size() > WINDOW_SECONDS) {
         window.removeFirst();
       }
@@ -67,10 +69,10 @@ record ResizeScenario(ScenarioOptions options) implements Scenario {
         100 * computeDeviation(window, BrokerStatus::batchesPerSecond));
   }
 
-  private static Sample sampleBrokers(Testbed testbed) {
+  private static Sample sampleBrokers(ClusterHarness harness) {
     return new Sample(
         System.nanoTime(),
-        testbed.admin.describeCluster().brokers().stream()
+        harness.getAdmin().describeCluster().brokers().stream()
             .filter(status -> status.broker().isRunning())
             .toList());
   }

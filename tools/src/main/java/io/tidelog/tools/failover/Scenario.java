@@ -2,6 +2,7 @@ package io.tidelog.tools.failover;
 
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.tools.bench.BenchResult;
+import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.tools.harness.Sandbox;
 import java.io.IOException;
 import java.util.Map;
@@ -30,11 +31,11 @@ interface Scenario {
   default void configureCluster(LocalCluster cluster) throws IOException {}
 
   /** Brings the cluster to the state in which the event happens. No load is running. */
-  default void prepareRun(Testbed testbed) {}
+  default void prepareRun(ClusterHarness harness) {}
 
   /** Causes the event, one second after the load's warm-up. */
-  void runEvent(Testbed testbed, Figures figures);
+  void runEvent(ClusterHarness harness, Figures figures);
 
   /** Runs after the load has been verified. */
-  default void finishRun(Testbed testbed, BenchResult result, Figures figures) {}
+  default void finishRun(ClusterHarness harness, BenchResult result, Figures figures) {}
 }

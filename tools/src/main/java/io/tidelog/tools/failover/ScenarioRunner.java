@@ -2,12 +2,15 @@ package io.tidelog.tools.failover;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.log.LogSettings;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.tools.bench.BenchOptions;
 import io.tidelog.tools.bench.BenchResult;
 import io.tidelog.tools.bench.Benchmark;
 import io.tidelog.tools.bench.ProgressPrinter;
 import io.tidelog.tools.bench.ResultFormatter;
+import io.tidelog.tools.harness.ClusterHarness;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -32,7 +35,7 @@ final class ScenarioRunner implements Scenario.Figures {
   private final ScenarioOptions options;
   private final List<String> loadArguments;
   private final Map<String, List<Double>> valuesByName = new LinkedHashMap<>();
-  private @Nullable Testbed testbed;
+  private @Nullable ClusterHarness harness;
   private @Nullable CompletableFuture<Void> event;
 
   /** Throws picocli's ParameterException if {@code loadArguments} are invalid. */
@@ -44,7 +47,7 @@ final class ScenarioRunner implements Scenario.Figures {
   }
 
   /** Creates the topics and their producer state, with a load that also warms up every JVM. */
-  void prepareCluster(Testbed target) {
+  void prepareCluster(ClusterHarness target) {
     runLoad(target, "--warmup 0 --duration 10");
     List<Integer> owners =
         IntStream.range(0, IDLE_TOPIC_PARTITION_COUNT)
@@ -52,15 +55,17 @@ final class ScenarioRunner implements Scenario.Figures {
             .toList();
     for (int index = 0; index < options.idlePartitionCount; index += owners.size()) {
       int count = Math.min(owners.size(), options.idlePartitionCount - index);
-      target.admin.submitCommand(
-          new TopicCommand.CreateTopics(
-              List.of(
-                  new TopicCommand.NewTopic(
-                      UUID.randomUUID(),
-                      "idle-" + index,
-                      count,
-                      Map.of(),
-                      owners.subList(0, count)))));
+      target
+          .getAdmin()
+          .submitCommand(
+              new TopicCommand.CreateTopics(
+                  List.of(
+                      new TopicCommand.NewTopic(
+                          UUID.randomUUID(),
+                          "idle-" + index,
+                          count,
+                          Map.of(),
+                          owners.subList(0, count)))));
     }
     if (options.idlePartitionCount > 0) {
       // The first event should not find the brokers still creating these partitions.
@@ -68,13 +73,20 @@ final class ScenarioRunner implements Scenario.Figures {
     }
   }
 
-  void runScenario(Testbed target) {
-    target.waitUntilUploadsCatchUp();
+  void runScenario(ClusterHarness target) {
+    // Successive runs with the object store down would otherwise fill the WALs.
+    long flushBytes = target.getCluster().getClientSettings().getValue(LogSettings.FLUSH_BYTES);
+    Polling.waitUntil(
+        "no broker has more than flush.bytes=" + flushBytes + " to upload",
+        ClusterHarness.TIMEOUT,
+        () ->
+            target.getAdmin().describeCluster().brokers().stream()
+                .allMatch(broker -> broker.unuploadedBytes() <= flushBytes));
     scenario.prepareRun(target);
     if (options.objectStoreDown) {
       target.setObjectStoreAvailable(false);
     }
-    testbed = target;
+    harness = target;
     event = null;
     BenchResult result = runLoad(target, "--idle-producers 0");
     awaitEvent();
@@ -120,7 +132,7 @@ final class ScenarioRunner implements Scenario.Figures {
   }
 
   private void startEventIfDue(BenchResult.Sample sample) {
-    Testbed target = testbed;
+    ClusterHarness target = harness;
     if (target != null && event == null && !sample.warmup()) {
       event =
           CompletableFuture.runAsync(
@@ -143,7 +155,7 @@ final class ScenarioRunner implements Scenario.Figures {
   }
 
   @CanIgnoreReturnValue
-  private BenchResult runLoad(Testbed target, String overrides) {
+  private BenchResult runLoad(ClusterHarness target, String overrides) {
     BenchResult result =
         Benchmark.runLoad(
             target.getBootstrap(),
@@ -162,7 +174,7 @@ final class ScenarioRunner implements Scenario.Figures {
         Stream.of(
                 splitArguments(COMMON_LOAD_ARGUMENTS + " " + scenario.getLoadArguments()),
                 loadArguments.stream(),
-                splitArguments("--topic-prefix " + Testbed.TOPIC_PREFIX + " " + overrides))
+                splitArguments("--topic-prefix " + Measurements.TOPIC_PREFIX + " " + overrides))
             .flatMap(arguments -> arguments)
             .toArray(String[]::new));
   }

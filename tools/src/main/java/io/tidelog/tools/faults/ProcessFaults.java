@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class ProcessFaults {
     Action injectFault(LocalNode node) throws IOException;
   }
 
+  private static final Duration BRIEF_PAUSE_DURATION = Duration.ofMillis(600);
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(4);
 
   private final SandboxCluster cluster;
@@ -91,6 +93,8 @@ final class ProcessFaults {
             1,
             Availability.INTERRUPTED,
             this::killAndRestartControllers));
+    faultTypes.add(
+        createFaultType("brief pauses broker", 4, Role.BROKER, ProcessFaults::pauseRepeatedly));
     return faultTypes;
   }
 
@@ -136,6 +140,26 @@ final class ProcessFaults {
     Polling.waitUntil(
         node + " is paused", Workload.PROGRESS_TIMEOUT, () -> !node.isRunning() || isPaused(node));
     return node::resumeProcess;
+  }
+
+  /** No pause is long enough for a takeover, so the broker resumes with an outdated view. */
+  private static Action pauseRepeatedly(LocalNode node) {
+    var healed = new AtomicBoolean();
+    CompletableFuture<Void> pauses =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!healed.get()) {
+                var _ = pauseNode(node);
+                Polling.sleepFor(BRIEF_PAUSE_DURATION);
+                node.resumeProcess();
+                Polling.sleepFor(BRIEF_PAUSE_DURATION.dividedBy(3));
+              }
+            },
+            Thread::startVirtualThread);
+    return () -> {
+      healed.set(true);
+      pauses.join();
+    };
   }
 
   private static boolean isPaused(LocalNode node) {

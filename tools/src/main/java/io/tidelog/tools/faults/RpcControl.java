@@ -5,17 +5,15 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.local.JavaCommand;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.emulator.object.ObjectFault;
-import io.tidelog.emulator.object.ObjectServiceAdmin;
-import io.tidelog.emulator.volume.VolumeServiceAdmin;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.rpc.RpcException;
+import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.tools.harness.Sandbox;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,16 +24,12 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Controls nodes of this version through their RPC interfaces. */
 final class RpcControl implements ClusterControl {
-  private final Path directory;
+  private final ClusterHarness harness;
   private final ClusterAdmin admin;
-  private final VolumeServiceAdmin volumes;
-  private final ObjectServiceAdmin objects;
 
   RpcControl(LocalCluster cluster) {
-    directory = cluster.getDirectory().path();
-    admin = new ClusterAdmin(cluster.getClientSettings(), CALL_TIMEOUT);
-    volumes = new VolumeServiceAdmin(cluster.getClientSettings());
-    objects = new ObjectServiceAdmin(cluster.getClientSettings());
+    harness = new ClusterHarness(cluster, CALL_TIMEOUT);
+    admin = harness.getAdmin();
   }
 
   @Override
@@ -67,19 +61,21 @@ final class RpcControl implements ClusterControl {
 
   @Override
   public void setVolumeFault(VolumeFault fault, String scope, double probability) {
-    callService(() -> volumes.setFaultProbability(fault, scope, probability));
+    callService(() -> harness.getVolumeService().setFaultProbability(fault, scope, probability));
   }
 
   @Override
   public void setObjectFault(ObjectFault fault, double probability) {
-    callService(() -> objects.setFaultProbability(fault, probability));
+    callService(() -> harness.getObjectService().setFaultProbability(fault, probability));
   }
 
   @Override
   public String runCommand(String... arguments) {
     List<String> command = JavaCommand.createCommand(JavaCommand.SHORT_RUN_OPTIONS, arguments);
     return Sandbox.runCommand(
-        Stream.concat(command.stream(), Stream.of("--dir=" + directory)).toArray());
+        Stream.concat(
+                command.stream(), Stream.of("--dir=" + harness.getCluster().getDirectory().path()))
+            .toArray());
   }
 
   @Override
@@ -89,9 +85,7 @@ final class RpcControl implements ClusterControl {
 
   @Override
   public void close() {
-    admin.close();
-    volumes.close();
-    objects.close();
+    harness.close();
   }
 
   private static void callService(Runnable call) {

@@ -146,7 +146,9 @@ public final class AgedWorkload {
     try (var producer = context.createProducer(librdkafka, name, Map.of("linger.ms", 500))) {
       producer.sendRecord(partition);
       if (producer.client().waitForCallbacks(Workload.PROGRESS_TIMEOUT)) {
-        producer.sendRecord(partition, Event.NO_TRANSACTION, false);
+        // The purged record is never retried, so it counts as a send without idempotence.
+        new RecordingProducer(context, name, producer.client(), false, RecordFormat.PLAIN)
+            .sendRecord(partition);
         ((LibrdkafkaProducer) producer.client()).purgeQueue();
         // The library's broker thread purges asynchronously.
         Thread.sleep(1000);

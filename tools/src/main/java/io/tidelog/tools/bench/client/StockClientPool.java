@@ -95,7 +95,9 @@ public final class StockClientPool implements ClientPool {
       var schedule = new ArrivalSchedule(assignment.workload(), 1.0 / producers.size(), period);
       sendTasks.add(
           producerThreads.submit(
-              () -> new StockProducer(producer, assignment).sendRecords(schedule)));
+              () ->
+                  new StockProducer(producer, assignment.workload(), assignment.metrics())
+                      .sendRecords(schedule)));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidelog.tools.bench.client;
 
 import io.tidelog.tools.bench.measure.ProducerLedger;
+import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.ArrivalSchedule;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.Traffic;
@@ -11,17 +12,17 @@ import java.util.Arrays;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Sends a share of the traffic through a client library's producer. Confined to one thread. */
-final class StockProducer {
+public final class StockProducer {
   private static final Duration FLUSH_POLL_TIMEOUT = Duration.ofMillis(50);
 
   private final ProducerClient client;
   private final Traffic workload;
   private final ProducerLedger ledger;
 
-  StockProducer(ProducerClient client, ClientPool.Assignment assignment) {
+  public StockProducer(ProducerClient client, Traffic workload, RunMetrics metrics) {
     this.client = client;
-    workload = assignment.workload();
-    ledger = new ProducerLedger(workload.layout(), assignment.metrics());
+    this.workload = workload;
+    ledger = new ProducerLedger(workload.layout(), metrics);
   }
 
   /** Sends on schedule, and then waits for the pending sends. An interrupt ends it. */
@@ -46,7 +47,8 @@ final class StockProducer {
     while (!thread.isInterrupted() && !client.waitForCallbacks(FLUSH_POLL_TIMEOUT)) {}
   }
 
-  private void sendRecord(RecordGenerator generator, long sendNumber, long intendedTimeNs) {
+  /** Sends the generator's current record. */
+  public void sendRecord(RecordGenerator generator, long sendNumber, long intendedTimeNs) {
     int partitionIndex = generator.getPartitionIndex();
     int checksum = generator.getChecksum();
     int sizeBytes = generator.getSizeBytes();

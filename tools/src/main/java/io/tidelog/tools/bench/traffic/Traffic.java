@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.tools.client.TopicLayout;
 import java.util.BitSet;
 import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.record.internal.CompressionType;
 
@@ -28,6 +30,22 @@ public record Traffic(
     int batchBytes,
     int lingerMs,
     CompressionType compression) {
+  /** Returns the traffic of a caller that chooses the partition and the time of each record. */
+  public static Traffic createUnscheduled(TopicLayout layout, RecordSizes sizes, Payload payload) {
+    return new Traffic(
+        new Random().nextInt(),
+        layout,
+        new BitSet(),
+        sizes,
+        payload,
+        0,
+        new TreeMap<>(),
+        1,
+        0,
+        0,
+        CompressionType.NONE);
+  }
+
   public double getBytesPerSecond(long elapsedNs) {
     return requireNonNull(
             bytesPerSecondFromSecond.floorEntry((int) TimeUnit.NANOSECONDS.toSeconds(elapsedNs)))

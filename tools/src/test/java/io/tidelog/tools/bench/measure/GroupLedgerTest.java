@@ -9,12 +9,9 @@ import io.tidelog.tools.bench.traffic.RecordSizes;
 import io.tidelog.tools.bench.traffic.Traffic;
 import io.tidelog.tools.client.TopicLayout;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.record.internal.CompressionType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,19 +24,7 @@ final class GroupLedgerTest {
   void createLedger() {
     var layout = new TopicLayout();
     layout.addTopic("t", Uuid.ONE_UUID, List.of(0, 0));
-    var workload =
-        new Traffic(
-            1,
-            layout,
-            new BitSet(),
-            new RecordSizes(100, 100),
-            Payload.DIGITS,
-            0,
-            new TreeMap<>(),
-            1,
-            0,
-            0,
-            CompressionType.NONE);
+    var workload = Traffic.createUnscheduled(layout, new RecordSizes(100, 100), Payload.DIGITS);
     generator = new RecordGenerator(workload);
     generator.generateRecord(0, 0, 100);
     ledger = new GroupLedger("g", 0, workload, metrics, List.of(0, 1), new long[2]);

@@ -1,0 +1,171 @@
+package io.tidelog.tools.bench;
+
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.tools.bench.client.StockProducer;
+import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.RecordDigests;
+import io.tidelog.tools.bench.measure.RunMetrics;
+import io.tidelog.tools.bench.measure.Violations;
+import io.tidelog.tools.bench.traffic.Payload;
+import io.tidelog.tools.bench.traffic.RecordGenerator;
+import io.tidelog.tools.bench.traffic.RecordSizes;
+import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.client.ClientLibrary;
+import io.tidelog.tools.client.ClusterClient;
+import io.tidelog.tools.client.ConsumerClient;
+import io.tidelog.tools.client.ProducerClient;
+import io.tidelog.tools.client.TopicLayout;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * Records that default Java producers write to given partitions, and that are read back later. It
+ * applies the checks of a load run to steps that the caller controls. Thread-safe.
+ */
+public final class VerifiedRecords {
+  public static final int VALUE_SIZE_BYTES = 1024;
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+  private final Map<String, Object> config;
+  private final Duration timeout;
+  private final TopicLayout layout = new TopicLayout();
+  private final List<Integer> partitionIndexes;
+  private final Traffic workload;
+  private final RunMetrics metrics;
+  private final long[] startOffsets;
+  private final AtomicLong totalSentCount = new AtomicLong();
+
+  /** {@code timeout} limits each step, such as reading the records back. */
+  public VerifiedRecords(
+      String bootstrap, List<TopicPartition> partitions, Payload payload, Duration timeout) {
+    this.timeout = timeout;
+    config = Map.of("bootstrap.servers", bootstrap);
+    partitions.stream()
+        .collect(Collectors.toMap(TopicPartition::topic, TopicPartition::partition, Math::max))
+        .forEach(
+            (topic, lastIndex) ->
+                layout.addTopic(topic, Uuid.randomUuid(), Collections.nCopies(lastIndex + 1, -1)));
+    partitionIndexes = partitions.stream().map(layout::getIndex).toList();
+    workload =
+        Traffic.createUnscheduled(
+            layout, new RecordSizes(VALUE_SIZE_BYTES, VALUE_SIZE_BYTES), payload);
+    metrics = RunMetrics.createMetrics(layout.getPartitionCount(), 1, new Violations());
+    startOffsets = new long[layout.getPartitionCount()];
+  }
+
+  /**
+   * Expects the first records at the current end offsets instead of 0. Precedes all other calls.
+   */
+  public void skipExistingRecords() {
+    try (var cluster = new ClusterClient(config, timeout)) {
+      long[] endOffsets = cluster.listOffsets(layout, partitionIndexes, OffsetSpec.latest());
+      System.arraycopy(endOffsets, 0, startOffsets, 0, startOffsets.length);
+    }
+  }
+
+  public long getAcknowledgedCount() {
+    return metrics.acknowledged().getTotalRecordCount();
+  }
+
+  /**
+   * Sends to the partitions in turn from a new producer, and waits for the results.
+   *
+   * @param shouldSend receives the number of records that this call has sent, and may block
+   */
+  public void writeRecords(LongPredicate shouldSend) {
+    ProducerClient client = ClientLibrary.JAVA.createProducer(config);
+    var producer = new StockProducer(client, workload, metrics);
+    var generator = new RecordGenerator(workload);
+    try {
+      for (long count = 0;
+          shouldSend.test(count) && metrics.violations().getExamples().isEmpty();
+          count++) {
+        long nowNs = System.nanoTime();
+        int partitionIndex =
+            partitionIndexes.get(
+                Math.floorMod(totalSentCount.getAndIncrement(), partitionIndexes.size()));
+        generator.generateRecord(nowNs, partitionIndex, VALUE_SIZE_BYTES);
+        producer.sendRecord(generator, count, nowNs);
+      }
+    } finally {
+      client.close(Duration.ofMillis(Long.MAX_VALUE));
+    }
+  }
+
+  /** Throws OperationException unless no send failed and each record is read at its offset. */
+  public void verifyRecords() {
+    requireNoViolation("A send failed");
+    var group = new GroupLedger("reader", 0, workload, metrics, partitionIndexes, startOffsets);
+    long startNs = System.nanoTime();
+    try (ConsumerClient consumer = ClientLibrary.JAVA.createConsumer(config)) {
+      consumer.assignPositions(group.getPositions());
+      while (partitionIndexes.stream()
+              .anyMatch(index -> group.getNextOffset(index) < getEndOffset(index))
+          && System.nanoTime() - startNs < timeout.toNanos()) {
+        consumer
+            .pollRecords(POLL_TIMEOUT)
+            .forEach(
+                (partition, records) -> {
+                  int index = layout.getIndex(partition);
+                  records.stream()
+                      .filter(record -> record.offset() < getEndOffset(index))
+                      .forEach(
+                          record ->
+                              group.recordDelivery(
+                                  index,
+                                  record.offset(),
+                                  record.key(),
+                                  record.value(),
+                                  System.nanoTime()));
+                });
+      }
+    }
+    for (int index : partitionIndexes) {
+      group.verifyPosition(index, getEndOffset(index));
+      group.verifyContent(index, metrics.acknowledged());
+    }
+    requireNoViolation("The stored records differ from the acknowledged ones");
+  }
+
+  /** Throws OperationException if a partition has a record after the acknowledged ones. */
+  public void verifyEndOffsets() {
+    try (var cluster = new ClusterClient(config, timeout)) {
+      new RunVerifier(
+              cluster, layout, metrics.violations(), List.of(), partitionIndexes, startOffsets)
+          .verifyRecords(metrics.acknowledged());
+    }
+    requireNoViolation("The end offsets differ from the acknowledged ones");
+  }
+
+  public void requireNoViolation(String message) {
+    List<String> examples = metrics.violations().getExamples();
+    if (!examples.isEmpty()) {
+      throw new OperationException(message + ": " + examples);
+    }
+  }
+
+  public void deleteRecords() {
+    try (var cluster = new ClusterClient(config, timeout)) {
+      cluster.deleteRecords(
+          partitionIndexes.stream()
+              .collect(
+                  Collectors.toMap(
+                      layout::getPartition,
+                      index -> RecordsToDelete.beforeOffset(getEndOffset(index)))));
+    }
+  }
+
+  private long getEndOffset(int partitionIndex) {
+    return startOffsets[partitionIndex]
+        + metrics.acknowledged().getValue(partitionIndex, RecordDigests.Field.RECORD_COUNT);
+  }
+}

@@ -1,0 +1,45 @@
+package io.tidelog.tools.failover;
+
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.tools.harness.ClusterHarness;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** The measurements that several scenarios take. */
+final class Measurements {
+  static final String TOPIC_PREFIX = "telemetry";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  private Measurements() {}
+
+  /** Returns the partitions of the load's topics, those of the busiest topic first. */
+  static List<Long> listLoadedPartitions(ClusterHarness harness) {
+    return harness.listPartitionIds(topic -> topic.name().startsWith(TOPIC_PREFIX));
+  }
+
+  /** Returns the milliseconds from {@code startTimeNs} until {@code condition} holds. */
+  static double measureUntil(long startTimeNs, String description, BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startTimeNs > ClusterHarness.TIMEOUT.toNanos()) {
+        throw new OperationException("Timed out waiting until " + description + ".");
+      }
+      Polling.sleepFor(POLL_INTERVAL);
+    }
+    return (System.nanoTime() - startTimeNs) / 1e6;
+  }
+
+  /** Moves a partition to the broker after its owner, among the first {@code brokerCount}. */
+  static double measureMove(
+      ClusterHarness harness, long partitionId, int brokerCount, long startTimeNs) {
+    int targetId = (harness.getLeaderId(partitionId) + 1) % brokerCount;
+    harness
+        .getAdmin()
+        .submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, targetId)));
+    return measureUntil(
+        startTimeNs, "the move completes", () -> harness.getLeaderId(partitionId) == targetId);
+  }
+}
