@@ -22,6 +22,7 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
     drawSetting(random, settings, "volume.create.ms", 10, 300);
     drawSetting(random, settings, "volume.attach.min.ms", 10);
     drawSetting(random, settings, "volume.attach.max.ms", 50, 500, 2_000);
+    drawSetting(random, settings, "volume.detach.hangs.per.thousand", 1, 1, 200);
     drawSetting(random, settings, "volume.latency.us", 100, 500, 5_000);
     drawSetting(random, settings, "volume.preempt.drains.writes", false, false, true);
     drawSetting(random, settings, "volume.preempt.unknown.key.conflicts", false, true);

@@ -4,7 +4,8 @@ import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.cloud.service.RemoteVolumeManager;
+import io.tidelog.cloud.volume.VolumeBackend;
+import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
 import io.tidelog.metadata.model.ClusterView;
@@ -14,7 +15,6 @@ import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.OperatorCommand;
-import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.Transport;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -141,10 +141,10 @@ public final class AbandonWalCommand implements Runnable {
 
   private static void requireMissingVolume(Settings settings, Wal wal) {
     EventLoopGroup group = Transport.createGroup("volumes", 1);
-    try {
-      if (new RemoteVolumeManager(settings, new RpcClient(group.next(), settings))
-          .listVolumes().join().stream()
-              .anyMatch(volume -> volume.volumeId().equals(wal.volumeId()))) {
+    try (VolumeManager manager =
+        VolumeBackend.loadBackend(settings).openManager(settings, group.next())) {
+      if (manager.listVolumes().join().stream()
+          .anyMatch(volume -> volume.volumeId().equals(wal.volumeId()))) {
         throw new OperationException(
             "Volume %s still exists, so WAL %d may be recovered. Add --force to delete both."
                 .formatted(wal.volumeId(), wal.walEpoch()));

@@ -4,9 +4,10 @@ import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.TextFormats;
-import io.tidelog.cloud.service.RemoteVolumeHost;
-import io.tidelog.cloud.service.RemoteVolumeManager;
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.VolumeBackend;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.TailKey;
@@ -15,7 +16,6 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.Transport;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,21 +85,25 @@ public final class InspectWalCommand implements Runnable {
         wal.walEpoch(), wal.phase(), wal.volumeId(), wal.capacityBytes(), wal.holderBrokerId());
   }
 
-  /**
-   * Uses a host identity of its own, since a second handle of a broker's host would replace its
-   * first.
-   */
+  /** Without host.id it attaches under a temporary identity, which only some back ends allow. */
   private static void readVolume(Settings settings, Wal wal, Consumer<BlockVolume> read) {
-    String hostId = "inspector-" + UUID.randomUUID();
+    boolean temporaryHost = settings.getValue(VolumeSettings.HOST_ID).isEmpty();
+    String hostId =
+        temporaryHost
+            ? "inspector-" + UUID.randomUUID()
+            : settings.getValue(VolumeSettings.HOST_ID);
     EventLoopGroup group = Transport.createGroup("volumes", 1);
-    var manager = new RemoteVolumeManager(settings, new RpcClient(group.next(), settings));
-    try (var host =
-        new RemoteVolumeHost(settings.withValue(VolumeSettings.HOST_ID, hostId), group.next())) {
+    VolumeBackend backend = VolumeBackend.loadBackend(settings);
+    try (VolumeManager manager = backend.openManager(settings, group.next());
+        VolumeHost host = backend.openHost(settings, hostId, group.next())) {
       manager.attachVolume(wal.volumeId(), hostId).join();
       try (BlockVolume volume = host.openVolume(wal.volumeId()).join()) {
         read.accept(volume);
       } finally {
-        manager.detachVolume(wal.volumeId(), hostId).join();
+        // A real host may be a standby. If it is not, the controller's audit detaches it.
+        if (temporaryHost) {
+          manager.forceDetachVolume(wal.volumeId(), hostId).join();
+        }
       }
     } catch (CompletionException e) {
       throw new OperationException(

@@ -76,8 +76,8 @@ public final class Supervisor implements AutoCloseable {
     var slowServices = new SlowVolumeServices(context, volumeManager);
     degradations = new DegradationManager(context, detector, loads, takeovers, slowServices);
     wals = new WalManager(context, detector, takeovers, slowServices);
-    volumePlanner = new VolumePlanner(context, detector);
     volumeDriver = new VolumeDriver(context, volumeManager);
+    volumePlanner = new VolumePlanner(context, detector, volumeDriver);
     volumeAuditor = new VolumeAuditor(context, volumeManager);
     moveQueue = new MoveQueue(context, detector, attempts);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities);

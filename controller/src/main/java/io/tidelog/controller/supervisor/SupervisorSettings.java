@@ -34,7 +34,7 @@ public final class SupervisorSettings {
           8_000,
           100,
           600_000,
-          "How long an attachment may take before the controller cancels it and starts again.");
+          "How long a volume management call may take before the controller repeats it. An attachment then also races one to another standby, or of another volume.");
   public static final Setting<Integer> SUSPICION_TIMEOUT_MS =
       Setting.ofInt(
           "broker.suspicion.timeout.ms",

@@ -6,15 +6,19 @@ import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Volume.Attachment;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
+import io.tidelog.metadata.state.FleetTable;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Periodically compares the committed attachments with the cloud's. They differ after a late call
- * of a former leader, the replacement of a host or the loss of a volume.
+ * of a former leader, the replacement of a host or the loss of a volume. A listing may be out of
+ * date, so it is compared only with the volumes that have not changed since the previous audit.
  */
 final class VolumeAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(VolumeAuditor.class);
@@ -22,6 +26,7 @@ final class VolumeAuditor {
 
   private final LeaderContext context;
   private final VolumeManager manager;
+  private Set<String> leakedVolumeIds = Set.of();
 
   VolumeAuditor(LeaderContext context, VolumeManager manager) {
     this.context = context;
@@ -29,10 +34,10 @@ final class VolumeAuditor {
   }
 
   void scheduleAudit() {
+    List<Volume> volumes = List.copyOf(context.getFleet().getVolumes());
     context.scheduleMs(
         INTERVAL_MS,
         () -> {
-          List<Volume> volumes = List.copyOf(context.getFleet().getVolumes());
           context.onCompletion(
               manager.listVolumes(),
               descriptions -> auditVolumes(volumes, descriptions),
@@ -46,6 +51,7 @@ final class VolumeAuditor {
     Map<String, VolumeDescription> descriptionsById =
         descriptions.stream()
             .collect(Collectors.toMap(VolumeDescription::volumeId, description -> description));
+    deleteLeakedVolumes(descriptions);
     for (Volume volume : volumesBeforeListing) {
       if (volume.volumeId() != null
           && volume.equals(context.getFleet().findVolume(volume.volumeNumber()))) {
@@ -57,6 +63,39 @@ final class VolumeAuditor {
         }
       }
     }
+  }
+
+  /**
+   * Deletes the volumes that two consecutive listings show without an attachment, although the
+   * state has removed them. A late create call or a premature NOT_FOUND leaves such a volume.
+   */
+  private void deleteLeakedVolumes(List<VolumeDescription> descriptions) {
+    Set<String> previousIds = leakedVolumeIds;
+    leakedVolumeIds =
+        descriptions.stream()
+            .filter(volume -> volume.attachedHostIds().isEmpty() && isRemoved(volume.clientToken()))
+            .map(VolumeDescription::volumeId)
+            .collect(Collectors.toSet());
+    for (String volumeId : leakedVolumeIds) {
+      if (previousIds.contains(volumeId)) {
+        context.onCompletion(
+            manager.deleteVolume(volumeId),
+            _ -> LOG.info("Deleted the leaked volumeId={}", volumeId),
+            error ->
+                LOG.warn("Cannot delete the leaked volumeId={}: {}", volumeId, error.toString()));
+      }
+    }
+  }
+
+  /** A volumeNumber above the last epoch may belong to a later leader. */
+  private boolean isRemoved(String clientToken) {
+    FleetTable fleet = context.getFleet();
+    String prefix = VolumeDriver.getClientTokenPrefix(fleet);
+    if (!clientToken.matches(Pattern.quote(prefix) + "\\d{1,18}")) {
+      return false;
+    }
+    long volumeNumber = Long.parseLong(clientToken.substring(prefix.length()));
+    return fleet.findVolume(volumeNumber) == null && volumeNumber <= fleet.getLastEpoch();
   }
 
   private void repairAttachments(Volume volume, List<String> attachedHostIds) {

@@ -3,36 +3,42 @@ package io.tidelog.controller.supervisor;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.Completions;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Volume.Attachment;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
+import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes the cloud calls that the committed volume intents require, and commits their outcomes. The
  * management API is rate-limited, so calls are issued in priority order from a budget that doubles
- * on each tick and restarts when a call is throttled. Confined to the supervisor's scheduler.
+ * on each tick and restarts when a call is throttled.
+ *
+ * <p>A call that takes minutes cannot be told from one that hangs, so none is abandoned. After
+ * volume.attach.timeout.ms it is repeated, at growing intervals, and the first success counts.
+ * Confined to the supervisor's scheduler.
  */
 final class VolumeDriver {
   private static final Logger LOG = LoggerFactory.getLogger(VolumeDriver.class);
   private static final int MAX_CALLS_PER_TICK = 32;
   private static final long RETRY_DELAY_MS = 1_000;
-  private static final long CALL_TIMEOUT_MS = 30_000;
+  private static final long MAX_REPEAT_INTERVAL_MS = 60_000;
+
+  /** How long a host that has reached its attachment limit is not chosen as a standby. */
+  private static final long FULL_HOST_BACKOFF_MS = 60_000;
 
   /**
    * How long after the creation of a required volume the optional attachments wait. More brokers
@@ -50,17 +56,30 @@ final class VolumeDriver {
     CLEANUP
   }
 
-  /** Names the create or delete call of a volume if {@code hostId} is null. */
-  private record CallKey(long volumeNumber, @Nullable String hostId) {}
+  private enum Action {
+    CREATE,
+    ATTACH,
+    DETACH,
+    DELETE
+  }
+
+  private record CallKey(Action action, long volumeNumber, String hostId) {}
 
   private record Call(Priority priority, Volume volume, CallKey key) {}
+
+  /** The calls that have been made for one key. */
+  private static final class Operation {
+    long startTimeMs;
+    long nextCallTimeMs = Long.MIN_VALUE;
+    int callCount;
+  }
 
   private final LeaderContext context;
   private final VolumeManager manager;
   private final long attachTimeoutMs;
 
-  /** The calls in flight or waiting for their retry delay. */
-  private final Set<CallKey> busyKeys = new HashSet<>();
+  private final Map<CallKey, Operation> operations = new HashMap<>();
+  private final Map<String, Long> rejectionTimeMsByHostId = new HashMap<>();
 
   private int callsPerTick = MAX_CALLS_PER_TICK;
   private int remainingCallCount = MAX_CALLS_PER_TICK;
@@ -78,57 +97,66 @@ final class VolumeDriver {
   }
 
   void reconcileCloudVolumes() {
-    if (remainingCallCount == 0) {
-      return;
-    }
     List<Call> calls = new ArrayList<>();
     context.getFleet().getVolumes().forEach(volume -> addRequiredCalls(volume, calls));
+    operations.keySet().retainAll(calls.stream().map(Call::key).collect(Collectors.toSet()));
+    long nowMs = context.getTimeMs();
+    rejectionTimeMsByHostId.values().removeIf(timeMs -> nowMs - timeMs > FULL_HOST_BACKOFF_MS);
     calls.sort(Comparator.comparing(Call::priority));
     for (Call call : calls) {
-      if (remainingCallCount > 0
-          && !isDeferred(call)
-          && !context.isPending(call.key())
-          && busyKeys.add(call.key())) {
-        remainingCallCount--;
-        startCall(call);
+      if (remainingCallCount > 0 && !isDeferred(call) && !context.isPending(call.key())) {
+        Operation operation = operations.computeIfAbsent(call.key(), _ -> new Operation());
+        if (nowMs >= operation.nextCallTimeMs) {
+          remainingCallCount--;
+          startCall(call, operation);
+        }
       }
     }
   }
 
+  /** Returns whether the attachment has been in progress for more than volume.attach.timeout.ms. */
+  boolean isAttachmentOverdue(Volume volume, String hostId) {
+    Operation operation = operations.get(new CallKey(Action.ATTACH, volume.volumeNumber(), hostId));
+    return operation != null
+        && operation.callCount > 0
+        && context.getTimeMs() - operation.startTimeMs > attachTimeoutMs;
+  }
+
+  boolean hasRejectedAttachment(String hostId) {
+    return rejectionTimeMsByHostId.containsKey(hostId);
+  }
+
   private boolean isDeferred(Call call) {
     return (call.priority() == Priority.SECOND_STANDBY || call.priority() == Priority.SPARE)
-        && call.key().hostId() != null
+        && call.key().action() == Action.ATTACH
         && context.getTimeMs() < optionalAttachTimeMs;
   }
 
   private void addRequiredCalls(Volume volume, List<Call> calls) {
     long volumeNumber = volume.volumeNumber();
+    String writerHostId = volume.writerHostId();
     boolean released = volume.phase() == Volume.Phase.RELEASED;
     if (volume.volumeId() == null || (released && volume.attachments().isEmpty())) {
       // A released volume without an id is created too: only that call returns the id to delete.
-      calls.add(new Call(getPriority(volume, 0), volume, new CallKey(volumeNumber, null)));
+      Action action = volume.volumeId() == null ? Action.CREATE : Action.DELETE;
+      calls.add(
+          new Call(
+              getPriority(volume, 0), volume, new CallKey(action, volumeNumber, writerHostId)));
       return;
     }
     int standbyRank =
         (int)
             volume.attachments().keySet().stream()
-                .filter(
-                    hostId -> !hostId.equals(volume.writerHostId()) && volume.isAttached(hostId))
+                .filter(hostId -> !hostId.equals(writerHostId) && volume.isAttached(hostId))
                 .count();
     for (Map.Entry<String, Attachment> attachment : volume.attachments().entrySet()) {
-      var key = new CallKey(volumeNumber, attachment.getKey());
+      String hostId = attachment.getKey();
       if (released || attachment.getValue() == Attachment.DETACHING) {
-        if (attachment.getKey().equals(volume.writerHostId())
-            || !context.getFleet().mayHaveFencedWriter(volume)) {
-          calls.add(new Call(Priority.CLEANUP, volume, key));
-        }
-      } else if (attachment.getValue() == Attachment.ATTACHING) {
         calls.add(
-            new Call(
-                getPriority(
-                    volume, attachment.getKey().equals(volume.writerHostId()) ? 0 : standbyRank++),
-                volume,
-                key));
+            new Call(Priority.CLEANUP, volume, new CallKey(Action.DETACH, volumeNumber, hostId)));
+      } else if (attachment.getValue() == Attachment.ATTACHING) {
+        Priority priority = getPriority(volume, hostId.equals(writerHostId) ? 0 : standbyRank++);
+        calls.add(new Call(priority, volume, new CallKey(Action.ATTACH, volumeNumber, hostId)));
       }
     }
   }
@@ -153,111 +181,104 @@ final class VolumeDriver {
     return standbyRank == 0 ? Priority.REQUIRED : Priority.SECOND_STANDBY;
   }
 
-  private void startCall(Call call) {
+  private void startCall(Call call, Operation operation) {
+    long nowMs = context.getTimeMs();
+    boolean repeated = operation.callCount++ > 0;
+    if (!repeated) {
+      operation.startTimeMs = nowMs;
+    }
+    operation.nextCallTimeMs =
+        nowMs
+            + Math.max(
+                attachTimeoutMs, Math.min(nowMs - operation.startTimeMs, MAX_REPEAT_INTERVAL_MS));
+    context.onCompletion(
+        callManager(call, repeated),
+        outcome -> {
+          if (operations.remove(call.key(), operation)) {
+            if (call.key().action() == Action.CREATE && call.priority() == Priority.REQUIRED) {
+              optionalAttachTimeMs = context.getTimeMs() + OPTIONAL_ATTACH_DELAY_MS;
+            }
+            context.submitCommand(call.key(), outcome);
+          }
+        },
+        error -> handleFailure(call, operation, error));
+  }
+
+  /** Returns the command that records the call's effect. */
+  private CompletableFuture<Command> callManager(Call call, boolean repeated) {
     Volume volume = call.volume();
-    CallKey key = call.key();
     long volumeNumber = volume.volumeNumber();
-    String volumeId = volume.volumeId();
-    String hostId = key.hostId();
-    if (volumeId == null) {
-      String clientToken = context.getFleet().getClusterId() + "-" + volumeNumber;
-      CompletableFuture<String> creation =
-          manager.createVolume(clientToken, volume.capacityBytes());
-      if (call.priority() == Priority.REQUIRED) {
-        context.onCompletion(
-            creation,
-            _ -> optionalAttachTimeMs = context.getTimeMs() + OPTIONAL_ATTACH_DELAY_MS,
-            _ -> {});
-      }
-      awaitCall(
-          key,
-          creation.thenApply(id -> new SupervisorCommand.RecordVolumeId(volumeNumber, id)),
-          CALL_TIMEOUT_MS,
-          _ -> null);
-    } else if (hostId == null) {
-      awaitRemoval(
-          key, manager.deleteVolume(volumeId), new SupervisorCommand.RemoveVolume(volumeNumber));
-    } else if (volume.phase() == Volume.Phase.RELEASED
-        || volume.attachments().get(hostId) == Attachment.DETACHING) {
-      awaitRemoval(
-          key,
-          manager.detachVolume(volumeId, hostId),
-          new UpdateAttachment(volumeNumber, hostId, volume.attachments().get(hostId), null));
-    } else {
-      awaitCall(
-          key,
+    String volumeId = Objects.requireNonNullElse(volume.volumeId(), "");
+    String hostId = call.key().hostId();
+    return switch (call.key().action()) {
+      case CREATE ->
+          manager
+              .createVolume(
+                  getClientTokenPrefix(context.getFleet()) + volumeNumber,
+                  volume.capacityBytes(),
+                  hostId)
+              .thenApply(id -> new SupervisorCommand.RecordVolumeId(volumeNumber, id));
+      case ATTACH ->
           manager
               .attachVolume(volumeId, hostId)
               .thenApply(
                   _ ->
                       new UpdateAttachment(
-                          volumeNumber, hostId, Attachment.ATTACHING, Attachment.ATTACHED)),
-          attachTimeoutMs,
-          error -> chooseAttachFallback(volume, hostId, error));
+                          volumeNumber, hostId, Attachment.ATTACHING, Attachment.ATTACHED));
+      case DETACH ->
+          ignoreMissingVolume(
+                  repeated
+                      ? manager.forceDetachVolume(volumeId, hostId)
+                      : manager.detachVolume(volumeId, hostId))
+              .thenApply(
+                  _ ->
+                      new UpdateAttachment(
+                          volumeNumber, hostId, volume.attachments().get(hostId), null));
+      case DELETE ->
+          ignoreMissingVolume(manager.deleteVolume(volumeId))
+              .thenApply(_ -> new SupervisorCommand.RemoveVolume(volumeNumber));
+    };
+  }
+
+  /** A volume's client token is this prefix and its volumeNumber. */
+  static String getClientTokenPrefix(FleetTable fleet) {
+    return fleet.getClusterId() + "-";
+  }
+
+  private static CompletableFuture<Void> ignoreMissingVolume(CompletableFuture<Void> removal) {
+    return removal.exceptionallyCompose(
+        error ->
+            VolumeException.hasKind(Completions.unwrapFailure(error), Kind.NOT_FOUND)
+                ? CompletableFuture.completedFuture(null)
+                : removal);
+  }
+
+  private void handleFailure(Call call, Operation operation, Throwable error) {
+    long nowMs = context.getTimeMs();
+    if (VolumeException.hasKind(error, Kind.THROTTLED)) {
+      callsPerTick = 0;
+      remainingCallCount = 0;
+      operation.callCount--;
+      operation.nextCallTimeMs = nowMs;
+      return;
     }
-  }
-
-  /** Starts again, with a new volume or a new standby, after an attachment that hangs. */
-  private static @Nullable Command chooseAttachFallback(
-      Volume volume, String hostId, Throwable error) {
-    boolean timedOut = error instanceof TimeoutException;
-    if (volume.phase() == Volume.Phase.SPARE
-        && (VolumeException.hasKind(error, Kind.NOT_FOUND)
-            || (timedOut && hostId.equals(volume.writerHostId())))) {
-      return new SupervisorCommand.ReleaseVolume(volume.volumeNumber());
+    CallKey key = call.key();
+    LOG.warn(
+        "{} of volumeNumber={} for hostId={} failed: {}",
+        key.action(),
+        key.volumeNumber(),
+        key.hostId(),
+        error.toString());
+    context.metrics.volumeCallFailures.inc();
+    operation.nextCallTimeMs = Math.min(operation.nextCallTimeMs, nowMs + RETRY_DELAY_MS);
+    if (key.action() == Action.ATTACH && VolumeException.hasKind(error, Kind.REJECTED)) {
+      rejectionTimeMsByHostId.put(key.hostId(), nowMs);
+      if (!key.hostId().equals(call.volume().writerHostId())) {
+        context.submitCommand(
+            key,
+            new UpdateAttachment(
+                key.volumeNumber(), key.hostId(), Attachment.ATTACHING, Attachment.DETACHING));
+      }
     }
-    return timedOut
-        ? new UpdateAttachment(
-            volume.volumeNumber(), hostId, Attachment.ATTACHING, Attachment.DETACHING)
-        : null;
-  }
-
-  private void awaitRemoval(CallKey key, CompletableFuture<Void> call, Command outcome) {
-    awaitCall(
-        key,
-        call.thenApply(_ -> outcome),
-        CALL_TIMEOUT_MS,
-        error -> VolumeException.hasKind(error, Kind.NOT_FOUND) ? outcome : null);
-  }
-
-  /**
-   * Submits the call's outcome, or after a failure the fallback; without one the call is retried.
-   */
-  private void awaitCall(
-      CallKey key,
-      CompletableFuture<Command> outcome,
-      long timeoutMs,
-      Function<Throwable, @Nullable Command> getFallback) {
-    Consumer<Command> submitOutcome =
-        command -> {
-          busyKeys.remove(key);
-          context.submitCommand(key, command);
-        };
-    context.scheduleMs(
-        timeoutMs,
-        () -> outcome.completeExceptionally(new TimeoutException("timeoutMs=" + timeoutMs)));
-    context.onCompletion(
-        outcome,
-        submitOutcome,
-        error -> {
-          if (VolumeException.hasKind(error, Kind.THROTTLED)) {
-            callsPerTick = 0;
-            remainingCallCount = 0;
-            busyKeys.remove(key);
-            return;
-          }
-          LOG.warn(
-              "A call for volumeNumber={}, hostId={} failed: {}",
-              key.volumeNumber(),
-              key.hostId(),
-              error.toString());
-          context.metrics.volumeCallFailures.inc();
-          Command fallback = getFallback.apply(error);
-          if (fallback != null) {
-            submitOutcome.accept(fallback);
-          } else {
-            context.scheduleMs(RETRY_DELAY_MS, () -> busyKeys.remove(key));
-          }
-        });
   }
 }

@@ -9,7 +9,6 @@ import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +36,7 @@ final class VolumePlanner {
 
   private final LeaderContext context;
   private final FailureDetector detector;
+  private final VolumeDriver driver;
   private final long capacityBytes;
   private final int standbyCount;
   private final int spareCount;
@@ -44,9 +44,10 @@ final class VolumePlanner {
   /** The host of the last submitted attachment of each volume, which the state may not show yet. */
   private final Map<Long, String> addedHostIdByVolumeNumber = new HashMap<>();
 
-  VolumePlanner(LeaderContext context, FailureDetector detector) {
+  VolumePlanner(LeaderContext context, FailureDetector detector, VolumeDriver driver) {
     this.context = context;
     this.detector = detector;
+    this.driver = driver;
     capacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
     standbyCount = context.settings.getValue(SupervisorSettings.STANDBY_COUNT);
     spareCount = context.settings.getValue(SupervisorSettings.SPARE_COUNT);
@@ -60,26 +61,59 @@ final class VolumePlanner {
   /** A FENCED broker keeps its spare, so that a cluster that restarts needs no cloud call. */
   private void reconcileSpares() {
     FleetTable fleet = context.getFleet();
-    Set<String> spareHostIds = new HashSet<>();
+    Map<String, Volume> spareByHostId = new HashMap<>();
     int rank = 0;
     for (Broker broker : fleet.getBrokers()) {
       boolean active = broker.phase() == Broker.Phase.ACTIVE;
       if ((active || broker.phase() == Broker.Phase.FENCED)
           && (rank++ < spareCount || (active && !fleet.hasWritableWal(broker.brokerId())))) {
-        spareHostIds.add(broker.hostId());
-        if (detector.isResponsive(broker) && fleet.findSpareVolume(broker.hostId()) == null) {
+        Volume spare = fleet.findSpareVolume(broker.hostId());
+        if (spare != null) {
+          spareByHostId.put(broker.hostId(), spare);
+          if (driver.hasRejectedAttachment(broker.hostId())
+              && driver.isAttachmentOverdue(spare, broker.hostId())) {
+            detachOneStandby(broker.hostId());
+          }
+        }
+        if (detector.isResponsive(broker) && (spare == null || needsSecondSpare(spare))) {
           context.submitCommand(
-              new SupervisorCommand.RequestVolume(broker.hostId(), capacityBytes));
+              new SupervisorCommand.RequestVolume(broker.hostId(), capacityBytes, spare != null));
         }
       }
     }
     for (Volume volume : fleet.getVolumes()) {
+      Volume spare = spareByHostId.get(volume.writerHostId());
       if (volume.phase() == Volume.Phase.SPARE
-          && (!spareHostIds.contains(volume.writerHostId())
-              || volume.capacityBytes() != capacityBytes)) {
+          && (spare == null
+              || volume.capacityBytes() != capacityBytes
+              || (!volume.equals(spare) && spare.isAttached(spare.writerHostId())))) {
         context.submitCommand(new SupervisorCommand.ReleaseVolume(volume.volumeNumber()));
       }
     }
+  }
+
+  /** A second volume races an overdue attachment to the writer, and the slower one is released. */
+  private boolean needsSecondSpare(Volume spare) {
+    return driver.isAttachmentOverdue(spare, spare.writerHostId())
+        && context.getFleet().getSpareVolumes(spare.writerHostId()).size() == 1;
+  }
+
+  /** Frees an attachment slot of a host that cannot attach its own spare volume. */
+  private void detachOneStandby(String hostId) {
+    FleetTable fleet = context.getFleet();
+    if (fleet.getVolumes().stream()
+        .anyMatch(volume -> volume.attachments().get(hostId) == Attachment.DETACHING)) {
+      return;
+    }
+    fleet.getTargetWals().stream()
+        .map(fleet::getVolume)
+        .filter(volume -> volume.isAttached(hostId) && !volume.writerHostId().equals(hostId))
+        .findFirst()
+        .ifPresent(
+            volume ->
+                context.submitCommand(
+                    new UpdateAttachment(
+                        volume.volumeNumber(), hostId, Attachment.ATTACHED, Attachment.DETACHING)));
   }
 
   private void reconcileStandbys() {
@@ -97,28 +131,21 @@ final class VolumePlanner {
       }
     }
     for (Volume volume : fleet.getVolumes()) {
-      if (volume.phase() == Volume.Phase.SPARE) {
+      if (volume.phase() == Volume.Phase.SPARE
+          && volume.equals(fleet.findSpareVolume(volume.writerHostId()))) {
         reconcileAttachments(volume, volume.writerHostId(), activeHostIds);
       }
     }
   }
 
-  /** Adds a missing standby, or else detaches a host that has been replaced. */
+  /**
+   * Adds a missing standby, or one that races an overdue attachment, or else detaches a host that
+   * has been replaced.
+   */
   private void reconcileAttachments(
       Volume volume, @Nullable String holderHostId, Set<String> activeHostIds) {
     var key = new AttachmentKey(volume.volumeNumber());
     if (context.isPending(key)) {
-      return;
-    }
-    String writerHostId = volume.writerHostId();
-    if (volume.attachments().containsValue(Attachment.DETACHING)
-        && volume.isAttached(writerHostId)
-        && !writerHostId.equals(holderHostId)
-        && context.getFleet().mayHaveFencedWriter(volume)) {
-      context.submitCommand(
-          key,
-          new UpdateAttachment(
-              volume.volumeNumber(), writerHostId, Attachment.ATTACHED, Attachment.DETACHING));
       return;
     }
     int requiredCount =
@@ -133,7 +160,10 @@ final class VolumePlanner {
             .toList();
     List<String> activeStandbyHostIds =
         standbyHostIds.stream().filter(activeHostIds::contains).toList();
-    if (activeStandbyHostIds.size() < requiredCount) {
+    boolean overdue =
+        activeStandbyHostIds.stream()
+            .anyMatch(hostId -> driver.isAttachmentOverdue(volume, hostId));
+    if (activeStandbyHostIds.size() < requiredCount + (overdue ? 1 : 0)) {
       String hostId = chooseStandbyHost(volume);
       if (hostId != null) {
         addedHostIdByVolumeNumber.put(volume.volumeNumber(), hostId);
@@ -144,12 +174,14 @@ final class VolumePlanner {
     }
     long attachedCount = activeStandbyHostIds.stream().filter(volume::isAttached).count();
     for (String hostId : standbyHostIds) {
+      boolean surplus = attachedCount >= standbyCount && driver.isAttachmentOverdue(volume, hostId);
       // In a small fleet a failed host stays attached: after a restart it may be the only standby.
-      if (!activeHostIds.contains(hostId)
-          && attachedCount
-              >= (isHostFenced(hostId)
-                  ? standbyCount
-                  : Math.max(requiredCount, holderHostId == null ? 1 : 0))) {
+      if (surplus
+          || (!activeHostIds.contains(hostId)
+              && attachedCount
+                  >= (isHostFenced(hostId)
+                      ? standbyCount
+                      : Math.max(requiredCount, holderHostId == null ? 1 : 0)))) {
         context.submitCommand(
             key,
             new UpdateAttachment(
@@ -184,6 +216,7 @@ final class VolumePlanner {
             rank ->
                 detector.isResponsive(brokers.get(rank))
                     && !volume.attachments().containsKey(brokers.get(rank).hostId())
+                    && !driver.hasRejectedAttachment(brokers.get(rank).hostId())
                     && attachmentCounts.getOrDefault(brokers.get(rank).hostId(), 0)
                         < MAX_STANDBY_ATTACHMENT_COUNT)
         .min(

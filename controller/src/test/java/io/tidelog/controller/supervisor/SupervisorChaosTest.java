@@ -31,7 +31,14 @@ class SupervisorChaosTest {
   @MethodSource("listSeeds")
   void convergesAfterFaults(long seed) {
     var fleet =
-        new SimulatedFleet(seed, BROKER_COUNT, Map.of("volume.attach.hangs.per.thousand", "20"));
+        new SimulatedFleet(
+            seed,
+            BROKER_COUNT,
+            Map.of(
+                "volume.attach.hangs.per.thousand",
+                "20",
+                "volume.detach.hangs.per.thousand",
+                "20"));
     fleet.createTopic(280);
     for (int index = 0; index < FAULT_COUNT; index++) {
       injectFault(fleet, fleet.getBroker(fleet.random.nextInt(BROKER_COUNT)));

@@ -49,6 +49,10 @@ public abstract class VolumeContractTest {
             Map.of(
                 "volume.create.ms",
                 "0",
+                "volume.detach.hangs.per.thousand",
+                "0",
+                "volume.listing.delay.ms",
+                "0",
                 "volume.attach.min.ms",
                 "0",
                 "volume.attach.max.ms",
@@ -233,6 +237,35 @@ public abstract class VolumeContractTest {
     assertEquals(
         new ReservationReport(List.of(2L), ReservationReport.NO_HOLDER),
         awaitResult(standby.reportReservation()));
+  }
+
+  @Test
+  void acceptsEveryWriteIfReservationsAreNotEnforced() {
+    setUpVolume("volume.reservations.enforced", "false");
+
+    assertEquals(BlockVolume.ReservationOutcome.RESERVED, awaitResult(standby.reserveVolume(2)));
+    awaitResult(owner.writeBlocks(0, createBlocks(1, 1)));
+
+    assertContent(createBlocks(1, 1), standby, 0);
+  }
+
+  @Test
+  void completesAHungDetachmentOnlyWhenForced() {
+    setUpVolume("volume.detach.hangs.per.thousand", "1000");
+
+    var detachment = manager.detachVolume(volumeId, "owner");
+    awaitRoundTrips();
+    assertFalse(detachment.isDone());
+    awaitResult(manager.forceDetachVolume(volumeId, "owner"));
+
+    assertFails(Kind.NOT_ATTACHED, owner.reportReservation());
+  }
+
+  @Test
+  void omitsANewVolumeFromTheListing() {
+    setUpVolume("volume.listing.delay.ms", "600000");
+
+    assertEquals(List.of(), awaitResult(manager.listVolumes()));
   }
 
   @Test

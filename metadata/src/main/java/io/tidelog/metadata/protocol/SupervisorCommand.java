@@ -57,7 +57,8 @@ public sealed interface SupervisorCommand extends Command {
 
   /** Adds a SPARE volume for a host that has none. The result's value is the volumeNumber. */
   @Tag(408)
-  record RequestVolume(String hostId, long capacityBytes) implements VolumeCommand {}
+  record RequestVolume(String hostId, long capacityBytes, boolean allowsSecondSpare)
+      implements VolumeCommand {}
 
   /** Records the id that the cloud gave to a volume. */
   @Tag(409)

@@ -150,28 +150,21 @@ public final class FleetTable {
     return requireNonNull(volumesById.get(wal.volumeId()));
   }
 
+  /** Returns the host's spare volumes: two while an overdue attachment races a second one. */
+  public List<Volume> getSpareVolumes(String hostId) {
+    return volumes.values().stream()
+        .filter(
+            volume -> volume.phase() == Volume.Phase.SPARE && volume.writerHostId().equals(hostId))
+        .toList();
+  }
+
+  /** Returns the host's attached spare volume, or else its oldest one. */
   public @Nullable Volume findSpareVolume(String hostId) {
-    return volumesByWriterHostId.getRows(hostId).stream()
-        .filter(volume -> volume.phase() == Volume.Phase.SPARE)
-        .findFirst()
+    return getSpareVolumes(hostId).stream()
+        .min(
+            Comparator.comparing((Volume volume) -> !volume.isAttached(hostId))
+                .thenComparingLong(Volume::volumeNumber))
         .orElse(null);
-  }
-
-  /**
-   * Returns whether only a reservation may be keeping a former writer off the volume. A cloud may
-   * drop the reservation with its holder's attachment, so the writer's host is detached first.
-   */
-  public boolean mayHaveFencedWriter(Volume volume) {
-    Volume.Attachment attachment = volume.attachments().get(volume.writerHostId());
-    Wal wal = findWalOnVolume(volume);
-    return attachment != null
-        && attachment != Volume.Attachment.ATTACHING
-        && (volume.phase() == Volume.Phase.RELEASED
-            || (wal != null && wal.phase() == Wal.Phase.REVOKED));
-  }
-
-  @Nullable Wal findWalOnVolume(Volume volume) {
-    return walsByVolumeId.get(volume.volumeId());
   }
 
   boolean hasVolumeId(String volumeId) {
@@ -206,7 +199,7 @@ public final class FleetTable {
     return wal;
   }
 
-  long getLastEpoch() {
+  public long getLastEpoch() {
     return lastEpoch;
   }
 

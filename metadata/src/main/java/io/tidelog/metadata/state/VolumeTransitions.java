@@ -50,7 +50,8 @@ final class VolumeTransitions {
         "capacityBytes=%d is not positive",
         command.capacityBytes());
     Volume spare = fleet.findSpareVolume(command.hostId());
-    return spare != null
+    int maxSpareCount = command.allowsSecondSpare() ? 2 : 1;
+    return spare != null && fleet.getSpareVolumes(command.hostId()).size() >= maxSpareCount
         ? spare
         : new Volume(
             fleet.allocateEpoch(),

@@ -72,7 +72,8 @@ final class CommandGenerator {
                   broker.brokerId(),
                   broker.brokerEpoch(),
                   new Degradation(Degradation.Cause.PEER_NETWORK, 25 * random.nextInt(6)));
-      default -> new SupervisorCommand.RequestVolume(broker.hostId(), 1 << 24);
+      default ->
+          new SupervisorCommand.RequestVolume(broker.hostId(), 1 << 24, broker.brokerId() % 2 == 0);
     };
   }
 

@@ -61,7 +61,7 @@ final class StateFixture {
   long startBroker(int brokerId) {
     long brokerEpoch = applyCommand(createRegistration(brokerId, state.getVersion()));
     String hostId = "host-" + brokerId;
-    long volumeNumber = applyCommand(new SupervisorCommand.RequestVolume(hostId, 1 << 24));
+    long volumeNumber = applyCommand(new SupervisorCommand.RequestVolume(hostId, 1 << 24, false));
     applyCommand(new SupervisorCommand.RecordVolumeId(volumeNumber, "volume-" + volumeNumber));
     applyCommand(
         new SupervisorCommand.UpdateAttachment(

@@ -8,12 +8,17 @@ import io.tidelog.cloud.service.VolumeRequest.ListVolumes;
 import io.tidelog.cloud.service.VolumeRequest.ManagementCall;
 import io.tidelog.cloud.service.VolumeResponse;
 import io.tidelog.cloud.volume.VolumeException.Kind;
+import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.TokenBucket;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -30,7 +35,11 @@ final class ManagementApi {
   private final int createMs;
   private final int attachMinMs;
   private final int attachMaxMs;
-  private final int hangsPerThousand;
+  private final int attachHangsPerThousand;
+  private final int detachHangsPerThousand;
+  private final int listingDelayMs;
+  private final Set<DetachVolume> hungDetachments = new HashSet<>();
+  private final Map<String, VolumeManager.VolumeDescription> listedVolumes = new TreeMap<>();
 
   ManagementApi(
       Settings settings, Scheduler scheduler, RandomGenerator random, VolumeCatalog catalog) {
@@ -41,7 +50,10 @@ final class ManagementApi {
     createMs = settings.getValue(VolumeModelSettings.CREATE_MS);
     attachMinMs = settings.getValue(VolumeModelSettings.ATTACH_MIN_MS);
     attachMaxMs = settings.getValue(VolumeModelSettings.ATTACH_MAX_MS);
-    hangsPerThousand = settings.getValue(VolumeModelSettings.ATTACH_HANGS_PER_THOUSAND);
+    attachHangsPerThousand = settings.getValue(VolumeModelSettings.ATTACH_HANGS_PER_THOUSAND);
+    detachHangsPerThousand = settings.getValue(VolumeModelSettings.DETACH_HANGS_PER_THOUSAND);
+    listingDelayMs = settings.getValue(VolumeModelSettings.LISTING_DELAY_MS);
+    catalog.listVolumes().forEach(volume -> listedVolumes.put(volume.volumeId(), volume));
     if (attachMinMs > attachMaxMs) {
       throw new ConfigurationException(
           "volume.attach.min.ms=%d exceeds volume.attach.max.ms=%d"
@@ -62,12 +74,10 @@ final class ManagementApi {
               call.getClass().getSimpleName()
                   + " exceeded volume.api.calls.per.second="
                   + callsPerSecond));
-    } else if (call instanceof AttachVolume && random.nextInt(1000) < hangsPerThousand) {
+    } else if (drawHang(call)) {
       scheduler.scheduleMs(
           HANG_DURATION_MS,
-          () ->
-              reply.accept(
-                  new VolumeResponse.Failed(Kind.UNAVAILABLE, "The attachment timed out")));
+          () -> reply.accept(new VolumeResponse.Failed(Kind.UNAVAILABLE, call + " timed out")));
     } else {
       scheduler.scheduleMs(drawDelayMs(call), () -> executeCall(call, reply));
     }
@@ -79,15 +89,24 @@ final class ManagementApi {
         reply,
         () -> {
           switch (call) {
-            case CreateVolume request ->
-                reply.accept(new VolumeResponse.Created(catalog.createVolume(request)));
-            case ListVolumes _ -> reply.accept(new VolumeResponse.Listed(catalog.listVolumes()));
+            case CreateVolume request -> {
+              String volumeId = catalog.createVolume(request);
+              scheduleListingUpdate(volumeId);
+              reply.accept(new VolumeResponse.Created(volumeId));
+            }
+            case ListVolumes _ -> {
+              listedVolumes.keySet().removeIf(volumeId -> !catalog.hasVolume(volumeId));
+              reply.accept(new VolumeResponse.Listed(List.copyOf(listedVolumes.values())));
+            }
             case AttachVolume(String volumeId, String hostId) -> {
               catalog.attachVolume(volumeId, hostId);
+              scheduleListingUpdate(volumeId);
               complete.run();
             }
             case DetachVolume(String volumeId, String hostId, _) -> {
               catalog.detachVolume(volumeId, hostId);
+              hungDetachments.remove(new DetachVolume(volumeId, hostId, false));
+              scheduleListingUpdate(volumeId);
               catalog.getDevice(volumeId).drainWrites(hostId::equals, complete);
             }
             case DeleteVolume(String volumeId) -> {
@@ -96,6 +115,22 @@ final class ManagementApi {
             }
           }
         });
+  }
+
+  private void scheduleListingUpdate(String volumeId) {
+    VolumeManager.VolumeDescription description =
+        catalog.getDevice(volumeId).getState().createDescription();
+    scheduler.scheduleMs(listingDelayMs, () -> listedVolumes.put(volumeId, description));
+  }
+
+  private boolean drawHang(ManagementCall call) {
+    if (call instanceof DetachVolume detachment && !detachment.forced()) {
+      if (random.nextInt(1000) < detachHangsPerThousand) {
+        hungDetachments.add(detachment);
+      }
+      return hungDetachments.contains(detachment);
+    }
+    return call instanceof AttachVolume && random.nextInt(1000) < attachHangsPerThousand;
   }
 
   private long drawDelayMs(ManagementCall call) {

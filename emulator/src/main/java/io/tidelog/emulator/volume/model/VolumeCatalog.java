@@ -46,6 +46,10 @@ final class VolumeCatalog {
         state -> devices.put(state.volumeId(), new VolumeDevice(state, storage)));
   }
 
+  boolean hasVolume(String volumeId) {
+    return devices.containsKey(volumeId);
+  }
+
   VolumeDevice getDevice(String volumeId) {
     VolumeDevice device = devices.get(volumeId);
     if (device == null) {

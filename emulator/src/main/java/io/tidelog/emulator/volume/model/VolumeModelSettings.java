@@ -30,6 +30,20 @@ public final class VolumeModelSettings {
           0,
           1000,
           "How many of 1,000 attach calls hang for 90 s and then fail.");
+  public static final Setting<Integer> DETACH_HANGS_PER_THOUSAND =
+      Setting.ofInt(
+          "volume.detach.hangs.per.thousand",
+          1,
+          0,
+          1000,
+          "How many of 1,000 detachments hang until they are forced.");
+  public static final Setting<Integer> LISTING_DELAY_MS =
+      Setting.ofInt(
+          "volume.listing.delay.ms",
+          5000,
+          0,
+          MAX_DELAY_MS,
+          "The time after which a listing shows a new volume, an attachment or a detachment.");
   public static final Setting<Integer> API_CALLS_PER_SECOND =
       Setting.ofInt(
           "volume.api.calls.per.second",
