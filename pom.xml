@@ -13,6 +13,9 @@
     <module>cloud-api</module>
     <module>cloud-s3</module>
     <module>cloud-service</module>
+    <module>cloud-rbd</module>
+    <module>cloud-device</module>
+    <module>cloud-ec2</module>
     <module>emulator</module>
     <module>metadata</module>
     <module>controller-client</module>

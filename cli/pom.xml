@@ -22,6 +22,21 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-cloud-rbd</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-cloud-device</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-cloud-ec2</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
       <artifactId>tidelog-emulator</artifactId>
       <version>${project.version}</version>
     </dependency>

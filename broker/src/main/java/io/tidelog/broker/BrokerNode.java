@@ -14,7 +14,9 @@ import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.s3.S3ObjectStore;
-import io.tidelog.cloud.service.RemoteVolumeHost;
+import io.tidelog.cloud.volume.VolumeBackend;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Node;
 import io.tidelog.common.Scheduler;
@@ -67,7 +69,7 @@ public final class BrokerNode implements Node {
   private final RpcControllerClient controller;
   private final ClusterClock clock;
   private final RpcServer rpcServer;
-  private final RemoteVolumeHost volumeHost;
+  private final VolumeHost volumeHost;
   private final HistoryStores stores;
   private final ObjectHistory history;
   private final BrokerLog log;
@@ -94,7 +96,9 @@ public final class BrokerNode implements Node {
     clock = SynchronizedClock.startClock(brokerId, scheduler, controller);
     rpcServer = new RpcServer(rpcLoop, settings);
     var rpcClient = new RpcClient(rpcLoop.next(), settings);
-    volumeHost = new RemoteVolumeHost(settings, logLoop);
+    volumeHost =
+        VolumeBackend.loadBackend(settings)
+            .openHost(settings, VolumeSettings.getHostId(settings), logLoop);
     stores =
         new HistoryStores(
             new S3ObjectStore(settings, "upload", UPLOAD_CONNECTION_COUNT),

@@ -112,7 +112,8 @@ class ModuleDependenciesTest {
   @Test
   void ratisAndTheAwsSdkStayBehindTheirAdapters() {
     assertConfined("org.apache.ratis..", "io.tidelog.controller..");
-    assertConfined("software.amazon.awssdk.services..", "io.tidelog.cloud.s3..");
+    assertConfined("software.amazon.awssdk.services.s3..", "io.tidelog.cloud.s3..");
+    assertConfined("software.amazon.awssdk.services.ec2..", "io.tidelog.cloud.ec2..");
   }
 
   private static void assertConfined(String libraryPackages, String adapterPackages) {

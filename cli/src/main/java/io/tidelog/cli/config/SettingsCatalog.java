@@ -5,7 +5,10 @@ import io.tidelog.broker.membership.MembershipSettings;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.cli.http.HttpSettings;
+import io.tidelog.cloud.device.DeviceSettings;
+import io.tidelog.cloud.ec2.Ec2Settings;
 import io.tidelog.cloud.object.ObjectStoreSettings;
+import io.tidelog.cloud.rbd.RbdSettings;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
@@ -59,7 +62,12 @@ public final class SettingsCatalog {
           new Section(
               "Access to the controllers and the cloud",
               List.of(
-                  ControllerClientSettings.class, VolumeSettings.class, ObjectStoreSettings.class)),
+                  ControllerClientSettings.class,
+                  VolumeSettings.class,
+                  RbdSettings.class,
+                  DeviceSettings.class,
+                  Ec2Settings.class,
+                  ObjectStoreSettings.class)),
           new Section("Broker: clients", List.of(ListenerSettings.class, MembershipSettings.class)),
           new Section("Broker: WAL and hot cache", List.of(LogSettings.class)),
           new Section("Broker: topics, groups and transactions", List.of(ControlSettings.class)),

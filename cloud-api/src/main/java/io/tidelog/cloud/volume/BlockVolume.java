@@ -1,6 +1,7 @@
 package io.tidelog.cloud.volume;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.cloud.volume.VolumeException.Kind;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,6 +23,21 @@ public interface BlockVolume extends AutoCloseable {
     RESERVED,
     /** A higher epoch has reserved the volume. */
     SUPERSEDED
+  }
+
+  /** Throws a REJECTED VolumeException unless a read or write may have this range. */
+  static void verifyRange(long position, int sizeBytes, long capacityBytes) {
+    boolean aligned = (position | sizeBytes) % BLOCK_SIZE_BYTES == 0;
+    if (!aligned
+        || position < 0
+        || sizeBytes <= 0
+        || sizeBytes > MAX_IO_SIZE_BYTES
+        || position > capacityBytes - sizeBytes) {
+      throw new VolumeException(
+          Kind.REJECTED,
+          "position=%d, sizeBytes=%d is unaligned, too large or outside capacityBytes=%d"
+              .formatted(position, sizeBytes, capacityBytes));
+    }
   }
 
   /** Durably writes the readable bytes of {@code data}, and releases it once it is unused. */

@@ -52,17 +52,7 @@ final class VolumeDevice {
   }
 
   void verifyRange(long position, int sizeBytes) {
-    boolean aligned = (position | sizeBytes) % BlockVolume.BLOCK_SIZE_BYTES == 0;
-    if (!aligned
-        || position < 0
-        || sizeBytes <= 0
-        || sizeBytes > BlockVolume.MAX_IO_SIZE_BYTES
-        || position > state.capacityBytes() - sizeBytes) {
-      throw new VolumeException(
-          Kind.REJECTED,
-          "position=%d, sizeBytes=%d is unaligned, too large or outside capacityBytes=%d"
-              .formatted(position, sizeBytes, state.capacityBytes()));
-    }
+    BlockVolume.verifyRange(position, sizeBytes, state.capacityBytes());
   }
 
   /** The caller runs the result once the write has ended. */
