@@ -10,6 +10,7 @@ import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Tail;
@@ -220,7 +221,8 @@ final class FakeController implements ControllerClient, HistoryHost {
   }
 
   @Override
-  public void advanceTailStart(long partitionId, int leaderEpoch, long startOffset) {
+  public void advanceTailStart(
+      long partitionId, int leaderEpoch, long startOffset, List<OpenTransaction> open) {
     Partition partition = partitions.get(partitionId);
     replacePartition(
         partition,

@@ -179,7 +179,8 @@ class HistoryCommitTest {
                     walEpoch,
                     1,
                     List.of(new HistoryCommand.NewObject(location.objectId(), 300, false, 210)),
-                    List.of(new HistoryCommand.TailExtents(model.partitionId, 0, extents)),
+                    List.of(
+                        new HistoryCommand.TailExtents(model.partitionId, 0, extents, List.of())),
                     1,
                     32))
             .status());

@@ -31,4 +31,9 @@ public interface TailSlice {
 
   /** Returns the aborted transactions whose marker is in this slice. */
   List<AbortedTransaction> getAbortedTransactions();
+
+  /** Returns false only if no batch is transactional, which saves reading their headers. */
+  default boolean mayHaveTransactions() {
+    return true;
+  }
 }

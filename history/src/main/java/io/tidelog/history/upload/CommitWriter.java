@@ -87,7 +87,8 @@ final class CommitWriter {
                     IndexCodec.encodeEntries(
                         run.extents().stream()
                             .map(extent -> requireNonNull(extents.get(extent)))
-                            .toList())))
+                            .toList()),
+                    run.openAtEnd()))
         .toList();
   }
 

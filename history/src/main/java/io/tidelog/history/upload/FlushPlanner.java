@@ -9,6 +9,7 @@ import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.PendingExtent;
 import io.tidelog.history.upload.ObjectPacker.Item;
 import io.tidelog.metadata.history.RetentionPolicy;
+import io.tidelog.metadata.model.OpenTransaction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,11 +26,15 @@ final class FlushPlanner {
 
   /** The extents of one slice, or of a part of it. */
   record Run(
-      TailSlice slice, List<PendingExtent> extents, long sizeBytes, RetentionPolicy policy) {}
+      TailSlice slice,
+      List<PendingExtent> extents,
+      long sizeBytes,
+      RetentionPolicy policy,
+      List<OpenTransaction> openAtEnd) {}
 
   private static final int MAX_CLASS_COUNT = 4;
 
-  /** Bounds a command to about 1 MiB. It counts extents and aborted transactions. */
+  /** Bounds a command to about 1 MiB. It counts extents and transactions. */
   private static final int MAX_COMMIT_ENTRY_COUNT = 20_000;
 
   /** A merge rewrites what is staged, so this bounds the bytes written per byte ingested. */
@@ -69,17 +74,21 @@ final class FlushPlanner {
                     .thenComparingLong(TailSlice::getStartOffset))
             .toList()) {
       List<PendingExtent> extents = SlicePayload.splitSlice(slice, extentBytes, timeMs);
+      var scanner = new OpenTransactionScanner(slice, context.view().get());
       int startIndex = 0;
       for (int index = 0; index < extents.size(); index++) {
         entryCount += 1 + extents.get(index).abortedTransactions().size();
         if (entryCount >= MAX_COMMIT_ENTRY_COUNT || index == extents.size() - 1) {
           List<PendingExtent> part = extents.subList(startIndex, index + 1);
+          List<OpenTransaction> open = scanner.advanceTo(part.getLast().endOffset());
+          entryCount += open.size();
           runs.add(
               new Run(
                   slice,
                   part,
                   part.stream().mapToLong(extent -> extent.payload().getSizeBytes()).sum(),
-                  context.getRetentionPolicy(slice.getPartitionId())));
+                  context.getRetentionPolicy(slice.getPartitionId()),
+                  open));
           startIndex = index + 1;
         }
         if (entryCount >= MAX_COMMIT_ENTRY_COUNT) {

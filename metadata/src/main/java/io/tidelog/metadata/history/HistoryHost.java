@@ -1,10 +1,12 @@
 package io.tidelog.metadata.history;
 
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,8 @@ public interface HistoryHost {
   long getLastEpoch();
 
   /** Raises a tail's startOffset, and removes a sealed tail that becomes empty. */
-  void advanceTailStart(long partitionId, int leaderEpoch, long startOffset);
+  void advanceTailStart(
+      long partitionId, int leaderEpoch, long startOffset, List<OpenTransaction> open);
 
   /** Raises a partition's logStartOffset, unless it is already as high. */
   void advanceLogStartOffset(long partitionId, long logStartOffset);

@@ -7,6 +7,7 @@ import io.tidelog.metadata.history.JobInputs;
 import io.tidelog.metadata.history.MaintenanceJob.PartitionExtents;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.UsageEntry;
+import io.tidelog.metadata.model.OpenTransaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,8 @@ public sealed interface HistoryCommand extends Command {
   record NewObject(ObjectId objectId, int sizeBytes, boolean staged, int extentBytes) {}
 
   /** Contiguous extents of one tail, in IndexCodec's encoding. */
-  record TailExtents(long partitionId, int leaderEpoch, byte[] extents) {}
+  record TailExtents(
+      long partitionId, int leaderEpoch, byte[] extents, List<OpenTransaction> openAtEnd) {}
 
   /**
    * Adds the extents from each tail's startOffset on, if they include it, and raises it. The others

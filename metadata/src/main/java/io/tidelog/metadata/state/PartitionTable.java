@@ -154,10 +154,6 @@ public final class PartitionTable {
     }
   }
 
-  void raiseTailStartOffset(long partitionId, int leaderEpoch, long offset) {
-    raiseTailStartOffset(partitionId, leaderEpoch, offset, List.of());
-  }
-
   /** Raises logStartOffset and the tails' startOffset. */
   void raiseLogStartOffset(long partitionId, long offset) {
     Partition partition = findPartition(partitionId);

@@ -4,6 +4,7 @@ import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
@@ -58,8 +59,9 @@ final class Tables implements HistoryHost {
   }
 
   @Override
-  public void advanceTailStart(long partitionId, int leaderEpoch, long offset) {
-    partitions.raiseTailStartOffset(partitionId, leaderEpoch, offset);
+  public void advanceTailStart(
+      long partitionId, int leaderEpoch, long offset, List<OpenTransaction> open) {
+    partitions.raiseTailStartOffset(partitionId, leaderEpoch, offset, open);
   }
 
   @Override

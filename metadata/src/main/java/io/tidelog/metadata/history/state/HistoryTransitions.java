@@ -207,7 +207,7 @@ final class HistoryTransitions {
                     : Math.min(history.dirtyTimeMs(), flush.appendTimeMs())));
     int shard = indexes.getShard(partitionId);
     indexes.setHeader(shard, indexes.getHeader(shard).withAddedExtents(weight));
-    host.advanceTailStart(partitionId, upload.leaderEpoch(), endOffset);
+    host.advanceTailStart(partitionId, upload.leaderEpoch(), endOffset, upload.openAtEnd());
   }
 
   private static Item refuseBrokerEpoch(long brokerEpoch) {
