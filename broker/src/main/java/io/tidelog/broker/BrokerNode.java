@@ -1,5 +1,6 @@
 package io.tidelog.broker;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -44,24 +45,31 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Assembles a broker. The network loops share the log's lock, and the first one also runs the log's
- * tasks and its volume writes. RPC and cold reads have a loop each, so that decoding a large
- * message delays no client.
+ * Assembles a broker. The first network loop also runs the log and its volume writes. The
+ * controller client with its heartbeats, other RPC, and the history have a loop each, so that
+ * decoding a large message delays no client.
  */
 public final class BrokerNode implements Node {
+
+  /**
+   * How long the log's thread may be stuck before the broker stops its heartbeats and is replaced.
+   */
+  private static final long LOG_PROGRESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
   private static final int WORKER_COUNT = 2;
   private static final int UPLOAD_CONNECTION_COUNT = 16;
   private static final int READ_CONNECTION_COUNT = 96;
   private static final int MAINTENANCE_CONNECTION_COUNT = 16;
 
-  private final Object lock = new Object();
+  private final EventLoopGroup controllerLoop = Transport.createGroup("controller-client", 1);
 
   private final EventLoopGroup rpcLoop = Transport.createGroup("rpc", 1);
   private final EventLoopGroup historyLoop = Transport.createGroup("history", 1);
   private final ExecutorService logWorker = createWorkers("log-worker");
+  private final ExecutorService searchWorker = createWorkers("log-search");
   private final ExecutorService historyWorker = createWorkers("history-worker");
   private final int brokerId;
   private final NetworkLoops networkLoops;
@@ -90,10 +98,11 @@ public final class BrokerNode implements Node {
     security = new BrokerSecurity(settings, this::getView, metrics);
     var pacer = new Pacer(settings, System.nanoTime());
     networkLoops = new NetworkLoops(settings, pacer);
-    EventLoop logLoop = networkLoops.getFirstLoop();
-    scheduler = new EventLoopScheduler(logLoop, lock);
-    controller = new RpcControllerClient(settings, rpcLoop.next());
-    clock = SynchronizedClock.startClock(brokerId, scheduler, controller);
+    EventLoop logLoop = networkLoops.getLogLoop();
+    scheduler = networkLoops.getLogScheduler();
+    var heartbeatScheduler = new EventLoopScheduler(controllerLoop.next(), new Object());
+    controller = new RpcControllerClient(settings, controllerLoop.next());
+    clock = SynchronizedClock.startClock(brokerId, heartbeatScheduler, controller);
     rpcServer = new RpcServer(rpcLoop, settings);
     var rpcClient = new RpcClient(rpcLoop.next(), settings);
     volumeHost =
@@ -121,9 +130,10 @@ public final class BrokerNode implements Node {
             new LogDependencies(
                 brokerId,
                 settings,
-                lock,
                 scheduler,
                 logWorker,
+                searchWorker,
+                sizeBytes -> Unpooled.directBuffer(sizeBytes, sizeBytes),
                 volumeHost,
                 controller,
                 peers,
@@ -157,11 +167,13 @@ public final class BrokerNode implements Node {
         new ControllerSession(
             BrokerIdentities.createIdentity(settings, volumeHost.getHostId(), listener.getPort()),
             scheduler,
+            heartbeatScheduler,
+            this::isLogProgressing,
             new SecureRandom(),
             controller,
             this::measureLoad,
             this::applyUpdate);
-    BrokerProbes.addHandlers(rpcServer, rpcClient, scheduler, session);
+    BrokerProbes.addHandlers(rpcServer, rpcClient, session);
     BrokerInspection.addHandlers(rpcServer, brokerId, log, metrics);
     LogMetrics.registerMetrics(log, metrics);
   }
@@ -182,9 +194,8 @@ public final class BrokerNode implements Node {
     if (listener.isStalled(nowNs) || controlPlane.isStalled(nowNs) || security.isStalled(nowNs)) {
       return false;
     }
-    synchronized (lock) {
-      return listening && history.hasStoreAccess() && log.hasOpenWal();
-    }
+
+    return listening && history.hasStoreAccess() && log.hasOpenWal() && isLogProgressing();
   }
 
   /** Drains this broker. Completes at once if no other broker can take its partitions. */
@@ -214,18 +225,22 @@ public final class BrokerNode implements Node {
     controller.close();
     volumeHost.close();
     List.of(stores.upload(), stores.read(), stores.maintenance()).forEach(ObjectStore::close);
-    List.of(logWorker, historyWorker).forEach(ExecutorService::shutdownNow);
-    List.of(networkLoops, rpcLoop, historyLoop).forEach(Transport::closeGroup);
+    List.of(logWorker, searchWorker, historyWorker).forEach(ExecutorService::shutdownNow);
+    List.of(networkLoops, controllerLoop, rpcLoop, historyLoop).forEach(Transport::closeGroup);
   }
 
   private ClusterView getView() {
     return log.getView();
   }
 
+  private boolean isLogProgressing() {
+    return log.getTickAgeNs() < LOG_PROGRESS_TIMEOUT_NS;
+  }
+
   private BrokerLoad measureLoad() {
-    LogStatistics statistics = log.getStatistics();
+    LogStatistics statistics = log.getRecentStatistics();
     return new BrokerLoad(
-        listener.getPartitionLoads(),
+        log.getPartitionLoads(),
         statistics.unuploadedBytes(),
         statistics.walUsedBytes(),
         monitor.getHealth());

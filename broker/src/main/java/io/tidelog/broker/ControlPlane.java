@@ -80,10 +80,9 @@ public final class ControlPlane implements AutoCloseable {
             transactions.getOffsetCommitVerifier(),
             security.getAccessControl().getPlugin(),
             clock);
-    synchronized (log.getLock()) {
-      log.addListener(logAccess);
-      log.addListener(groups);
-    }
+
+    log.addListener(logAccess);
+    log.addListener(groups);
     AdminApis.registerHandlers(
         registry, settings, groupSettings, logAccess, controller, topicCreator, executor);
     security.registerHandlers(registry, log::getView, controller);

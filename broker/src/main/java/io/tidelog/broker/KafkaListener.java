@@ -2,8 +2,6 @@ package io.tidelog.broker;
 
 import static io.tidelog.common.Invariants.checkState;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.discovery.ApiVersionsHandler;
 import io.tidelog.broker.discovery.MetadataHandler;
@@ -11,12 +9,15 @@ import io.tidelog.broker.discovery.UnresponsiveBrokerDetector;
 import io.tidelog.broker.fetch.FetchService;
 import io.tidelog.broker.fetch.ListOffsetsHandler;
 import io.tidelog.broker.fetch.OffsetForLeaderEpochHandler;
+import io.tidelog.broker.limits.FairExecutor;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.HandlerProcessor;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.network.NetworkLoops;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.RequestExecutors;
 import io.tidelog.broker.network.SocketServer;
@@ -28,13 +29,11 @@ import io.tidelog.broker.security.authorization.ApiAuthorizer;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
-import io.tidelog.metadata.model.PartitionLoad;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -43,14 +42,17 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * API runs on the {@link RequestExecutors}. Thread-safe.
  */
 public final class KafkaListener implements AutoCloseable {
-  private static final int WORKER_COUNT = 2;
+  private static final int WORKER_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
 
   private final RequestExecutors executors;
-  private final ExecutorService workers =
-      Executors.newFixedThreadPool(WORKER_COUNT, new DefaultThreadFactory("kafka-worker", true));
+
+  /** Validates costly Produce requests, whose memory the listener accounts for. */
+  private final FairExecutor workers =
+      new FairExecutor("kafka-worker", WORKER_COUNT, Long.MAX_VALUE, Long.MAX_VALUE);
+
   private final Map<ApiKeys, ApiEndpoint> endpoints = new EnumMap<>(ApiKeys.class);
-  private final Log log;
-  private final PartitionDirectory directory;
+
   private final MetadataHandler metadataHandler;
   private final ApiAuthorizer authorizer;
   private final SocketServer server;
@@ -58,53 +60,58 @@ public final class KafkaListener implements AutoCloseable {
   /** Binds the port, and so must not run on an event loop. {@code apis} must be complete. */
   public KafkaListener(
       Settings settings,
-      EventLoopGroup eventLoops,
+      NetworkLoops loops,
       Pacer pacer,
       Log log,
       ApiRegistry apis,
       BrokerSecurity security,
       PrometheusRegistry metrics,
       LongConsumer produceLatencyListener) {
-    this.log = log;
+
     executors = new RequestExecutors(metrics);
     int brokerId = settings.getValue(NodeSettings.NODE_ID);
     var apiVersions =
         new ApiVersionsHandler(endpoints, apis.getFeatureLevels(), log::getView, brokerId);
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
     server =
-        new SocketServer(
-            settings, eventLoops, endpoints, security.createGate(apiVersions), metrics);
+        new SocketServer(settings, loops, endpoints, security.createGate(apiVersions), metrics);
     metadataHandler =
         new MetadataHandler(log::getView, security.getAccessControl(), apis.getTopicCreator());
-    var traffic = new TrafficMetrics(log.getLock(), metrics, produceLatencyListener);
-    synchronized (log.getLock()) {
-      directory =
-          new PartitionDirectory(log, brokerId, settings.getValue(ListenerSettings.PAUSE_MAX_MS));
-      var produceService =
-          new ProduceService(
-              settings, directory, apis.getTransactionVerifier(), workers, traffic, pacer);
-      endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
-      endpoints.put(
-          ApiKeys.FETCH,
-          new FetchService(settings, directory, traffic, pacer).getEndpoint(security));
-      log.addListener(produceService);
-      log.addListener(directory);
-      log.addListener(
-          new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients));
-      log.addListener(
-          new Log.Listener() {
-            @Override
-            public void onFenced() {
-              server.forEachConnection(
-                  connection -> connection.closeChannel("this broker was fenced"));
-            }
-          });
-    }
+    var traffic = new TrafficMetrics(metrics, produceLatencyListener);
+    var directory =
+        new PartitionDirectory(log, brokerId, settings.getValue(ListenerSettings.PAUSE_MAX_MS));
+    var produceService =
+        new ProduceService(
+            settings,
+            directory,
+            loops.getLoops(),
+            server.getResources().requestMemory(),
+            apis.getTransactionVerifier(),
+            this::getWorker,
+            traffic,
+            pacer);
+    endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
+    endpoints.put(
+        ApiKeys.FETCH,
+        new FetchService(settings, directory, loops.getLoops(), traffic, pacer)
+            .getEndpoint(security));
+
+    log.addListener(directory);
+    log.addListener(
+        new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients));
+    log.addListener(
+        new Log.Listener() {
+          @Override
+          public void onFenced() {
+            server.forEachConnection(
+                connection -> connection.closeChannel("this broker was fenced"));
+          }
+        });
     addEndpoint(ApiKeys.API_VERSIONS, 0, 5, apiVersions);
     addEndpoint(ApiKeys.METADATA, 0, 13, metadataHandler);
-    addGuardedEndpoint(ApiKeys.LIST_OFFSETS, 1, 11, new ListOffsetsHandler(directory, workers));
+    addGuardedEndpoint(ApiKeys.LIST_OFFSETS, 1, 11, new ListOffsetsHandler(directory));
     addGuardedEndpoint(
-        ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, new OffsetForLeaderEpochHandler(directory, workers));
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, new OffsetForLeaderEpochHandler(directory));
     apis.getRegistrations()
         .forEach(
             (apiKey, api) ->
@@ -117,12 +124,12 @@ public final class KafkaListener implements AutoCloseable {
    * @return a future that fails with a ConfigurationException if the bootstrap port is in use
    */
   public CompletableFuture<Void> startAccepting() {
-    return CompletableFuture.runAsync(server::startAccepting, workers);
+    return CompletableFuture.runAsync(server::startAccepting);
   }
 
   /** Returns whether a handler thread does not return from a request. */
   public boolean isStalled(long nowNs) {
-    return executors.isStalled(nowNs);
+    return executors.isStalled(nowNs) || workers.isStalled(nowNs);
   }
 
   public SocketServer getServer() {
@@ -133,13 +140,6 @@ public final class KafkaListener implements AutoCloseable {
     return server.getPort();
   }
 
-  /** Returns the recent traffic of the owned partitions that clients have used. */
-  public List<PartitionLoad> getPartitionLoads() {
-    synchronized (log.getLock()) {
-      return directory.getLoads();
-    }
-  }
-
   /**
    * Closes all connections. Must not run on an event loop, or after the event loops have stopped.
    */
@@ -148,7 +148,16 @@ public final class KafkaListener implements AutoCloseable {
     server.close();
     executors.close();
     metadataHandler.releaseCaches();
-    workers.shutdown();
+    workers.close();
+  }
+
+  /** The connections of one tenant share all workers but one. */
+  private Executor getWorker(Connection connection) {
+    var key =
+        List.of(
+            connection.getClient().getTenant(),
+            Math.floorMod(connection.hashCode(), WORKER_COUNT - 1));
+    return task -> workers.submitContinuation(key, task);
   }
 
   private void addGuardedEndpoint(

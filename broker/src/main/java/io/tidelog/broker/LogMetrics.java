@@ -49,11 +49,7 @@ final class LogMetrics {
         .name("tidelog_log_" + name)
         .help(help)
         .callback(
-            callback -> {
-              synchronized (log.getLock()) {
-                callback.call((double) getValue.applyAsLong(log.getStatistics()));
-              }
-            })
+            callback -> callback.call((double) getValue.applyAsLong(log.getRecentStatistics())))
         .register(registry);
   }
 
@@ -64,11 +60,9 @@ final class LogMetrics {
         .labelNames("event")
         .callback(
             callback -> {
-              synchronized (log.getLock()) {
-                for (LogEvent event : LogEvent.values()) {
-                  callback.call(
-                      (double) log.getEventCount(event), event.name().toLowerCase(Locale.ROOT));
-                }
+              for (LogEvent event : LogEvent.values()) {
+                callback.call(
+                    (double) log.getEventCount(event), event.name().toLowerCase(Locale.ROOT));
               }
             })
         .register(registry);

@@ -41,7 +41,7 @@ final class RpcPeerClient implements PeerClient {
         });
   }
 
-  /** Encodes the request on the event loop, because the caller holds the log's lock. */
+  /** Encodes the request on the event loop, because the caller is the log's thread. */
   @Override
   public CompletableFuture<PeerResponse> sendRequest(
       Broker broker, PeerRequest request, long timeoutMs) {

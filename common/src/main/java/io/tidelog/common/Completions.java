@@ -14,6 +14,13 @@ public final class Completions {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 
+  /** Returns {@code step}, which is cancelled if {@code result} completes first. */
+  public static <T> CompletableFuture<T> cancelWith(
+      CompletableFuture<?> result, CompletableFuture<T> step) {
+    var _ = result.whenComplete((_, _) -> step.cancel(false));
+    return step;
+  }
+
   /** Returns the failure that a dependent stage wraps. */
   public static Throwable unwrapFailure(Throwable failure) {
     return failure instanceof CompletionException && failure.getCause() != null

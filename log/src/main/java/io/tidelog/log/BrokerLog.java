@@ -1,13 +1,17 @@
 package io.tidelog.log;
 
 import io.tidelog.common.Scheduler;
+import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
+import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicView;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.WalLayout;
@@ -17,9 +21,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,15 +34,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A broker's log. It acts on the controller's state alone: each update decides which WALs it holds
- * and which partitions it serves. Guarded by the lock, which the scheduler holds during each task.
+ * and which partitions it serves. Confined to its scheduler, except where {@link Log} or a method
+ * says otherwise.
  */
 public final class BrokerLog implements Log {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerLog.class);
 
+  private static final long LOAD_WINDOW_MS = 2000;
+
   private final Map<Long, HeldWal> heldWalsByHolderEpoch = new TreeMap<>();
-  private final List<Listener> listeners = new ArrayList<>();
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final Tickets tickets = new Tickets();
-  private final WalOwner walOwner = new WalOwner();
+
   private final LogContext context;
   private final Scheduler scheduler;
   private final OwnedPartitionTable partitions;
@@ -43,11 +53,24 @@ public final class BrokerLog implements Log {
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile int maxBatchSizeBytes = Integer.MAX_VALUE;
   private volatile long maxKeyedSizeBytes;
+  private volatile LogStatistics statistics = new LogStatistics(0, 0, 0, 0, 0, 0);
+  private volatile List<PartitionLoad> partitionLoads = List.of();
+  private volatile long lastTickNs;
+  private volatile boolean walOpen;
+  private long loadWindowStartNs;
   private boolean closed;
 
   public BrokerLog(LogDependencies dependencies) {
-    context = new LogContext(dependencies, this::getView, heldWalsByHolderEpoch::size);
-    scheduler = dependencies.scheduler();
+    scheduler =
+        new InterceptingScheduler(
+            dependencies.scheduler(),
+            task -> {
+              task.run();
+              applyEffects();
+            });
+    context = new LogContext(dependencies, scheduler, this::getView, heldWalsByHolderEpoch::size);
+    lastTickNs = scheduler.getTimeNs();
+    loadWindowStartNs = lastTickNs;
     partitions = new OwnedPartitionTable(context);
   }
 
@@ -61,6 +84,7 @@ public final class BrokerLog implements Log {
     if (closed) {
       return;
     }
+    ClusterView previousView = view;
     ClusterView updatedView = view.applyUpdate(update);
     view = updatedView;
     if (update.wals() != null) {
@@ -74,8 +98,10 @@ public final class BrokerLog implements Log {
     } else {
       reconcileWalPartitions(activated);
       update.partitions().forEach(partition -> reconcilePartition(partition.partitionId()));
+      update.topics().forEach(topic -> reconcileTopic(previousView, topic));
     }
     finishReconciliation();
+    applyEffects();
     listeners.forEach(listener -> listener.onViewChanged(updatedView));
   }
 
@@ -83,7 +109,9 @@ public final class BrokerLog implements Log {
   public CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request) {
     for (HeldWal held : heldWalsByHolderEpoch.values()) {
       if (held.getWal().walEpoch() == request.walEpoch() && held.isReady()) {
-        return held.handlePeerRequest(request);
+        CompletableFuture<PeerResponse> response = held.handlePeerRequest(request);
+        applyEffects();
+        return response;
       }
     }
     return PeerResponse.refuseRequest(
@@ -91,13 +119,38 @@ public final class BrokerLog implements Log {
         context.dependencies.brokerId(), request.walEpoch());
   }
 
-  /** Returns whether this broker writes a WAL that the view shows as OPEN. */
+  /**
+   * Returns whether this broker writes a WAL that the view shows as OPEN. Any thread may call this.
+   */
   public boolean hasOpenWal() {
+    return walOpen;
+  }
+
+  private boolean isWriterWalOpen() {
     Wal wal =
         writerWal == null || !writerWal.isWritable()
             ? null
             : view.wals().get(writerWal.getWal().walEpoch());
     return wal != null && wal.phase() == Wal.Phase.OPEN;
+  }
+
+  /** Returns {@link #getStatistics} as of the last tick. Any thread may call this. */
+  public LogStatistics getRecentStatistics() {
+    return statistics;
+  }
+
+  /**
+   * Returns the recent traffic of the partitions that clients have used. Any thread may call this.
+   */
+  public List<PartitionLoad> getPartitionLoads() {
+    return partitionLoads;
+  }
+
+  /**
+   * Returns the time since the log's thread last ran its periodic work. Any thread may call this.
+   */
+  public long getTickAgeNs() {
+    return scheduler.getTimeNs() - lastTickNs;
   }
 
   public LogStatistics getStatistics() {
@@ -111,6 +164,7 @@ public final class BrokerLog implements Log {
         sumOverTails(WalTail::getSnapshotSizeBytes));
   }
 
+  /** Any thread may call this. */
   public long getEventCount(LogEvent event) {
     return context.getEventCount(event);
   }
@@ -123,8 +177,25 @@ public final class BrokerLog implements Log {
   }
 
   @Override
-  public Object getLock() {
-    return context.dependencies.lock();
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public HotReader createHotReader() {
+    return new HotCacheReader(context.batchIndex);
+  }
+
+  @Override
+  public @Nullable ReadablePartition findReadablePartition(long partitionId) {
+    return partitions.findSharedPartition(partitionId);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmOwnership() {
+    var result = new CompletableFuture<Boolean>();
+    scheduler.execute(() -> tickets.awaitTicket(requestTicket(), result::complete));
+    return result;
   }
 
   @Override
@@ -196,17 +267,10 @@ public final class BrokerLog implements Log {
         broker != null
             && broker.brokerEpoch() == brokerEpoch
             && broker.phase() != Broker.Phase.FENCED;
-    List<HeldWal> previousWals = List.copyOf(heldWalsByHolderEpoch.values());
-    // Closing a WAL reconciles its partitions, which must not reach another WAL that is lost too.
-    for (HeldWal held : previousWals) {
+    for (HeldWal held : List.copyOf(heldWalsByHolderEpoch.values())) {
       Wal wal = view.wals().get(held.getWal().walEpoch());
       if (!registered || wal == null || wal.holderEpoch() != held.getWal().holderEpoch()) {
         heldWalsByHolderEpoch.remove(held.getWal().holderEpoch());
-      }
-    }
-    for (HeldWal held : previousWals) {
-      Wal wal = view.wals().get(held.getWal().walEpoch());
-      if (wal == null || !heldWalsByHolderEpoch.containsKey(held.getWal().holderEpoch())) {
         held.close(wal != null || !registered);
       } else if (wal.phase() == Wal.Phase.RETIRED && held instanceof WriterWal writer) {
         writer.retireWal();
@@ -227,9 +291,9 @@ public final class BrokerLog implements Log {
     LOG.info("Opening {}", wal);
     HeldWal held;
     if (wal.phase() == Wal.Phase.REVOKED) {
-      held = new RecoveredWal(context, wal, walOwner::onOpened);
+      held = new RecoveredWal(context, wal);
     } else {
-      writerWal = new WriterWal(context, wal, tickets, walOwner);
+      writerWal = new WriterWal(context, wal, tickets);
       maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 8;
       held = writerWal;
     }
@@ -271,6 +335,14 @@ public final class BrokerLog implements Log {
     partitionIds.forEach(this::reconcilePartition);
   }
 
+  /** An update does not list the partitions of a topic whose settings have changed. */
+  private void reconcileTopic(ClusterView previousView, Topic topic) {
+    TopicView previous = previousView.topicsByNumber().get(topic.topicNumber());
+    if (previous != null) {
+      previous.partitions().forEach(partition -> reconcilePartition(partition.partitionId()));
+    }
+  }
+
   private void reconcilePartition(long partitionId) {
     Partition partition = view.findPartition(partitionId);
     for (HeldWal held : heldWalsByHolderEpoch.values()) {
@@ -278,10 +350,7 @@ public final class BrokerLog implements Log {
         held.reconcilePartition(partitionId, partition);
       }
     }
-    partitions.updatePartition(
-        partitionId,
-        heldWalsByHolderEpoch.values(),
-        partition == null ? 0 : partition.logStartOffset());
+    partitions.updatePartition(partitionId, partition, heldWalsByHolderEpoch.values());
   }
 
   private void finishReconciliation() {
@@ -290,13 +359,34 @@ public final class BrokerLog implements Log {
         held.finishReconciliation();
       }
     }
-    publishChanges();
   }
 
-  private void publishChanges() {
+  /** Ends every task. Listeners may append, so they run only once every status is current. */
+  private void applyEffects() {
+    LogEffects effects = context.effects;
+    if (effects.takeEffect(LogEffects.Kind.WAL_OPENED)) {
+      reconcileWalPartitions(activateWals());
+      finishReconciliation();
+    }
+    while (!effects.changedPartitionIds.isEmpty()) {
+      reconcilePartition(effects.changedPartitionIds.removeFirst());
+    }
+    walOpen = isWriterWalOpen();
     if (partitions.hasChanges()) {
       List<OwnedPartition> changed = partitions.takeChanges();
       listeners.forEach(listener -> listener.onPartitionsChanged(changed));
+    }
+    if (effects.takeEffect(LogEffects.Kind.WAL_FENCED)) {
+      context.countEvent(LogEvent.WAL_FENCED);
+      listeners.forEach(Listener::onFenced);
+    }
+    if (effects.takeEffect(LogEffects.Kind.TICKETS_RESOLVED)) {
+      listeners.forEach(listener -> listener.onTicketsResolved(effects.advancedPartitions));
+      effects.advancedPartitions.clear();
+      tickets.notifyWaiters();
+    }
+    if (effects.takeEffect(LogEffects.Kind.CAPACITY_AVAILABLE)) {
+      listeners.forEach(Listener::onCapacityAvailable);
     }
   }
 
@@ -308,58 +398,22 @@ public final class BrokerLog implements Log {
           held.runTick();
         }
       }
+      publishStatistics();
     }
   }
 
-  /** Receives the events of every WAL that this broker writes. */
-  private final class WalOwner implements WriterWal.Owner {
-    @Override
-    public void onOpened() {
-      List<HeldWal> activated = activateWals();
-      if (!activated.isEmpty()) {
-        reconcileWalPartitions(activated);
-        finishReconciliation();
-      }
-    }
-
-    // Listeners may append, so they run only after every status is current.
-    @Override
-    public void onTailsChanged(List<WalTail> tails) {
-      tails.forEach(tail -> reconcilePartition(tail.key.partitionId()));
-      if (partitions.hasChanges()) {
-        scheduler.execute(BrokerLog.this::publishChanges);
-      }
-    }
-
-    @Override
-    public void onWritesStopped(boolean fenced) {
-      scheduler.execute(
-          () -> {
-            publishChanges();
-            if (fenced) {
-              context.countEvent(LogEvent.WAL_FENCED);
-              listeners.forEach(Listener::onFenced);
-            }
-            publishResolvedTickets(List.of());
-          });
-    }
-
-    @Override
-    public void onConfirmed(long ticket, List<OwnedPartition> advanced) {
-      tickets.confirmTickets(ticket);
-      publishResolvedTickets(advanced);
-    }
-
-    @Override
-    public void onCapacityAvailable() {
-      scheduler.execute(() -> listeners.forEach(Listener::onCapacityAvailable));
-    }
-
-    private void publishResolvedTickets(List<OwnedPartition> advanced) {
-      for (int index = 0; index < listeners.size(); index++) {
-        listeners.get(index).onTicketsResolved(advanced);
-      }
-      tickets.notifyWaiters();
+  private void publishStatistics() {
+    long nowNs = scheduler.getTimeNs();
+    lastTickNs = nowNs;
+    statistics = getStatistics();
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - loadWindowStartNs);
+    if (elapsedMs >= LOAD_WINDOW_MS) {
+      loadWindowStartNs = nowNs;
+      partitionLoads =
+          partitions.getPartitions().stream()
+              .map(partition -> partition.takeLoad(elapsedMs))
+              .filter(Objects::nonNull)
+              .toList();
     }
   }
 }

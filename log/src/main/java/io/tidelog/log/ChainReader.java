@@ -1,6 +1,7 @@
 package io.tidelog.log;
 
 import io.netty.buffer.Unpooled;
+import io.tidelog.common.Completions;
 import io.tidelog.history.api.History;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One read or search of a partition's chain of extents and tails. A tail can be uploaded or change
- * its holder meanwhile, so a step that a holder refuses is repeated on the current view. Guarded by
- * the log's lock.
+ * its holder meanwhile, so a step that a holder refuses is repeated on the current view. Confined
+ * to the log's thread.
  */
 final class ChainReader {
   /** Offsets up to {@code endOffset} that are all in {@code tail}, or all in objects. */
@@ -44,18 +45,17 @@ final class ChainReader {
 
   CompletableFuture<ReadResult> readBatches(long offset, long endOffset, int maxBytes) {
     var result = new CompletableFuture<ReadResult>();
-    readLink(offset, endOffset, maxBytes, result);
+    context.scheduler.execute(() -> readLink(offset, endOffset, maxBytes, result));
     return result;
   }
 
   CompletableFuture<Optional<TimestampedOffset>> findOffset(long timestamp) {
     var result = new CompletableFuture<Optional<TimestampedOffset>>();
-    searchLinks(
-        timestamp,
-        new TimestampSearch(timestamp),
-        partition.getLogStartOffset(),
-        partition.getHighWatermark(),
-        result);
+    long startOffset = partition.getLogStartOffset();
+    long endOffset = partition.getHighWatermark();
+    context.scheduler.execute(
+        () ->
+            searchLinks(timestamp, new TimestampSearch(timestamp), startOffset, endOffset, result));
     return result;
   }
 
@@ -72,10 +72,13 @@ final class ChainReader {
     Tail tail = link.tail();
     if (tail == null) {
       context.scheduler.onCompletion(
-          context
-              .dependencies
-              .history()
-              .readBatches(partitionId, offset, link.endOffset(), maxBytes, link.uploadedOffset()),
+          Completions.cancelWith(
+              result,
+              context
+                  .dependencies
+                  .history()
+                  .readBatches(
+                      partitionId, offset, link.endOffset(), maxBytes, link.uploadedOffset())),
           read -> completeRead(result, fillGap(read, offset), recent),
           result::completeExceptionally);
       return;
@@ -149,9 +152,11 @@ final class ChainReader {
     if (tail == null) {
       History history = context.dependencies.history();
       context.scheduler.onCompletion(
-          timestamp == RecordBatches.HIGHEST_TIMESTAMP
-              ? history.findMaxTimestamp(partitionId, startOffset, link.endOffset())
-              : history.findOffset(partitionId, timestamp, startOffset, link.endOffset()),
+          Completions.cancelWith(
+              result,
+              timestamp == RecordBatches.HIGHEST_TIMESTAMP
+                  ? history.findMaxTimestamp(partitionId, startOffset, link.endOffset())
+                  : history.findOffset(partitionId, timestamp, startOffset, link.endOffset())),
           onSearched,
           result::completeExceptionally);
     } else {

@@ -23,7 +23,7 @@ final class Checkpointer {
   private static final long MAX_QUEUED_BYTES = 256 << 20;
   private static final long MIN_ROTATION_INTERVAL_BYTES = 8 << 20;
 
-  // One step of a rotation holds the lock for well under a millisecond.
+  // One step of a rotation occupies the log's thread for well under a millisecond.
   private static final int ROTATION_STEP_TAIL_COUNT = 32;
   private static final int ROTATION_STEP_BYTES = 256 << 10;
 
@@ -164,7 +164,7 @@ final class Checkpointer {
         && records.size() < ROTATION_STEP_TAIL_COUNT
         && stepBytes < ROTATION_STEP_BYTES) {
       WalTail tail = rotationQueue.removeFirst();
-      if (tail.phase != WalTail.Phase.RELEASED) {
+      if (tail.getPhase() != WalTail.Phase.RELEASED) {
         records.add(StateRecord.CODEC.encodeValue(tail.toSnapshot()));
         stepBytes += records.getLast().length;
       }

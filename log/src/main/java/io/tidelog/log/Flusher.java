@@ -4,15 +4,13 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.WalLayout;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when one WAL is uploaded, oldest segments first, one flush at a time. Guarded by the
- * log's lock.
+ * Decides when one WAL is uploaded, oldest segments first, one flush at a time. Confined to the
+ * log's thread.
  */
 final class Flusher {
   private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
@@ -25,7 +23,7 @@ final class Flusher {
   private final Wal wal;
   private final Ring ring;
   private final TailTable tails;
-  private final LongFunction<CompletableFuture<SegmentLoader.LoadedSegment>> loadSegment;
+  private final SegmentSource segments;
   private final long flushSegmentCount;
   private final long intervalNs;
 
@@ -34,16 +32,12 @@ final class Flusher {
   private long lastFlushTimeNs;
   private long retryTimeNs;
 
-  Flusher(
-      LogContext context,
-      Wal wal,
-      TailTable tails,
-      LongFunction<CompletableFuture<SegmentLoader.LoadedSegment>> loadSegment) {
+  Flusher(LogContext context, Wal wal, TailTable tails, SegmentSource segments) {
     this.context = context;
     this.wal = wal;
     this.ring = WalLayout.of(wal).dataRing();
     this.tails = tails;
-    this.loadSegment = loadSegment;
+    this.segments = segments;
     long flushBytes =
         Math.min(
             context.getSetting(LogSettings.FLUSH_BYTES),
@@ -62,7 +56,7 @@ final class Flusher {
    * @param backlog what the tails need now
    * @param active whether the WAL takes appends and is expected to stay
    */
-  void flushIfDue(Backlog backlog, boolean active) {
+  void flushIfDue(UnuploadedSegments backlog, boolean active) {
     long nowNs = context.scheduler.getTimeNs();
     if (backlog.isEmpty()) {
       lastFlushTimeNs = nowNs;
@@ -77,15 +71,18 @@ final class Flusher {
         active && backlog.lastSegmentNumber() - backlog.firstSegmentNumber() >= flushSegmentCount;
     if (full || nowNs - lastFlushTimeNs >= delayNs) {
       long segmentCount =
-          backlog.firstSegmentCached()
+          segments.isInMemory(backlog.firstSegmentNumber())
               ? flushSegmentCount
               : Math.min(flushSegmentCount, context.getColdSegmentCount(ring));
       long endSegmentNumber = backlog.firstSegmentNumber() + segmentCount;
-      // What a flush leaves behind keeps its age, unless it is the start of the next full flush.
+      // Keep lastFlushTimeNs if segments remain after endSegmentNumber, so that they are due at
+      // once.
+      // After a full flush they are the start of the next full one instead.
       if (full || endSegmentNumber > backlog.lastSegmentNumber()) {
         lastFlushTimeNs = nowNs;
       }
-      startFlush(new Flush(tails.getAllTails(), endSegmentNumber, loadSegment));
+      startFlush(
+          new Flush(tails.getAllTails(), backlog.firstSegmentNumber(), endSegmentNumber, segments));
     }
   }
 

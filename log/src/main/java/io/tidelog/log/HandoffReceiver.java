@@ -4,19 +4,17 @@ import io.tidelog.log.state.PartitionState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
-/** The target's side of the handoffs to one WAL. Guarded by the log's lock. */
+/** The target's side of the handoffs to one WAL. Confined to the log's thread. */
 final class HandoffReceiver {
   private final LogContext context;
   private final TailTable tails;
-  private final Consumer<List<WalTail>> onTailsAdded;
+
   private final List<CompletableFuture<PeerResponse>> pendingResponses = new ArrayList<>();
 
-  HandoffReceiver(LogContext context, TailTable tails, Consumer<List<WalTail>> onTailsAdded) {
+  HandoffReceiver(LogContext context, TailTable tails) {
     this.context = context;
     this.tails = tails;
-    this.onTailsAdded = onTailsAdded;
   }
 
   /**
@@ -41,10 +39,9 @@ final class HandoffReceiver {
         context.countEvent(LogEvent.WAL_CORRUPT);
         return refuseStates(request, "the state of " + transferred.key() + " is invalid: " + e);
       }
-      var tail = new WalTail(transferred.key(), state, WalTail.Phase.INCOMING);
-      tail.attemptVersion = request.viewVersion();
+      var tail = WalTail.createIncoming(transferred.key(), state, request.viewVersion());
       newTails.add(tail);
-      snapshots.add(new StateRecord.TailSnapshot(tail.key, List.of(), transferred.state()));
+      snapshots.add(tail.toSnapshot(transferred.state()));
     }
     var response = new CompletableFuture<PeerResponse>();
     Runnable onDurable =
@@ -58,7 +55,7 @@ final class HandoffReceiver {
     context.countEvent(LogEvent.HANDOFF_RECEIVED);
     pendingResponses.add(response);
     newTails.forEach(tails::addTail);
-    onTailsAdded.accept(newTails);
+    newTails.forEach(context.effects::addChangedTail);
     return response;
   }
 

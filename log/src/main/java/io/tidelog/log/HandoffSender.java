@@ -35,14 +35,11 @@ final class HandoffSender {
 
     /** Runs {@code task} once every append so far is confirmed or undone. */
     void runAfterAppends(Runnable task);
-
-    /** The tail has been frozen or resumed. */
-    void onFrozenChanged(List<WalTail> tails);
   }
 
   private record Move(WalTail tail, int attemptEpoch) {
     boolean isFrozen() {
-      return tail.phase == WalTail.Phase.OPEN && tail.frozenAttemptEpoch == attemptEpoch;
+      return tail.isFrozenFor(attemptEpoch);
     }
 
     BrokerCommand.Handoff toHandoff() {
@@ -75,13 +72,12 @@ final class HandoffSender {
 
   /** Follows the view's attempt for an open tail. {@link #startTransfers} acts on new ones. */
   void applyAttempt(WalTail tail, @Nullable Attempt attempt) {
-    if (tail.frozenAttemptEpoch != WalTail.NOT_FROZEN
-        && (attempt == null || attempt.leaderEpoch() != tail.frozenAttemptEpoch)) {
+    if (tail.getPhase() == WalTail.Phase.FROZEN
+        && (attempt == null || !tail.isFrozenFor(attempt.leaderEpoch()))) {
       context.countEvent(LogEvent.HANDOFF_ABORTED_WHILE_FROZEN);
-      tail.frozenAttemptEpoch = WalTail.NOT_FROZEN;
+      tail.resumeAppends();
     }
-    if (attempt != null && attempt.leaderEpoch() > tail.lastAttemptEpoch) {
-      tail.lastAttemptEpoch = attempt.leaderEpoch();
+    if (attempt != null && tail.claimAttempt(attempt.leaderEpoch())) {
       movesByTargetWalEpoch
           .computeIfAbsent(attempt.targetWalEpoch(), _ -> new ArrayDeque<>())
           .add(new Move(tail, attempt.leaderEpoch()));
@@ -102,7 +98,7 @@ final class HandoffSender {
       }
       if (!moves.isEmpty()) {
         transferCount++;
-        source.onFrozenChanged(moves.stream().map(Move::tail).toList());
+
         source.runAfterAppends(() -> sendStates(target.getKey(), moves));
       }
     }
@@ -117,10 +113,11 @@ final class HandoffSender {
       Move move = queue.removeFirst();
       Partition partition = context.getView().findPartition(move.tail().key.partitionId());
       Attempt attempt = partition == null ? null : partition.attempt();
-      if (move.tail().phase == WalTail.Phase.OPEN
+      if (move.tail().getPhase() == WalTail.Phase.OPEN
           && attempt != null
           && attempt.leaderEpoch() == move.attemptEpoch()) {
-        move.tail().frozenAttemptEpoch = move.attemptEpoch();
+        move.tail().freezeAppends();
+        context.effects.addChangedTail(move.tail());
         sizeBytes += move.tail().state.getSizeBytes();
         moves.add(move);
       }
@@ -176,8 +173,10 @@ final class HandoffSender {
   // The other tails queued for this target are abandoned too, rather than each freezing in turn.
   private void abandonMoves(long targetWalEpoch, List<Move> transferred, Object reason) {
     List<Move> frozen = getFrozenMoves(transferred);
-    frozen.forEach(move -> move.tail().frozenAttemptEpoch = WalTail.NOT_FROZEN);
-    source.onFrozenChanged(frozen.stream().map(Move::tail).toList());
+    for (Move move : frozen) {
+      move.tail().resumeAppends();
+      context.effects.addChangedTail(move.tail());
+    }
     List<Move> abandoned = new ArrayList<>(frozen);
     abandoned.addAll(
         Objects.requireNonNullElse(movesByTargetWalEpoch.remove(targetWalEpoch), List.of()));

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A WAL during one holder epoch of this broker. Guarded by the log's lock. */
+/** A WAL during one holder epoch of this broker. Confined to the log's thread. */
 sealed interface HeldWal permits WriterWal, RecoveredWal {
   long TICK_MS = 250;
 

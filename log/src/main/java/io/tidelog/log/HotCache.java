@@ -1,85 +1,170 @@
 package io.tidelog.log;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest segments of one WAL in off-heap memory, exactly as they are on the volume. Evicts the
- * oldest first, and reuses its memory unless a write or an upload still references it. Guarded by
- * the log's lock.
+ * The newest segments of one WAL in off-heap memory, exactly as they are on the volume. It evicts
+ * the oldest first, and reuses a segment's memory once no write, upload or reader retains it. Those
+ * pinned segments, and the caches of the broker's earlier WALs, count against the same budget.
+ *
+ * <p>Confined to the log's thread, except where a method says otherwise.
  */
 final class HotCache {
-  private record Segment(long number, ByteBuf buffer, List<SegmentRun> runs) {}
+  /** More than the segments that can be unconfirmed, which are cached beyond the budget. */
+  private static final int SPARE_SLOT_COUNT = 8;
 
   private final LogContext context;
   private final int segmentSizeBytes;
-  private final long maxSegmentCount;
-  private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+  private final long budgetBytes;
+  private final long maxPinnedBytes;
+  private final TreeMap<Long, HotSegment> segmentsByNumber = new TreeMap<>();
+  private final AtomicReferenceArray<@Nullable HotSegment> segmentsBySlot;
+  private final List<ByteBuf> pinnedBuffers = new ArrayList<>();
+  private long nextSegmentId;
+  private long cachedBytes;
+  private volatile long pinnedBytes;
   private @Nullable ByteBuf spareBuffer;
   private boolean allocatingSpare;
   private boolean stopped;
 
-  HotCache(LogContext context, int segmentSizeBytes) {
+  HotCache(LogContext context, int segmentSizeBytes, int maxEntrySizeBytes) {
     this.context = context;
     this.segmentSizeBytes = segmentSizeBytes;
-    this.maxSegmentCount = Math.max(2, context.hotCacheBytes / segmentSizeBytes);
+    budgetBytes = Math.max(2L * segmentSizeBytes, context.hotCacheBytes);
+    // A flush pins at most half of the budget and one more entry, so only readers reach this.
+    maxPinnedBytes = budgetBytes * 3 / 4 + 2L * maxEntrySizeBytes;
+    segmentsBySlot =
+        new AtomicReferenceArray<>(
+            BitUtil.findNextPositivePowerOfTwo(
+                (int) (budgetBytes / segmentSizeBytes) + SPARE_SLOT_COUNT));
     allocateSpare();
   }
 
-  /** Adds a segment. Those from {@code firstUnconfirmedNumber} are never evicted. */
-  ByteBuf openSegment(long number, long firstUnconfirmedNumber) {
-    while (segments.size() >= maxSegmentCount
-        && segments.getFirst().number() < firstUnconfirmedNumber) {
+  /** Adds a segment of {@code sizeBytes}. Those from {@code firstUnconfirmedNumber} stay cached. */
+  HotSegment openSegment(long number, int sizeBytes, long firstUnconfirmedNumber) {
+    reclaimBuffers();
+    while (!segmentsByNumber.isEmpty()
+        && segmentsByNumber.firstKey() < firstUnconfirmedNumber
+        && needsEviction(sizeBytes)) {
       evictOldestSegment();
     }
-    ByteBuf buffer = spareBuffer == null ? allocateBuffer() : spareBuffer;
-    spareBuffer = null;
-    segments.add(new Segment(number, buffer, new ArrayList<>()));
-    if (segments.size() < maxSegmentCount || segments.getFirst().buffer().refCnt() > 1) {
+    ByteBuf buffer = spareBuffer;
+    if (buffer != null && sizeBytes == segmentSizeBytes) {
+      spareBuffer = null;
+    } else {
+      buffer = allocateBuffer(sizeBytes);
+    }
+    var segment = new HotSegment(this, nextSegmentId++, number, buffer);
+    segmentsByNumber.put(number, segment);
+    segmentsBySlot.set(getSlot(segment.id), segment);
+    cachedBytes += sizeBytes;
+    context.addSegmentBytes(sizeBytes);
+    if (!needsEviction(segmentSizeBytes)
+        || segmentsByNumber.firstEntry().getValue().getBuffer().refCnt() > 1) {
       allocateSpare();
     }
-    return buffer;
+    return segment;
   }
 
-  /** Records where a batch of {@code run} is in the newest segment. */
-  void indexBatch(SegmentRun run, int batchIndex) {
-    if (run.batches == null) {
-      Segment segment = segments.getLast();
-      run.batches = new BatchList(segment.buffer());
-      segment.runs().add(run);
+  @Nullable HotSegment findByNumber(long number) {
+    return segmentsByNumber.get(number);
+  }
+
+  /** Any thread may call this. */
+  @Nullable HotSegment findById(long id) {
+    HotSegment segment = segmentsBySlot.get(getSlot(id));
+    return segment != null && segment.id == id ? segment : null;
+  }
+
+  /** Any thread may call this. */
+  boolean isMostlyPinned() {
+    return pinnedBytes > budgetBytes / 2;
+  }
+
+  /** Returns whether appends must wait until readers release evicted segments. */
+  boolean isExhausted() {
+    return pinnedBytes > maxPinnedBytes;
+  }
+
+  /** Returns an offset below which {@link HotCacheReader} finds no batch of {@code chain}. */
+  long getFirstCachedOffset(BatchIndex.Chain chain) {
+    BatchIndex index = context.batchIndex;
+    if (!index.isIntact(chain.getLastEntryId())) {
+      return Long.MAX_VALUE;
     }
-    run.batches.addBatch(batchIndex);
+    long firstLocation = BatchIndex.toLocation(nextSegmentId - segmentsByNumber.size(), 0);
+    long entryId = index.findEntry(chain.getLastEntryId(), BatchIndex.LOCATION, firstLocation);
+    return index.getField(entryId, BatchIndex.LOCATION) < firstLocation
+        ? index.getEndOffset(entryId)
+        : index.getField(entryId, BatchIndex.BASE_OFFSET);
   }
 
   /** Frees the segments below {@code number}, of a WAL that gets no more. */
   void releaseSegments(long number) {
     stopped = true;
-    while (!segments.isEmpty() && segments.getFirst().number() < number) {
+    while (!segmentsByNumber.isEmpty() && segmentsByNumber.firstKey() < number) {
       evictOldestSegment();
     }
+    reclaimBuffers();
     if (spareBuffer != null) {
       spareBuffer.release();
       spareBuffer = null;
     }
   }
 
-  private void evictOldestSegment() {
-    Segment segment = segments.removeFirst();
-    segment.runs().forEach(run -> run.batches = null);
-    offerSpare(segment.buffer());
+  /** Reuses or frees the evicted segments that are no longer pinned. */
+  void reclaimBuffers() {
+    for (var buffers = pinnedBuffers.iterator(); buffers.hasNext(); ) {
+      ByteBuf buffer = buffers.next();
+      if (stopped || buffer.refCnt() == 1) {
+        buffers.remove();
+        addPinnedBytes(-buffer.capacity());
+        context.addSegmentBytes(-buffer.capacity());
+        offerSpare(buffer);
+      }
+    }
   }
 
-  // Touching new memory takes milliseconds, so the worker does it ahead of time.
+  /** Whatever else uses the budget, tail consumers keep a quarter of it and two segments. */
+  private boolean needsEviction(int additionalBytes) {
+    return context.getSegmentBytes() + additionalBytes > budgetBytes
+        && cachedBytes + additionalBytes > Math.max(2L * segmentSizeBytes, budgetBytes / 4);
+  }
+
+  private void evictOldestSegment() {
+    HotSegment segment = segmentsByNumber.pollFirstEntry().getValue();
+    segment.markAsEvicted();
+    segmentsBySlot.set(getSlot(segment.id), null);
+    cachedBytes -= segment.getBuffer().capacity();
+    addPinnedBytes(segment.getBuffer().capacity());
+    pinnedBuffers.add(segment.getBuffer());
+    reclaimBuffers();
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the log's thread writes it.
+  private void addPinnedBytes(int deltaBytes) {
+    pinnedBytes += deltaBytes;
+  }
+
+  private int getSlot(long segmentId) {
+    return (int) segmentId & (segmentsBySlot.length() - 1);
+  }
+
+  // The page faults of new memory take milliseconds, so the worker causes them ahead of time.
   private void allocateSpare() {
-    if (!allocatingSpare) {
+    if (!allocatingSpare && spareBuffer == null) {
       allocatingSpare = true;
       context.scheduler.onCompletion(
-          CompletableFuture.supplyAsync(this::allocateBuffer, context.dependencies.worker()),
+          CompletableFuture.supplyAsync(
+              () -> allocateBuffer(segmentSizeBytes).setZero(0, segmentSizeBytes),
+              context.dependencies.worker()),
           buffer -> {
             allocatingSpare = false;
             offerSpare(buffer);
@@ -93,14 +178,14 @@ final class HotCache {
   }
 
   private void offerSpare(ByteBuf buffer) {
-    if (spareBuffer == null && !stopped && buffer.refCnt() == 1) {
+    if (spareBuffer == null && !stopped && buffer.capacity() == segmentSizeBytes) {
       spareBuffer = buffer;
     } else {
       buffer.release();
     }
   }
 
-  private ByteBuf allocateBuffer() {
-    return Unpooled.directBuffer(segmentSizeBytes, segmentSizeBytes).writeZero(segmentSizeBytes);
+  private ByteBuf allocateBuffer(int sizeBytes) {
+    return context.dependencies.allocateSegment().apply(sizeBytes).writerIndex(sizeBytes);
   }
 }

@@ -10,12 +10,16 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.wal.Ring;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
-/** What the parts of one log share: dependencies, view and event counts. Guarded by its lock. */
+/**
+ * What the parts of one log share: dependencies, view and event counts. Confined to the log's
+ * thread.
+ */
 final class LogContext {
   private static final long MAX_COLD_BYTES = 256 << 20;
   private static final long RETRY_DELAY_MS = 100;
@@ -23,38 +27,48 @@ final class LogContext {
   final LogDependencies dependencies;
   final Scheduler scheduler;
   final long hotCacheBytes;
-
+  final BatchIndex batchIndex;
+  final LogEffects effects;
   private final Supplier<ClusterView> getView;
   private final IntSupplier getHeldWalCount;
-  private final long[] eventCounts;
+  private final AtomicLongArray eventCounts;
+
+  /** The memory of the hot caches of all WALs that this broker has written. */
+  private long segmentBytes;
 
   LogContext(
-      LogDependencies dependencies, Supplier<ClusterView> getView, IntSupplier getHeldWalCount) {
-    this(
-        dependencies,
-        dependencies.scheduler(),
-        getView,
-        getHeldWalCount,
-        new long[LogEvent.values().length]);
-  }
-
-  private LogContext(
       LogDependencies dependencies,
       Scheduler scheduler,
       Supplier<ClusterView> getView,
-      IntSupplier getHeldWalCount,
-      long[] eventCounts) {
+      IntSupplier getHeldWalCount) {
     this.dependencies = dependencies;
     this.scheduler = scheduler;
-    this.hotCacheBytes = getSetting(LogSettings.HOT_CACHE_BYTES);
     this.getView = getView;
     this.getHeldWalCount = getHeldWalCount;
-    this.eventCounts = eventCounts;
+    hotCacheBytes = dependencies.settings().getValue(LogSettings.HOT_CACHE_BYTES);
+    batchIndex = new BatchIndex(hotCacheBytes);
+    effects = new LogEffects();
+    eventCounts = new AtomicLongArray(LogEvent.values().length);
   }
 
-  /** Returns a context of the same log. {@code wrapper} must delegate to its scheduler. */
-  LogContext withScheduler(Scheduler wrapper) {
-    return new LogContext(dependencies, wrapper, getView, getHeldWalCount, eventCounts);
+  /** Creates the context of a recovered WAL, which has no hot cache. */
+  LogContext(LogContext parent, Consumer<Runnable> taskRunner) {
+    dependencies = parent.dependencies;
+    scheduler = new InterceptingScheduler(parent.scheduler, taskRunner);
+    getView = parent.getView;
+    getHeldWalCount = parent.getHeldWalCount;
+    hotCacheBytes = parent.hotCacheBytes;
+    batchIndex = parent.batchIndex;
+    effects = parent.effects;
+    eventCounts = parent.eventCounts;
+  }
+
+  long getSegmentBytes() {
+    return segmentBytes;
+  }
+
+  void addSegmentBytes(long deltaBytes) {
+    segmentBytes += deltaBytes;
   }
 
   <T> T getSetting(Setting<T> setting) {
@@ -73,11 +87,12 @@ final class LogContext {
   }
 
   void countEvent(LogEvent event) {
-    eventCounts[event.ordinal()]++;
+    eventCounts.incrementAndGet(event.ordinal());
   }
 
+  /** Any thread may call this. */
   long getEventCount(LogEvent event) {
-    return eventCounts[event.ordinal()];
+    return eventCounts.get(event.ordinal());
   }
 
   /** Submits a command. A failure of the client counts as UNAVAILABLE. */

@@ -1,24 +1,29 @@
 package io.tidelog.log;
 
+import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.History;
 import io.tidelog.metadata.protocol.ControllerClient;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 
 /**
  * Everything that the log takes from outside.
  *
- * @param lock held by {@code scheduler} during each task
+ * @param scheduler the log's thread
  * @param worker runs CPU-heavy tasks that touch no shared state
+ * @param searchWorker decompresses batches for timestamp searches, which can take seconds
+ * @param allocateSegment returns an empty direct buffer of the given capacity
  */
 public record LogDependencies(
     int brokerId,
     Settings settings,
-    Object lock,
     Scheduler scheduler,
     Executor worker,
+    Executor searchWorker,
+    IntFunction<ByteBuf> allocateSegment,
     VolumeHost volumeHost,
     ControllerClient controller,
     PeerClient peers,

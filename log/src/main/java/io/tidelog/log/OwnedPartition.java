@@ -11,42 +11,145 @@ import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionLoad;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link LeaderPartition} over an incoming or open tail of a WAL that this broker writes. Guarded
- * by the log's lock.
+ * A {@link LeaderPartition} over an incoming or open tail of a WAL that this broker writes. Only
+ * the log's thread changes it, and it publishes what readers need in volatile fields.
  */
 final class OwnedPartition implements LeaderPartition {
+  private static final AtomicLongFieldUpdater<OwnedPartition> FETCHED_BYTES =
+      AtomicLongFieldUpdater.newUpdater(OwnedPartition.class, "fetchedBytes");
+
   private final LogContext context;
   private final WalAppender appender;
   private final WalTail tail;
   private final PartitionState state;
-  private Status status = Status.PAUSED;
-  private long logStartOffset;
-  private @Nullable Object attachment;
+  private final HotCache hotCache;
+  private final long partitionId;
+  private final int leaderEpoch;
+
+  private volatile Status status = Status.PAUSED;
+  private volatile long pauseStartNs;
+  private volatile long logStartOffset;
+  private volatile long minHotOffset;
+  private volatile long lastEntryId;
+  private volatile long highWatermark;
+  private volatile long lastStableOffset;
+
+  /** The ticket of the last append. */
+  private long lastTicket;
+
+  // The traffic since takeLoad.
+  private long appendedBytes;
+  private long appendedBatchCount;
+  private volatile long fetchedBytes;
+  private boolean hasHadTraffic;
 
   OwnedPartition(LogContext context, WalAppender appender, WalTail tail) {
     this.context = context;
     this.appender = appender;
     this.tail = tail;
     this.state = tail.state;
+    hotCache = appender.getHotCache();
+    partitionId = tail.key.partitionId();
+    leaderEpoch = tail.key.leaderEpoch();
+    pauseStartNs = context.scheduler.getTimeNs();
+    publishOffsets();
   }
 
   WalTail getTail() {
     return tail;
   }
 
-  /** Returns whether anything changed. */
-  boolean updateStatus(Status newStatus, long newLogStartOffset) {
+  HotCache getHotCache() {
+    return hotCache;
+  }
+
+  long getMinHotOffset() {
+    return minHotOffset;
+  }
+
+  /** Returns an entry of the {@link BatchIndex} from which every confirmed batch is linked. */
+  long getLastEntryId() {
+    return lastEntryId;
+  }
+
+  long getEndOffset() {
+    return state.getEndOffset();
+  }
+
+  /** Counts an append, and returns whether it is the first with {@code ticket}. */
+  boolean recordAppend(int sizeBytes, long ticket) {
+    appendedBytes += sizeBytes;
+    appendedBatchCount++;
+    boolean first = lastTicket != ticket;
+    lastTicket = ticket;
+    return first;
+  }
+
+  void confirmOffsets(long confirmedOffset) {
+    state.confirmOffsets(confirmedOffset);
+    publishOffsets();
+  }
+
+  /** Returns the rates since the previous call, or null if no client has used the partition. */
+  @Nullable PartitionLoad takeLoad(long elapsedMs) {
+    hasHadTraffic |= appendedBytes > 0 || fetchedBytes > 0;
+    if (!hasHadTraffic) {
+      return null;
+    }
+    var load =
+        new PartitionLoad(
+            partitionId,
+            appendedBytes * 1000 / elapsedMs,
+            FETCHED_BYTES.getAndSet(this, 0) * 1000 / elapsedMs,
+            Math.ceilDiv(appendedBatchCount * 1000, elapsedMs));
+    appendedBytes = 0;
+    appendedBatchCount = 0;
+    return load;
+  }
+
+  /** Follows the view, and returns whether the status or logStartOffset changed. */
+  boolean updateStatus(Status newStatus, @Nullable Partition partition) {
+    long newLogStartOffset = partition == null ? 0 : partition.logStartOffset();
     boolean changed = status != newStatus || logStartOffset != newLogStartOffset;
-    status = newStatus;
+    if (partition != null && tail.isLast()) {
+      limitHotReads(partition);
+    }
+    if (status != newStatus) {
+      pauseStartNs = context.scheduler.getTimeNs();
+    }
     logStartOffset = newLogStartOffset;
+    status = newStatus;
     return changed;
+  }
+
+  private void limitHotReads(Partition partition) {
+    // Key compaction rewrites only objects, so the cache may still have records that it removed.
+    if (minHotOffset < tail.getUploadedOffset()
+        && RetentionPolicy.of(context.getView().findTopic(partitionId)).compacted()) {
+      minHotOffset = tail.getUploadedOffset();
+    }
+    if (state.hasAbortedTransactions()) {
+      state.removeAbortedTransactions(
+          Math.min(
+              partition.tails().getFirst().startOffset(),
+              hotCache.getFirstCachedOffset(tail.hotBatches)));
+    }
+  }
+
+  private void publishOffsets() {
+    lastEntryId = tail.hotBatches.getLastEntryId();
+    highWatermark = state.getHighWatermark();
+    lastStableOffset = state.getLastStableOffset();
   }
 
   void close() {
@@ -55,12 +158,12 @@ final class OwnedPartition implements LeaderPartition {
 
   @Override
   public long getPartitionId() {
-    return tail.key.partitionId();
+    return partitionId;
   }
 
   @Override
   public int getLeaderEpoch() {
-    return tail.key.leaderEpoch();
+    return leaderEpoch;
   }
 
   @Override
@@ -75,12 +178,12 @@ final class OwnedPartition implements LeaderPartition {
 
   @Override
   public long getHighWatermark() {
-    return state.getHighWatermark();
+    return highWatermark;
   }
 
   @Override
   public long getLastStableOffset() {
-    return Math.max(logStartOffset, state.getLastStableOffset());
+    return Math.max(logStartOffset, lastStableOffset);
   }
 
   @Override
@@ -89,19 +192,20 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   @Override
-  public @Nullable Object getAttachment() {
-    return attachment;
+  public long getPauseStartNs() {
+    return pauseStartNs;
   }
 
   @Override
-  public void setAttachment(Object attachment) {
-    this.attachment = attachment;
+  public void recordFetch(int sizeBytes) {
+    FETCHED_BYTES.addAndGet(this, sizeBytes);
   }
 
   @Override
   public long prefetchState(long producerId) {
-    return tail.getCachedEndOffset()
-        + state.getLastStableOffset()
+    return lastTicket
+        + tail.hotBatches.getLastEntryId()
+        + tail.getRunListSizeBytes()
         + (producerId < 0 ? 0 : state.getProducerEpoch(producerId));
   }
 
@@ -112,18 +216,7 @@ final class OwnedPartition implements LeaderPartition {
       throw new IllegalStateException(
           "Append to %s, whose status is %s".formatted(tail.key, status));
     }
-    appender.appendBatch(tail, source, batchIndex, batchSizeBytes, oldest, result);
-  }
-
-  @Override
-  public long readHot(
-      long offset, long endOffset, int maxBytes, boolean allowOversize, ByteBuf output) {
-    // Key compaction rewrites only objects, so the cache may still have records that it removed.
-    if (offset < tail.getUploadedOffset()
-        && RetentionPolicy.of(context.getView().findTopic(getPartitionId())).compacted()) {
-      return -1;
-    }
-    return tail.readHot(offset, endOffset, maxBytes, allowOversize, output);
+    appender.appendBatch(this, source, batchIndex, batchSizeBytes, oldest, result);
   }
 
   @Override

@@ -1,19 +1,26 @@
 package io.tidelog.log;
 
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.metadata.model.Partition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions that clients reach on this broker, derived from the tails of the WALs that it
- * writes or wrote. Guarded by the log's lock.
+ * writes or wrote. Confined to the log's thread.
  */
 final class OwnedPartitionTable {
   private final LogContext context;
   private final Long2ObjectHashMap<OwnedPartition> partitionsById = new Long2ObjectHashMap<>();
+
+  /** The same entries, for other threads. */
+  private final Map<Long, OwnedPartition> sharedPartitionsById = new ConcurrentHashMap<>();
+
   private List<OwnedPartition> changedPartitions = new ArrayList<>();
 
   OwnedPartitionTable(LogContext context) {
@@ -22,6 +29,15 @@ final class OwnedPartitionTable {
 
   @Nullable OwnedPartition findPartition(long partitionId) {
     return partitionsById.get(partitionId);
+  }
+
+  /** Any thread may call this. */
+  @Nullable OwnedPartition findSharedPartition(long partitionId) {
+    return sharedPartitionsById.get(partitionId);
+  }
+
+  Collection<OwnedPartition> getPartitions() {
+    return partitionsById.values();
   }
 
   int getPartitionCount() {
@@ -39,17 +55,19 @@ final class OwnedPartitionTable {
     return changes;
   }
 
-  /** The open tail leads. Without one, requests wait for the newest incoming handoff. */
-  void updatePartition(long partitionId, Collection<HeldWal> wals, long logStartOffset) {
+  /**
+   * Serves the partition's last tail or, without one, pauses it for the newest incoming handoff.
+   */
+  void updatePartition(long partitionId, @Nullable Partition partition, Collection<HeldWal> wals) {
     WriterWal leaderWal = null;
     WalTail leaderTail = null;
     for (HeldWal held : wals) {
       if (held instanceof WriterWal writer) {
         for (WalTail tail : writer.getTails(partitionId)) {
-          if (tail.phase == WalTail.Phase.OPEN
-              || (tail.phase == WalTail.Phase.INCOMING
+          if (tail.isLast()
+              || (tail.getPhase() == WalTail.Phase.INCOMING
                   && (leaderTail == null
-                      || (leaderTail.phase != WalTail.Phase.OPEN
+                      || (!leaderTail.isLast()
                           && leaderTail.key.leaderEpoch() < tail.key.leaderEpoch())))) {
             leaderWal = writer;
             leaderTail = tail;
@@ -60,31 +78,28 @@ final class OwnedPartitionTable {
     OwnedPartition owned = partitionsById.get(partitionId);
     if (owned != null && owned.getTail() != leaderTail) {
       owned.close();
-      owned.getTail().leader = null;
       partitionsById.remove(partitionId);
+      sharedPartitionsById.remove(partitionId);
       changedPartitions.add(owned);
     }
     if (leaderWal != null && leaderTail != null) {
-      updateLeader(leaderWal, leaderTail, logStartOffset);
+      updateLeader(leaderWal, leaderTail, partition);
     }
   }
 
-  private void updateLeader(WriterWal wal, WalTail tail, long logStartOffset) {
-    OwnedPartition owned = tail.leader;
-    boolean created = owned == null;
-    if (owned == null) {
-      owned = new OwnedPartition(context, wal.getAppender(), tail);
-      tail.leader = owned;
-      partitionsById.put(tail.key.partitionId(), owned);
-    }
-    boolean active =
-        tail.phase == WalTail.Phase.OPEN
-            && tail.frozenAttemptEpoch == WalTail.NOT_FROZEN
-            && wal.isWritable();
+  private void updateLeader(WriterWal wal, WalTail tail, @Nullable Partition partition) {
+    OwnedPartition existing = partitionsById.get(tail.key.partitionId());
+    OwnedPartition owned =
+        existing == null ? new OwnedPartition(context, wal.getAppender(), tail) : existing;
+    boolean active = tail.getPhase() == WalTail.Phase.OPEN && wal.isWritable();
     if (owned.updateStatus(
-            active ? LeaderPartition.Status.ACTIVE : LeaderPartition.Status.PAUSED, logStartOffset)
-        || created) {
+            active ? LeaderPartition.Status.ACTIVE : LeaderPartition.Status.PAUSED, partition)
+        || existing == null) {
       changedPartitions.add(owned);
+    }
+    if (existing == null) {
+      partitionsById.put(owned.getPartitionId(), owned);
+      sharedPartitionsById.put(owned.getPartitionId(), owned);
     }
   }
 }

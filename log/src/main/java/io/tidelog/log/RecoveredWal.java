@@ -10,6 +10,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.wal.WalLayout;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,36 +21,32 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Its tails come from a volume and may violate any invariant. Stopping the process for that
  * would stop every broker that inherits the WAL, in turn. All code that reads the tails therefore
- * runs in a {@link ContainedScheduler}, calls nothing outside this WAL synchronously, and on an
- * exception closes only this WAL.
+ * runs in {@link #runContained}, calls nothing outside this WAL synchronously, and on an exception
+ * closes only this WAL.
  */
 final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Holder {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveredWal.class);
 
   private final LogContext context;
   private final Wal wal;
-  private final Runnable onRecovered;
+
   private final TailTable tails = new TailTable();
   private final WalOpener opener;
-  private final ContainedScheduler containedScheduler;
+
   private final LogContext containedContext;
 
-  private @Nullable SegmentLoader segmentLoader;
+  private SegmentSource segments = new LostTails();
   private @Nullable TailManager tailManager;
 
   /** The view version from which the tails are known to match the view. */
   private long readyVersion = Long.MAX_VALUE;
 
-  /**
-   * After {@code onRecovered}, the WAL can {@link #becomeReady} with the current or a later view.
-   */
-  RecoveredWal(LogContext context, Wal wal, Runnable onRecovered) {
+  RecoveredWal(LogContext context, Wal wal) {
     this.context = context;
     this.wal = wal;
-    this.onRecovered = onRecovered;
+
     opener = new WalOpener(context, wal, this);
-    containedScheduler = new ContainedScheduler(context.scheduler, this::closeAsCorrupt);
-    containedContext = context.withScheduler(containedScheduler);
+    containedContext = new LogContext(context, this::runContained);
   }
 
   @Override
@@ -71,13 +68,13 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
     if (tailManager != null || isClosed() || context.getView().version() < readyVersion) {
       return false;
     }
-    containedScheduler.runTask(
+    runContained(
         () -> {
           // One missing tail keeps all partitions offline, before any is handed off.
           if (!wal.isLost()) {
             tails.checkCoverage(wal.walEpoch(), context.getView());
           }
-          tailManager = new TailManager(containedContext, wal, tails, this, segmentLoader);
+          tailManager = new TailManager(containedContext, wal, tails, this, segments, null);
         });
     return isReady();
   }
@@ -104,28 +101,28 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
 
   @Override
   public long sumOverTails(ToLongFunction<WalTail> getValue) {
-    return containedScheduler.callTask(() -> tails.sumOverTails(getValue), () -> 0L);
+    return callContained(() -> tails.sumOverTails(getValue), () -> 0L);
   }
 
   @Override
   public void reconcilePartition(long partitionId, @Nullable Partition partition) {
-    containedScheduler.runTask(() -> getTailManager().reconcilePartition(partitionId, partition));
+    runContained(() -> getTailManager().reconcilePartition(partitionId, partition));
   }
 
   @Override
   public void finishReconciliation() {
-    containedScheduler.runTask(getTailManager()::finishReconciliation);
+    runContained(getTailManager()::finishReconciliation);
   }
 
   @Override
   public void runTick() {
-    containedScheduler.runTask(getTailManager()::maintainBacklog);
+    runContained(getTailManager()::maintainBacklog);
   }
 
   @Override
   public CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request) {
     TailReader reader = getTailManager().getReader();
-    return containedScheduler.callTask(
+    return callContained(
         () ->
             switch (request) {
               case PeerRequest.TransferStates _ ->
@@ -171,12 +168,8 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
 
   @Override
   public void runAfterAppends(Runnable task) {
-    containedScheduler.execute(task);
+    containedContext.scheduler.execute(task);
   }
-
-  /** No client reaches these tails. */
-  @Override
-  public void onFrozenChanged(List<WalTail> changedTails) {}
 
   /** The volume is deleted as a whole. */
   @Override
@@ -210,16 +203,35 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
         result.dataReadBytes());
     result.tails().forEach(tails::addTail);
     long endPosition = result.endPosition();
-    segmentLoader =
+    segments =
         new SegmentLoader(
             containedContext,
             volume,
             WalLayout.of(wal).dataRing(),
+            null,
             () -> endPosition,
             () -> endPosition);
     // The writer released tails on views of up to this version.
     readyVersion = commitVersion;
-    onRecovered.run();
+    context.effects.addEffect(LogEffects.Kind.WAL_OPENED);
+  }
+
+  private void runContained(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      closeAsCorrupt(e);
+    }
+  }
+
+  /** Returns the result of {@code task} or, after its exception, that of {@code getFallback}. */
+  private <T> T callContained(Supplier<T> task, Supplier<T> getFallback) {
+    try {
+      return task.get();
+    } catch (RuntimeException e) {
+      closeAsCorrupt(e);
+      return getFallback.get();
+    }
   }
 
   private void closeAsCorrupt(RuntimeException error) {

@@ -1,53 +1,35 @@
 package io.tidelog.log;
 
 import io.tidelog.cloud.volume.BlockVolume;
-import io.tidelog.wal.CorruptWalException;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.RingReader;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Rereads segments of one WAL that are not in the hot cache. One load runs at a time, so that the
- * broker's own WAL writes keep their share of the host's bandwidth. Readers get the newest segment
- * first, and share a small cache. Guarded by the log's lock.
+ * Provides the segments of one WAL from its hot cache, or else from its volume. One load runs at a
+ * time, so that the broker's own WAL writes keep their share of the host's bandwidth. Readers get
+ * the newest segment first, and share a small cache. Confined to the log's thread.
  */
-final class SegmentLoader {
-  /** The batches of one segment. */
-  record LoadedSegment(long number, Map<TailKey, BatchList> batchesByTail) {
-    BatchList getBatches(TailKey key) {
-      BatchList batches = batchesByTail.get(key);
-      if (batches == null) {
-        throw new CorruptWalException("segmentNumber=%d has no batch of %s", number, key);
-      }
-      return batches;
-    }
-  }
-
-  /** Why a segment is loaded. */
-  enum Purpose {
-    READ,
-    UPLOAD
-  }
-
+final class SegmentLoader implements SegmentSource {
   private static final int READ_PARALLELISM = 2;
 
   private final LogContext context;
   private final Ring ring;
   private final RingReader reader;
+  private final @Nullable HotCache hotCache;
   private final LongSupplier getEndPosition;
   private final LongSupplier getWritePosition;
-  private final LinkedHashMap<Long, LoadedSegment> cachedSegments = new LinkedHashMap<>();
-  private final TreeMap<Long, CompletableFuture<LoadedSegment>> readerLoads = new TreeMap<>();
-  private final TreeMap<Long, CompletableFuture<LoadedSegment>> uploadLoads = new TreeMap<>();
+  private final LinkedHashMap<Long, SegmentBatches> cachedSegments = new LinkedHashMap<>();
+  private final TreeMap<Long, CompletableFuture<SegmentBatches>> readerLoads = new TreeMap<>();
+  private final TreeMap<Long, CompletableFuture<SegmentBatches>> uploadLoads = new TreeMap<>();
   private boolean loading;
   private boolean uploadIsNext;
 
@@ -55,31 +37,46 @@ final class SegmentLoader {
       LogContext context,
       BlockVolume volume,
       Ring ring,
+      @Nullable HotCache hotCache,
       LongSupplier getEndPosition,
       LongSupplier getWritePosition) {
     this.context = context;
     this.ring = ring;
+    this.hotCache = hotCache;
     this.reader = new RingReader(volume, ring, context.dependencies.worker(), READ_PARALLELISM);
     this.getEndPosition = getEndPosition;
     this.getWritePosition = getWritePosition;
   }
 
-  /** Completes on the scheduler. */
-  CompletableFuture<LoadedSegment> loadSegment(long number, Purpose purpose) {
-    LoadedSegment cached = cachedSegments.get(number);
+  @Override
+  public CompletableFuture<SegmentBatches> acquireSegment(long number, Purpose purpose) {
+    HotSegment segment = hotCache == null ? null : hotCache.findByNumber(number);
+    return segment == null
+        ? loadSegment(number, purpose).thenApply(SegmentBatches::retainBuffer)
+        : CompletableFuture.completedFuture(segment.retainBatches());
+  }
+
+  @Override
+  public boolean isInMemory(long number) {
+    return hotCache != null && hotCache.findByNumber(number) != null;
+  }
+
+  @Override
+  public void releaseSegments(long number) {
+    cachedSegments.keySet().removeIf(cachedNumber -> cachedNumber < number);
+  }
+
+  private CompletableFuture<SegmentBatches> loadSegment(long number, Purpose purpose) {
+    SegmentBatches cached = cachedSegments.get(number);
     if (cached != null) {
       cachedSegments.putLast(number, cached);
       return CompletableFuture.completedFuture(cached);
     }
-    CompletableFuture<LoadedSegment> load =
+    CompletableFuture<SegmentBatches> load =
         (purpose == Purpose.UPLOAD ? uploadLoads : readerLoads)
             .computeIfAbsent(number, _ -> new CompletableFuture<>());
     startNextLoad();
     return load;
-  }
-
-  void clearCache() {
-    cachedSegments.clear();
   }
 
   private void startNextLoad() {
@@ -94,7 +91,7 @@ final class SegmentLoader {
     uploadIsNext = !uploadLoads.containsKey(number);
     loading = true;
     context.countEvent(LogEvent.SEGMENT_LOADED);
-    var segment = new LoadedSegment(number, new HashMap<>());
+    var builder = new SegmentBatches.Builder();
     long endPosition = Math.min(getEndPosition.getAsLong(), ring.getSegmentPosition(number + 1));
     CompletableFuture<Void> read =
         reader.readFrames(
@@ -105,14 +102,11 @@ final class SegmentLoader {
                     frame,
                     payloadIndex,
                     payloadSizeBytes,
-                    (key, buffer, index) ->
-                        segment
-                            .batchesByTail()
-                            .computeIfAbsent(key, _ -> new BatchList(buffer))
-                            .addBatch(index)));
+                    (_, buffer, index) -> builder.addBatch(buffer, index)));
     context.scheduler.onCompletion(
         read,
         _ -> {
+          SegmentBatches segment = builder.build();
           if (readerLoads.containsKey(number)) {
             cachedSegments.putLast(number, segment);
             while (cachedSegments.size() > context.getColdSegmentCount(ring) / 2) {
@@ -132,7 +126,7 @@ final class SegmentLoader {
         : error;
   }
 
-  private void finishLoad(long number, Consumer<CompletableFuture<LoadedSegment>> complete) {
+  private void finishLoad(long number, Consumer<CompletableFuture<SegmentBatches>> complete) {
     loading = false;
     Stream.of(readerLoads.remove(number), uploadLoads.remove(number))
         .filter(Objects::nonNull)

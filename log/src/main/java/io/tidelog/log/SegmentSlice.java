@@ -5,51 +5,71 @@ import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TailSlice;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.wal.CorruptWalException;
+import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 
 /** A {@link TailSlice} over segments in memory. Immutable. */
 final class SegmentSlice implements TailSlice {
-  private final TailKey key;
-  private final List<AbortedTransaction> abortedTransactions;
-  private final ByteBuf[] buffers;
-  private final int[] bufferIndexes;
-  private final int[] batchSizesBytes;
-  private final long sizeBytes;
+  /** Collects one tail's batches in offset order. One thread uses it at a time. */
+  static final class Builder {
+    private final TailKey key;
+    private final long startOffset;
+    private final long endOffset;
+    private final List<AbortedTransaction> abortedTransactions;
+    private final List<ByteBuf> buffers = new ArrayList<>();
+    private final IntArrayList bufferIndexes = new IntArrayList();
+    private final IntArrayList batchSizesBytes = new IntArrayList();
+    private long sizeBytes;
 
-  /** Selects the batches of consecutive {@code lists} that overlap [startOffset, endOffset). */
-  SegmentSlice(
-      TailKey key,
-      List<BatchList> lists,
-      long startOffset,
-      long endOffset,
-      List<AbortedTransaction> abortedTransactions) {
-    this.key = key;
-    this.abortedTransactions = abortedTransactions;
-    int batchCount =
-        lists.stream()
-            .mapToInt(list -> list.findBatch(endOffset) - list.findBatch(startOffset))
-            .sum();
-    buffers = new ByteBuf[batchCount];
-    bufferIndexes = new int[batchCount];
-    batchSizesBytes = new int[batchCount];
-    int target = 0;
-    long totalBytes = 0;
-    for (BatchList list : lists) {
-      for (int batch = list.findBatch(startOffset), end = list.findBatch(endOffset);
-          batch < end;
-          batch++, target++) {
-        buffers[target] = list.getBuffer();
-        bufferIndexes[target] = list.getBufferIndex(batch);
-        batchSizesBytes[target] = list.getSizeBytes(batch);
-        totalBytes += batchSizesBytes[target];
+    /** Runs on the log's thread. */
+    Builder(WalTail tail, long startOffset, long endOffset) {
+      key = tail.key;
+      this.startOffset = startOffset;
+      this.endOffset = endOffset;
+      abortedTransactions =
+          tail.state.getAbortedTransactions(startOffset, endOffset).stream()
+              .filter(transaction -> transaction.markerOffset() < endOffset)
+              .toList();
+    }
+
+    void addIfInRange(SegmentBatches segment, int index) {
+      if (segment.endsInRange(index, startOffset, endOffset)) {
+        int batchSizeBytes = RecordBatches.getSizeBytes(segment.buffer(), index);
+        buffers.add(segment.buffer());
+        bufferIndexes.addInt(index);
+        batchSizesBytes.addInt(batchSizeBytes);
+        sizeBytes += batchSizeBytes;
       }
     }
-    sizeBytes = totalBytes;
-    if (batchCount == 0 || getStartOffset() > startOffset || getEndOffset() != endOffset) {
-      throw new CorruptWalException(
-          "The segments of %s do not cover startOffset=%d to endOffset=%d",
-          key, startOffset, endOffset);
+
+    TailSlice build() {
+      var slice = new SegmentSlice(this);
+      if (buffers.isEmpty()
+          || slice.getStartOffset() > startOffset
+          || slice.getEndOffset() != endOffset) {
+        throw new CorruptWalException(
+            "The segments of %s do not cover startOffset=%d to endOffset=%d",
+            key, startOffset, endOffset);
+      }
+      return slice;
     }
+  }
+
+  private final TailKey key;
+  private final List<AbortedTransaction> abortedTransactions;
+  private final List<ByteBuf> buffers;
+  private final IntArrayList bufferIndexes;
+  private final IntArrayList batchSizesBytes;
+  private final long sizeBytes;
+
+  private SegmentSlice(Builder builder) {
+    key = builder.key;
+    abortedTransactions = builder.abortedTransactions;
+    buffers = builder.buffers;
+    bufferIndexes = builder.bufferIndexes;
+    batchSizesBytes = builder.batchSizesBytes;
+    sizeBytes = builder.sizeBytes;
   }
 
   @Override
@@ -69,8 +89,7 @@ final class SegmentSlice implements TailSlice {
 
   @Override
   public long getEndOffset() {
-    return RecordBatches.getEndOffset(
-        buffers[buffers.length - 1], bufferIndexes[buffers.length - 1]);
+    return RecordBatches.getEndOffset(buffers.getLast(), bufferIndexes.getLast());
   }
 
   @Override
@@ -80,29 +99,30 @@ final class SegmentSlice implements TailSlice {
 
   @Override
   public int getBatchCount() {
-    return buffers.length;
+    return buffers.size();
   }
 
   @Override
   public int getBatchSizeBytes(int batchIndex) {
-    return batchSizesBytes[batchIndex];
+    return batchSizesBytes.getInt(batchIndex);
   }
 
   @Override
   public long getBatchBaseOffset(int batchIndex) {
-    return RecordBatches.getBaseOffset(buffers[batchIndex], bufferIndexes[batchIndex]);
+    return RecordBatches.getBaseOffset(buffers.get(batchIndex), bufferIndexes.getInt(batchIndex));
   }
 
   @Override
   public long getBatchMaxTimestamp(int batchIndex) {
-    return RecordBatches.getMaxTimestamp(buffers[batchIndex], bufferIndexes[batchIndex]);
+    return RecordBatches.getMaxTimestamp(buffers.get(batchIndex), bufferIndexes.getInt(batchIndex));
   }
 
   @Override
   public void copyBatch(
       int batchIndex, int batchPosition, byte[] target, int targetIndex, int length) {
-    buffers[batchIndex].getBytes(
-        bufferIndexes[batchIndex] + batchPosition, target, targetIndex, length);
+    buffers
+        .get(batchIndex)
+        .getBytes(bufferIndexes.getInt(batchIndex) + batchPosition, target, targetIndex, length);
   }
 
   @Override

@@ -10,9 +10,10 @@ import java.util.List;
 sealed interface StateRecord {
   RecordCodec<StateRecord> CODEC = RecordCodec.of(StateRecord.class);
 
-  /** A tail as of its state's end offset. */
+  /** A tail as of its state's end offset. {@code runs} follow {@code earlierRuns}. */
   @Tag(1)
-  record TailSnapshot(TailKey key, List<SegmentRun.Snapshot> runs, byte[] state)
+  record TailSnapshot(
+      TailKey key, List<SegmentRun> runs, byte[] state, SegmentRunList.PackedRuns earlierRuns)
       implements StateRecord {}
 
   /**

@@ -9,12 +9,11 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Wal;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a writer and a recoverer both do with the tails of a ready WAL: reconcile them with the
- * view, hand them off, serve them and upload them. Guarded by the log's lock.
+ * view, hand them off, serve them and upload them. Confined to the log's thread.
  */
 final class TailManager {
   /** The WAL that has the tails. */
@@ -27,29 +26,27 @@ final class TailManager {
   private final Wal wal;
   private final TailTable tails;
   private final Holder holder;
-  private final @Nullable SegmentLoader segmentLoader;
+  private final SegmentSource segments;
   private final TailReader reader;
   private final HandoffSender handoffSender;
   private final Flusher flusher;
   private boolean backlogShrank;
 
-  /** {@code segmentLoader} is null for a lost WAL, whose tails are entirely in memory. */
   TailManager(
       LogContext context,
       Wal wal,
       TailTable tails,
       Holder holder,
-      @Nullable SegmentLoader segmentLoader) {
+      SegmentSource segments,
+      @Nullable HotCache hotCache) {
     this.context = context;
     this.wal = wal;
     this.tails = tails;
     this.holder = holder;
-    this.segmentLoader = segmentLoader;
-    reader = new TailReader(tails, number -> loadSegment(number, SegmentLoader.Purpose.READ));
+    this.segments = segments;
+    reader = new TailReader(context, tails, segments, hotCache);
     handoffSender = new HandoffSender(context, wal, holder);
-    flusher =
-        new Flusher(
-            context, wal, tails, number -> loadSegment(number, SegmentLoader.Purpose.UPLOAD));
+    flusher = new Flusher(context, wal, tails, segments);
   }
 
   TailReader getReader() {
@@ -70,17 +67,15 @@ final class TailManager {
       Tail bounds = partition == null ? null : partition.findTail(tail.key.leaderEpoch());
       backlogShrank |=
           (bounds == null || bounds.startOffset() > tail.getUploadedOffset())
-              && !tail.getUnuploadedRuns().isEmpty();
+              && tail.hasUnuploadedBatches();
       if (partition != null && bounds != null && bounds.walEpoch() == wal.walEpoch()) {
         tail.applyBounds(bounds);
-        if (tail.phase == WalTail.Phase.OPEN) {
+        if (tail.isLast()) {
           handoffSender.applyAttempt(tail, partition.attempt());
-          tail.state.removeAbortedTransactions(
-              Math.min(partition.tails().getFirst().startOffset(), tail.getFirstOffset()));
         }
-      } else if (tail.phase != WalTail.Phase.INCOMING) {
+      } else if (tail.getPhase() != WalTail.Phase.INCOMING) {
         tails.removeTail(tail);
-      } else if (context.getView().version() >= tail.attemptVersion
+      } else if (context.getView().version() >= tail.getAttemptVersion()
           && (partition == null
               || !new Attempt(tail.key.leaderEpoch(), wal.walEpoch())
                   .equals(partition.attempt()))) {
@@ -104,11 +99,9 @@ final class TailManager {
   /** Trims the WAL and starts a flush if one is due. */
   void maintainBacklog() {
     backlogShrank = false;
-    Backlog backlog = Backlog.of(tails.getAllTails());
+    UnuploadedSegments backlog = UnuploadedSegments.of(tails.getAllTails());
     holder.trimSegments(backlog.firstSegmentNumber());
-    if (segmentLoader != null && backlog.firstSegmentCached()) {
-      segmentLoader.clearCache();
-    }
+    segments.releaseSegments(backlog.firstSegmentNumber());
     Broker broker = context.getView().brokers().get(wal.holderBrokerId());
     flusher.flushIfDue(
         backlog, holder.isWritable() && broker != null && broker.phase() == Broker.Phase.ACTIVE);
@@ -116,8 +109,8 @@ final class TailManager {
 
   private WalTail createTail(long partitionId, Tail bounds) {
     boolean internal = requireNonNull(context.getView().findTopic(partitionId)).isInternal();
-    if (wal.isLost()) {
-      return LostTails.createTail(partitionId, bounds, internal);
+    if (segments instanceof LostTails lostTails) {
+      return lostTails.createTail(partitionId, bounds, internal);
     }
     checkState(
         bounds.leaderEpoch() == 0,
@@ -125,12 +118,6 @@ final class TailManager {
         wal.walEpoch(),
         bounds,
         partitionId);
-    return new WalTail(
-        new TailKey(partitionId, 0), PartitionState.createEmpty(0, internal), WalTail.Phase.OPEN);
-  }
-
-  private CompletableFuture<SegmentLoader.LoadedSegment> loadSegment(
-      long number, SegmentLoader.Purpose purpose) {
-    return requireNonNull(segmentLoader).loadSegment(number, purpose);
+    return WalTail.createOpen(new TailKey(partitionId, 0), PartitionState.createEmpty(0, internal));
   }
 }

@@ -4,81 +4,185 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
-import java.util.ArrayList;
-import java.util.Comparator;
+import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.log.api.BatchRange;
+import io.tidelog.wal.CorruptWalException;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Answers reads and timestamp searches from the tails of one WAL. Guarded by the log's lock. */
+/**
+ * Answers reads and timestamp searches from the tails of one WAL. The log's thread selects the
+ * segments; workers copy and decompress the batches.
+ */
 final class TailReader {
   private static final int MAX_RESPONSE_BYTES = 8 << 20;
 
+  /** A caller that times out repeats its request, so the workers' queues need a limit. */
+  private static final int MAX_PENDING_COUNT = 4096;
+
+  private final LogContext context;
   private final TailTable tails;
-  private final LongFunction<CompletableFuture<SegmentLoader.LoadedSegment>> loadSegment;
+  private final SegmentSource segments;
+  private final @Nullable HotCache hotCache;
+  private final Semaphore readPermits = new Semaphore(MAX_PENDING_COUNT);
+  private final Semaphore searchPermits = new Semaphore(MAX_PENDING_COUNT);
 
   TailReader(
-      TailTable tails, LongFunction<CompletableFuture<SegmentLoader.LoadedSegment>> loadSegment) {
+      LogContext context, TailTable tails, SegmentSource segments, @Nullable HotCache hotCache) {
+    this.context = context;
     this.tails = tails;
-    this.loadSegment = loadSegment;
+    this.segments = segments;
+    this.hotCache = hotCache;
   }
 
   CompletableFuture<PeerResponse> readTail(PeerRequest.ReadTail request) {
-    WalTail tail = findTail(request.key(), request.offset(), request.endOffset());
-    if (tail == null) {
-      return PeerResponse.refuseRequest(
-          "%s does not have offset=%d in walEpoch=%d",
-          request.key(), request.offset(), request.walEpoch());
-    }
-    int maxBytes = Math.min(request.maxBytes(), MAX_RESPONSE_BYTES);
-    ByteBuf output = Unpooled.buffer();
-    long nextOffset = tail.readHot(request.offset(), request.endOffset(), maxBytes, true, output);
-    CompletableFuture<Long> read =
-        nextOffset >= 0
-            ? CompletableFuture.completedFuture(nextOffset)
-            : loadBatches(tail, tail.getRuns(request.offset(), request.endOffset()).getFirst())
-                .thenApply(
-                    batches ->
-                        batches.copyBatches(
-                            request.offset(), request.endOffset(), maxBytes, true, output));
-    return read.thenApply(
-        offset -> new PeerResponse.TailBatches(ByteBufUtil.getBytes(output), offset));
+    return answerRequest(
+        request.key(),
+        request.offset(),
+        request.endOffset(),
+        readPermits,
+        tail ->
+            readBatches(
+                tail,
+                request.offset(),
+                request.endOffset(),
+                Math.min(request.maxBytes(), MAX_RESPONSE_BYTES)));
   }
 
   CompletableFuture<PeerResponse> searchTail(PeerRequest.SearchTail request) {
-    WalTail tail = findTail(request.key(), request.startOffset(), request.endOffset());
-    if (tail == null) {
-      return PeerResponse.refuseRequest(
-          "%s does not have startOffset=%d in walEpoch=%d",
-          request.key(), request.startOffset(), request.walEpoch());
-    }
-    List<SegmentRun> candidates =
-        new ArrayList<>(tail.getRuns(request.startOffset(), request.endOffset()));
-    candidates.removeIf(run -> run.maxTimestamp < request.timestamp());
-    if (request.timestamp() == RecordBatches.HIGHEST_TIMESTAMP) {
-      candidates.sort(Comparator.comparingLong((SegmentRun run) -> run.maxTimestamp).reversed());
-    }
-    CompletableFuture<TimestampSearch> search =
-        CompletableFuture.completedFuture(new TimestampSearch(request.timestamp()));
-    for (SegmentRun run : candidates) {
-      search =
-          search.thenCompose(
-              current ->
-                  current.canImprove(run.startOffset, run.maxTimestamp)
-                      ? loadBatches(tail, run)
-                          .thenApply(batches -> searchBatches(batches, request, current))
-                      : CompletableFuture.completedFuture(current));
-    }
-    return search.thenApply(result -> new PeerResponse.TailOffset(result.getMatch().orElse(null)));
+    return answerRequest(
+        request.key(),
+        request.startOffset(),
+        request.endOffset(),
+        searchPermits,
+        tail -> searchRuns(tail, request));
   }
 
-  private static TimestampSearch searchBatches(
-      BatchList batches, PeerRequest.SearchTail request, TimestampSearch search) {
-    ByteBuf buffer = batches.getBuffer();
-    int endBatch = batches.findBatch(request.endOffset());
-    for (int batch = batches.findBatch(request.startOffset()); batch < endBatch; batch++) {
-      int index = batches.getBufferIndex(batch);
+  private CompletableFuture<PeerResponse> answerRequest(
+      TailKey key,
+      long startOffset,
+      long endOffset,
+      Semaphore permits,
+      Function<WalTail, CompletableFuture<PeerResponse>> computeResponse) {
+    WalTail tail = tails.findTail(key);
+    if (tail == null
+        || startOffset < tail.getFirstOffset()
+        || startOffset >= endOffset
+        || endOffset > tail.getConfirmedEndOffset()) {
+      return PeerResponse.refuseRequest(
+          "%s does not have startOffset=%d to endOffset=%d", key, startOffset, endOffset);
+    }
+    if (!permits.tryAcquire()) {
+      return PeerResponse.refuseRequest(
+          "pendingCount=%d requests are in progress", MAX_PENDING_COUNT);
+    }
+    return computeResponse.apply(tail).whenComplete((_, _) -> permits.release());
+  }
+
+  private CompletableFuture<PeerResponse> readBatches(
+      WalTail tail, long offset, long endOffset, int maxBytes) {
+    var reader = new HotCacheReader(context.batchIndex);
+    var range = new BatchRange();
+    HotCache cache = hotCache;
+    if (cache != null
+        && reader.locateInChain(
+            cache, tail.hotBatches.getLastEntryId(), offset, endOffset, maxBytes, true, range)) {
+      return CompletableFuture.supplyAsync(
+          () -> copyHotBatches(reader, cache, range), context.dependencies.worker());
+    }
+    SegmentRun run = tail.streamRuns(offset, endOffset).findFirst().orElseThrow();
+    return scanSegment(
+        run,
+        context.dependencies.worker(),
+        segment ->
+            copyBatches(
+                segment.buffer(),
+                segment.findBatches(tail.key, offset, endOffset).toArray(),
+                maxBytes));
+  }
+
+  private static PeerResponse copyHotBatches(
+      HotCacheReader reader, HotCache cache, BatchRange range) {
+    ByteBuf output = Unpooled.wrappedBuffer(new byte[range.getSizeBytes()]).clear();
+    try {
+      return reader.readRange(
+              cache,
+              range,
+              (segment, index, sizeBytes) ->
+                  output.writeBytes(segment.getBuffer(), index, sizeBytes))
+          ? new PeerResponse.TailBatches(output.array(), range.getNextOffset())
+          : new PeerResponse.Refused("The batches left the hot cache during the read");
+    } finally {
+      reader.unpinSegments();
+    }
+  }
+
+  private static PeerResponse copyBatches(ByteBuf buffer, int[] indexes, int maxBytes) {
+    if (indexes.length == 0) {
+      throw new CorruptWalException("A segment lacks the batches that its tail's state lists");
+    }
+    ByteBuf output = Unpooled.buffer();
+    long nextOffset = 0;
+    for (int index : indexes) {
+      int sizeBytes = RecordBatches.getSizeBytes(buffer, index);
+      if (output.isReadable() && sizeBytes > maxBytes - output.readableBytes()) {
+        break;
+      }
+      output.writeBytes(buffer, index, sizeBytes);
+      nextOffset = RecordBatches.getEndOffset(buffer, index);
+    }
+    return new PeerResponse.TailBatches(ByteBufUtil.getBytes(output), nextOffset);
+  }
+
+  private CompletableFuture<PeerResponse> searchRuns(WalTail tail, PeerRequest.SearchTail request) {
+    var search = new TimestampSearch(request.timestamp());
+    List<SegmentRun> candidates =
+        tail.streamRuns(request.startOffset(), request.endOffset())
+            .sorted(search.getOrder(SegmentRun::maxTimestamp))
+            .toList();
+    return searchRemainingRuns(candidates.iterator(), request, search);
+  }
+
+  private CompletableFuture<PeerResponse> searchRemainingRuns(
+      Iterator<SegmentRun> runs, PeerRequest.SearchTail request, TimestampSearch search) {
+    while (runs.hasNext()) {
+      SegmentRun run = runs.next();
+      if (search.canImprove(run.startOffset(), run.maxTimestamp())) {
+        return scanSegment(
+                run,
+                context.dependencies.searchWorker(),
+                segment -> searchSegment(segment, request))
+            .thenComposeAsync(
+                match -> {
+                  search.offerMatch(match);
+                  return searchRemainingRuns(runs, request, search);
+                },
+                context.scheduler);
+      }
+    }
+    return CompletableFuture.completedFuture(
+        new PeerResponse.TailOffset(search.getMatch().orElse(null)));
+  }
+
+  /**
+   * The headers select the batch, so a second is decompressed only if startOffset cuts the first.
+   */
+  private static Optional<TimestampedOffset> searchSegment(
+      SegmentBatches segment, PeerRequest.SearchTail request) {
+    ByteBuf buffer = segment.buffer();
+    var search = new TimestampSearch(request.timestamp());
+    for (int index :
+        segment
+            .findBatches(request.key(), request.startOffset(), request.endOffset())
+            .boxed()
+            .sorted(search.getOrder(index -> RecordBatches.getMaxTimestamp(buffer, index)))
+            .toList()) {
       if (search.canImprove(
           RecordBatches.getBaseOffset(buffer, index),
           RecordBatches.getMaxTimestamp(buffer, index))) {
@@ -86,22 +190,21 @@ final class TailReader {
             RecordBatches.findOffset(buffer, index, request.timestamp(), request.startOffset()));
       }
     }
-    return search;
+    return search.getMatch();
   }
 
-  private @Nullable WalTail findTail(TailKey key, long startOffset, long endOffset) {
-    WalTail tail = tails.findTail(key);
-    return tail != null
-            && tail.getFirstOffset() <= startOffset
-            && startOffset < endOffset
-            && endOffset <= tail.getConfirmedEndOffset()
-        ? tail
-        : null;
-  }
-
-  private CompletableFuture<BatchList> loadBatches(WalTail tail, SegmentRun run) {
-    return run.batches != null
-        ? CompletableFuture.completedFuture(run.batches)
-        : loadSegment.apply(run.segmentNumber).thenApply(segment -> segment.getBatches(tail.key));
+  private <T> CompletableFuture<T> scanSegment(
+      SegmentRun run, Executor executor, Function<SegmentBatches, T> scan) {
+    return segments
+        .acquireSegment(run.segmentNumber(), SegmentSource.Purpose.READ)
+        .thenApplyAsync(
+            segment -> {
+              try {
+                return scan.apply(segment);
+              } finally {
+                segment.buffer().release();
+              }
+            },
+            executor);
   }
 }

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The tails of one WAL, in a deterministic order. Guarded by the log's lock. */
+/** The tails of one WAL, in a deterministic order. Confined to the log's thread. */
 final class TailTable {
   private final Map<Long, List<WalTail>> tailsByPartitionId = new LinkedHashMap<>();
 
@@ -24,8 +24,7 @@ final class TailTable {
   }
 
   void removeTail(WalTail tail) {
-    tail.phase = WalTail.Phase.RELEASED;
-    tail.state.releaseOwnerState();
+    tail.release();
     List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
     tails.remove(tail);
     tailsByPartitionId.compute(tail.key.partitionId(), (_, _) -> tails.isEmpty() ? null : tails);

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * Numbers and resolves the tickets of {@link Log}, across the WALs that a broker writes in turn.
- * Guarded by the log's lock.
+ * Confined to the log's thread.
  */
 final class Tickets {
   private record Waiter(long ticket, Consumer<Boolean> onResolved) {}

@@ -2,7 +2,9 @@ package io.tidelog.log;
 
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The best match so far of a search that follows the rules of {@link RecordBatches#findOffset}. */
@@ -24,6 +26,15 @@ final class TimestampSearch {
     return timestamp == RecordBatches.HIGHEST_TIMESTAMP
         && (maxTimestamp > match.timestamp()
             || (maxTimestamp == match.timestamp() && startOffset < match.offset()));
+  }
+
+  /**
+   * Returns the order in which to search candidates, for a stable sort of those in offset order.
+   */
+  <T> Comparator<T> getOrder(ToLongFunction<T> getMaxTimestamp) {
+    return timestamp == RecordBatches.HIGHEST_TIMESTAMP
+        ? Comparator.comparingLong(getMaxTimestamp).reversed()
+        : (_, _) -> 0;
   }
 
   void offerMatch(Optional<TimestampedOffset> candidate) {

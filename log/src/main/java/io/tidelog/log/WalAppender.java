@@ -1,58 +1,64 @@
 package io.tidelog.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.state.ProducerBudget;
-import io.tidelog.wal.Frames;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.WalVolume;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write side of a broker's own WAL: appends, their confirmation, checkpoints and trimming.
- * Guarded by the log's lock.
+ * Confined to the log's thread.
  */
 final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitContents> {
-  /** Receives the appender's events, each in a task of its own. */
-  interface Listener {
-    void onConfirmed(long ticket, List<OwnedPartition> advanced);
+  /** The partitions that a commit extends, and their end offsets. */
+  record CommitContents(OwnedPartition[] partitions, long[] endOffsets) {}
 
-    void onCapacityAvailable();
-  }
-
-  /** The tails that a commit extends, and their end offsets. */
-  record CommitContents(WalTail[] tails, long[] endOffsets) {}
+  /** One in this many segments is for coordinators, so that groups can consume a full WAL. */
+  private static final int RESERVE_DIVISOR = 16;
 
   private final LogContext context;
   private final WalVolume volume;
   private final Ring ring;
-  private final Listener listener;
+  private final TailTable tails;
+  private final Tickets tickets;
+  private final int maxBatchSizeBytes;
   private final GroupCommitter<CommitContents> committer;
   private final Checkpointer checkpointer;
   private final HotCache hotCache;
   private final ProducerBudget producerBudget;
-  private final List<WalTail> appendedTails = new ArrayList<>();
-  private final List<OwnedPartition> advancedPartitions = new ArrayList<>();
+  private final List<OwnedPartition> appendedPartitions = new ArrayList<>();
 
-  private ByteBuf segment = Unpooled.EMPTY_BUFFER;
+  private @Nullable HotSegment segment;
   private long segmentNumber;
   private long firstNeededSegmentNumber;
   private boolean appendRefused;
 
-  WalAppender(
-      LogContext context, TailTable tails, WalVolume volume, long firstTicket, Listener listener) {
+  /**
+   * Whether the tails' run lists have reached their share of the state ring, and so of the heap.
+   */
+  private boolean runListsFull;
+
+  WalAppender(LogContext context, TailTable tails, WalVolume volume, Tickets tickets) {
     this.context = context;
     this.volume = volume;
     this.ring = volume.getLayout().dataRing();
-    this.listener = listener;
+    this.tails = tails;
+    this.tickets = tickets;
+    maxBatchSizeBytes = getMaxBatchSizeBytes(ring);
     long intervalNs =
         TimeUnit.MICROSECONDS.toNanos(context.getSetting(LogSettings.COMMIT_INTERVAL_US));
-    committer = new GroupCommitter<>(volume, context.scheduler, intervalNs, firstTicket, this);
+    committer =
+        new GroupCommitter<>(
+            volume, context.scheduler, intervalNs, tickets.getResolvedTicket() + 1, this);
     checkpointer = new Checkpointer(context, tails, volume, committer, this::releaseCapacity);
     producerBudget =
         new ProducerBudget(
@@ -61,25 +67,27 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
                 context.getSetting(LogSettings.PRODUCER_STATE_MAX_BYTES)),
             context.getSetting(LogSettings.PRODUCER_EXPIRATION_MS),
             context.getSetting(LogSettings.PRODUCER_RETRY_WINDOW_MS));
-    hotCache = new HotCache(context, ring.segmentSizeBytes());
+    hotCache =
+        new HotCache(context, ring.segmentSizeBytes(), GroupCommitter.getMaxEntrySizeBytes(ring));
   }
 
   static int getMaxBatchSizeBytes(Ring dataRing) {
-    return dataRing.segmentSizeBytes() - Frames.HEADER_SIZE_BYTES - DataEntries.HEADER_SIZE_BYTES;
+    return GroupCommitter.getMaxEntrySizeBytes(dataRing) - DataEntries.HEADER_SIZE_BYTES;
   }
 
   /** Implements {@link LeaderPartition#appendBatch}. */
   void appendBatch(
-      WalTail tail,
+      OwnedPartition partition,
       ByteBuf source,
       int sourceIndex,
       int sizeBytes,
       boolean oldest,
       AppendResult result) {
-    if (sizeBytes > getMaxBatchSizeBytes(ring)) {
+    WalTail tail = partition.getTail();
+    if (sizeBytes > maxBatchSizeBytes) {
       throw new IllegalArgumentException(
           "Batch of sizeBytes=%d exceeds the WAL's limit of %d"
-              .formatted(sizeBytes, getMaxBatchSizeBytes(ring)));
+              .formatted(sizeBytes, maxBatchSizeBytes));
     }
     tail.state.checkBatch(source, sourceIndex, oldest, producerBudget, result);
     if (result.getStatus() != AppendResult.Status.APPENDED) {
@@ -89,27 +97,33 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
       result.setOutcome(result.getStatus(), result.getBaseOffset(), committer.requestTicket());
       return;
     }
-    int entryIndex =
-        checkpointer.isBacklogged()
-            ? -1
-            : committer.allocateEntry(DataEntries.HEADER_SIZE_BYTES + sizeBytes);
-    if (entryIndex < 0) {
+    int entrySizeBytes = DataEntries.HEADER_SIZE_BYTES + sizeBytes;
+    if (!hasCapacity(entrySizeBytes, tail.state.needsRecords(source, sourceIndex))) {
       appendRefused = true;
       context.countEvent(LogEvent.WAL_FULL);
       result.setOutcome(AppendResult.Status.WAL_FULL, -1, 0);
       return;
     }
     long baseOffset = tail.state.getEndOffset();
+    int entryIndex = committer.allocateEntry(entrySizeBytes);
+    HotSegment target = requireNonNull(segment);
+    ByteBuf buffer = target.getBuffer();
     int batchIndex =
         DataEntries.writeEntry(
-            segment, entryIndex, tail.key.partitionId(), source, sourceIndex, sizeBytes);
-    RecordBatches.assignOffset(segment, batchIndex, baseOffset, tail.key.leaderEpoch());
-    hotCache.indexBatch(tail.applyBatch(segmentNumber, segment, batchIndex), batchIndex);
-    checkpointer.describeBatch(tail, segment, batchIndex, sizeBytes);
+            buffer, entryIndex, partition.getPartitionId(), source, sourceIndex, sizeBytes);
+    RecordBatches.assignOffset(buffer, batchIndex, baseOffset, partition.getLeaderEpoch());
+    target.addBatch(batchIndex);
+    tail.applyBatch(segmentNumber, buffer, batchIndex);
+    context.batchIndex.addEntry(
+        tail.hotBatches,
+        baseOffset,
+        RecordBatches.getOffsetCount(buffer, batchIndex),
+        BatchIndex.toLocation(target.id, batchIndex),
+        sizeBytes);
+    checkpointer.describeBatch(tail, buffer, batchIndex, sizeBytes);
     long ticket = committer.getOpenTicket();
-    if (tail.lastTicket != ticket) {
-      tail.lastTicket = ticket;
-      appendedTails.add(tail);
+    if (partition.recordAppend(sizeBytes, ticket)) {
+      appendedPartitions.add(partition);
     }
     result.setOutcome(AppendResult.Status.APPENDED, baseOffset, ticket);
   }
@@ -124,6 +138,10 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
 
   Checkpointer getCheckpointer() {
     return checkpointer;
+  }
+
+  HotCache getHotCache() {
+    return hotCache;
   }
 
   WalVolume getVolume() {
@@ -142,6 +160,11 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
       hotCache.releaseSegments(number);
     } else {
       firstNeededSegmentNumber = Math.min(number, segmentNumber);
+      hotCache.reclaimBuffers();
+      long runListBudgetBytes = volume.getLayout().stateRing().getSizeBytes() / 8;
+      runListsFull =
+          getUsedBytes() > runListBudgetBytes
+              && tails.sumOverTails(WalTail::getRunListSizeBytes) > runListBudgetBytes;
       releaseCapacity();
     }
   }
@@ -150,37 +173,43 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   public ByteBuf openSegment(long number, int sizeBytes) {
     checkpointer.startSegment(number);
     segmentNumber = number;
-    segment = hotCache.openSegment(number, ring.getSegmentNumber(committer.getConfirmedPosition()));
-    return segment;
+    segment =
+        hotCache.openSegment(
+            number, sizeBytes, ring.getSegmentNumber(committer.getConfirmedPosition()));
+    return segment.getBuffer();
   }
 
   @Override
   public CommitContents onCommitSubmitted() {
     context.countEvent(LogEvent.GROUP_COMMIT);
-    WalTail[] tails = appendedTails.toArray(new WalTail[0]);
-    appendedTails.clear();
-    var endOffsets = new long[tails.length];
-    for (int index = 0; index < tails.length; index++) {
-      endOffsets[index] = tails[index].state.getEndOffset();
+    OwnedPartition[] partitions = appendedPartitions.toArray(new OwnedPartition[0]);
+    appendedPartitions.clear();
+    var endOffsets = new long[partitions.length];
+    for (int index = 0; index < partitions.length; index++) {
+      endOffsets[index] = partitions[index].getEndOffset();
     }
-    return new CommitContents(tails, endOffsets);
+    return new CommitContents(partitions, endOffsets);
   }
 
   @Override
   public void onCommitsConfirmed(List<CommitContents> commits) {
     for (CommitContents commit : commits) {
-      for (int index = 0; index < commit.tails().length; index++) {
-        WalTail tail = commit.tails()[index];
-        tail.state.confirmOffsets(commit.endOffsets()[index]);
-        if (tail.leader != null) {
-          advancedPartitions.add(tail.leader);
-        }
+      for (int index = 0; index < commit.partitions().length; index++) {
+        commit.partitions()[index].confirmOffsets(commit.endOffsets()[index]);
+        context.effects.advancedPartitions.add(commit.partitions()[index]);
       }
     }
-    listener.onConfirmed(committer.getConfirmedTicket(), advancedPartitions);
-    advancedPartitions.clear();
+    tickets.confirmTickets(committer.getConfirmedTicket());
+    context.effects.addEffect(LogEffects.Kind.TICKETS_RESOLVED);
     checkpointer.onDataConfirmed();
     releaseCapacity();
+  }
+
+  private boolean hasCapacity(int entrySizeBytes, boolean fromCoordinator) {
+    return !checkpointer.isBacklogged()
+        && (fromCoordinator || !(runListsFull || hotCache.isExhausted()))
+        && committer.canAllocate(
+            entrySizeBytes, fromCoordinator ? 0 : ring.segmentCount() / RESERVE_DIVISOR);
   }
 
   private void releaseCapacity() {
@@ -188,11 +217,9 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
         Math.min(
             firstNeededSegmentNumber,
             ring.getSegmentNumber(checkpointer.getConfirmedScanPosition())));
-    if (appendRefused
-        && !checkpointer.isBacklogged()
-        && committer.canOpenSegment(segmentNumber + 1)) {
+    if (appendRefused && hasCapacity(1, true)) {
       appendRefused = false;
-      listener.onCapacityAvailable();
+      context.effects.addEffect(LogEffects.Kind.CAPACITY_AVAILABLE);
     }
   }
 }

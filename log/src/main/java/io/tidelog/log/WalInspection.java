@@ -38,7 +38,7 @@ public record WalInspection(
             result -> {
               List<WalTail> tails =
                   result.tails().stream().filter(tail -> isCurrent.test(tail.key)).toList();
-              Backlog backlog = Backlog.of(tails);
+              UnuploadedSegments backlog = UnuploadedSegments.of(tails);
               return new WalInspection(
                   backlog.isEmpty()
                       ? result.endPosition()

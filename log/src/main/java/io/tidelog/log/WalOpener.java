@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Opens and reserves the volume of a WAL, with retries, and owns its handle. For a recoverer it
- * then writes the fence block, even if an earlier recoverer has. Guarded by the log's lock.
+ * then writes the fence block, even if an earlier recoverer has. Confined to the log's thread.
  */
 final class WalOpener {
   /** Receives the outcome, unless the opener has been closed. */

@@ -97,9 +97,7 @@ final class WalRecovery {
       throw new CorruptWalException(
           "No state record at stateStartPosition=%d", markers.stateStartPosition());
     }
-    snapshots
-        .values()
-        .forEach(snapshot -> tails.put(snapshot.key(), WalTail.fromSnapshot(snapshot)));
+    snapshots.values().forEach(snapshot -> tails.put(snapshot.key(), WalTail.createOpen(snapshot)));
     snapshots.clear();
     descriptors.forEach(this::replayDescriptors);
     long scanPosition = getScanPosition();
@@ -154,8 +152,7 @@ final class WalRecovery {
       if (key.leaderEpoch() != 0 || baseOffset != 0 || topic == null) {
         return;
       }
-      tail =
-          new WalTail(key, PartitionState.createEmpty(0, topic.isInternal()), WalTail.Phase.OPEN);
+      tail = WalTail.createOpen(key, PartitionState.createEmpty(0, topic.isInternal()));
       tails.put(key, tail);
     }
     if (baseOffset == tail.state.getEndOffset()) {

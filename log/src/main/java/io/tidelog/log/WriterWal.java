@@ -20,18 +20,6 @@ import org.slf4j.LoggerFactory;
 
 /** A WAL that this broker writes, until its volume fails or it is retired or fenced. */
 final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder {
-  /** The log that holds the WAL. */
-  interface Owner extends WalAppender.Listener {
-    /** The WAL can {@link #becomeReady}. */
-    void onOpened();
-
-    /** The status of these tails' partitions may have changed. */
-    void onTailsChanged(List<WalTail> tails);
-
-    /** Tickets have failed; if {@code fenced}, because the WAL has another holder. */
-    void onWritesStopped(boolean fenced);
-  }
-
   private static final Logger LOG = LoggerFactory.getLogger(WriterWal.class);
   private static final int TICKS_PER_SECOND = (int) (1000 / TICK_MS);
 
@@ -44,7 +32,7 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   private final LogContext context;
   private final Wal wal;
   private final Tickets tickets;
-  private final Owner owner;
+
   private final TailTable tails = new TailTable();
   private final WalOpener opener;
   private final HandoffReceiver handoffReceiver;
@@ -57,13 +45,13 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   private boolean retired;
   private long tickCount;
 
-  WriterWal(LogContext context, Wal wal, Tickets tickets, Owner owner) {
+  WriterWal(LogContext context, Wal wal, Tickets tickets) {
     this.context = context;
     this.wal = wal;
     this.tickets = tickets;
-    this.owner = owner;
+
     opener = new WalOpener(context, wal, this);
-    handoffReceiver = new HandoffReceiver(context, tails, owner::onTailsChanged);
+    handoffReceiver = new HandoffReceiver(context, tails);
     stallTickCount = context.getSetting(LogSettings.STALL_TIMEOUT_MS) / TICK_MS;
   }
 
@@ -96,7 +84,9 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
     if (appender == null || tailManager != null || isClosed()) {
       return false;
     }
-    tailManager = new TailManager(context, wal, tails, this, segmentLoader);
+    tailManager =
+        new TailManager(
+            context, wal, tails, this, requireNonNull(segmentLoader), appender.getHotCache());
     return true;
   }
 
@@ -162,8 +152,9 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
         context.countEvent(LogEvent.PRODUCERS_EVICTED);
       }
       // An attempt can begin and end between two views, and then no update names its partition.
-      owner.onTailsChanged(
-          allTails.stream().filter(tail -> tail.phase == WalTail.Phase.INCOMING).toList());
+      allTails.stream()
+          .filter(tail -> tail.getPhase() == WalTail.Phase.INCOMING)
+          .forEach(context.effects::addChangedTail);
     }
   }
 
@@ -186,7 +177,7 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
     }
     LOG.info("Closing walEpoch={}, fenced={}", wal.walEpoch(), fenced);
     opener.close();
-    owner.onTailsChanged(tails.removeAllTails());
+    tails.removeAllTails().forEach(context.effects::addChangedTail);
     stopWrites(fenced);
     if (appender != null) {
       appender.trimSegments(Long.MAX_VALUE);
@@ -200,18 +191,19 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
     }
     var layout = WalLayout.of(wal);
     var walVolume = new WalVolume(volume, layout, context.scheduler, this::failWrites);
-    appender = new WalAppender(context, tails, walVolume, tickets.getResolvedTicket() + 1, owner);
+    appender = new WalAppender(context, tails, walVolume, tickets);
     GroupCommitter<?> committer = appender.getCommitter();
     segmentLoader =
         new SegmentLoader(
             context,
             volume,
             layout.dataRing(),
+            appender.getHotCache(),
             committer::getConfirmedPosition,
             committer::getFramePosition);
     writable = true;
     context.submitUntilDecided(new BrokerCommand.OpenWal(wal.walEpoch()), () -> writable, _ -> {});
-    owner.onOpened();
+    context.effects.addEffect(LogEffects.Kind.WAL_OPENED);
   }
 
   @Override
@@ -234,11 +226,6 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
     } else {
       context.scheduler.execute(task);
     }
-  }
-
-  @Override
-  public void onFrozenChanged(List<WalTail> changedTails) {
-    owner.onTailsChanged(changedTails);
   }
 
   @Override
@@ -302,7 +289,10 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
     List<WalTail> allTails = tails.getAllTails();
     allTails.forEach(tail -> tail.state.truncateUnconfirmed());
     handoffReceiver.refusePendingTransfers();
-    owner.onTailsChanged(allTails);
-    owner.onWritesStopped(fenced);
+    allTails.forEach(context.effects::addChangedTail);
+    context.effects.addEffect(LogEffects.Kind.TICKETS_RESOLVED);
+    if (fenced) {
+      context.effects.addEffect(LogEffects.Kind.WAL_FENCED);
+    }
   }
 }

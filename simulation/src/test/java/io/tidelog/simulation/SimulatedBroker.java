@@ -1,5 +1,7 @@
 package io.tidelog.simulation;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
@@ -55,6 +57,8 @@ final class SimulatedBroker {
         new ControllerSession(
             new ControllerSession.Identity(brokerId, hostId, address, address, "", 10_000),
             process,
+            process,
+            () -> true,
             cluster.getRandom(),
             controller,
             this::measureLoad,
@@ -77,9 +81,10 @@ final class SimulatedBroker {
             new LogDependencies(
                 brokerId,
                 cluster.getSettings(),
-                new Object(),
                 process,
                 worker,
+                worker,
+                this::allocateSegment,
                 new BoundVolumeHost(),
                 controller,
                 this::callPeer,
@@ -167,6 +172,10 @@ final class SimulatedBroker {
     return cluster
         .getNetwork()
         .callProcess(process, peer.process, timeoutMs, () -> peer.log.handlePeerRequest(received));
+  }
+
+  private ByteBuf allocateSegment(int sizeBytes) {
+    return Unpooled.directBuffer(sizeBytes, sizeBytes);
   }
 
   private void runWorkerTask(Runnable task) {

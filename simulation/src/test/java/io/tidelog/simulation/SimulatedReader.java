@@ -6,6 +6,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.log.api.BatchRange;
+import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.LeaderPartition;
 import java.util.List;
 import java.util.Optional;
@@ -173,7 +175,17 @@ final class SimulatedReader {
     long endOffset = partition.getHighWatermark();
     long stableOffset = partition.getLastStableOffset();
     ByteBuf output = Unpooled.buffer();
-    long nextOffset = partition.readHot(offset, endOffset, maxBytes, true, output);
+    HotReader reader = broker.getLog().createHotReader();
+    var range = new BatchRange();
+    boolean cached =
+        reader.locateBatches(partition, offset, endOffset, maxBytes, true, range)
+            && reader.readBatches(
+                partition,
+                range,
+                (segment, index, sizeBytes) ->
+                    output.writeBytes(segment.getBuffer(), index, sizeBytes));
+    reader.unpinSegments();
+    long nextOffset = cached ? range.getNextOffset() : -1;
     String path = nextOffset < 0 ? "read.cold" : "read.hot";
     broker
         .getProcess()

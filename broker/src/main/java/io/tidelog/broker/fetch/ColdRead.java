@@ -1,90 +1,88 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
+import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.history.api.ReadResult;
+import io.tidelog.metadata.history.CorruptDataException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A read of data that is not in the hot cache. It runs beside the session's requests, so it never
- * delays other partitions, and a later request picks up its result. Guarded by the log's lock.
+ * delays other partitions, and a later request picks up its result. Confined to the connection's
+ * network loop.
  */
 final class ColdRead {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final Logger LOGGER = LoggerFactory.getLogger(ColdRead.class);
 
-  private final FetchEntry entry;
+  private final FetchSession session;
   private final MemoryBudget memory;
-  private int reservedBytes;
-  private @Nullable ReadResult result;
-  private boolean completed;
-  private boolean discarded;
-  private long completionTimeNs;
+  private final CompletableFuture<ReadResult> read;
+  private final int maxBytes;
+  private final long retryTimeNs;
 
-  /** Reserves {@code maxBytes} of {@code memory} until the result is discarded. */
+  /** Completes with the memory that remains charged once the read has ended. */
+  private final CompletableFuture<Integer> chargedBytes;
+
+  /** {@code reservedBytes} bounds the result, whose first batch may exceed {@code maxBytes}. */
   ColdRead(
-      FetchEntry entry,
-      MemoryBudget memory,
-      Object lock,
+      FetchSession session,
+      Connection connection,
       CompletableFuture<ReadResult> read,
-      int maxBytes) {
-    this.entry = entry;
-    this.memory = memory;
-    setReservedBytes(maxBytes);
-    var _ =
-        read.whenComplete(
-            (value, error) -> {
-              synchronized (lock) {
-                onCompletion(value, error);
-              }
+      int maxBytes,
+      int reservedBytes) {
+    this.session = session;
+    this.read = read;
+    this.maxBytes = maxBytes;
+    memory = connection.getResources().coldReadMemory();
+    retryTimeNs = connection.getTimeNs() + RETRY_DELAY_NS;
+    session.coldBytes += maxBytes;
+    memory.addUsage(reservedBytes);
+    chargedBytes =
+        read.handle(
+            (result, _) -> {
+              int sizeBytes = result == null ? 0 : result.batches().readableBytes();
+              memory.addUsage(sizeBytes - reservedBytes);
+              connection.wakeUp();
+              return sizeBytes;
             });
   }
 
-  /** Returns the batches, or null while the read runs or if it failed or found none. */
+  /** Returns the batches, or null while the read runs or if it failed. */
   @Nullable ReadResult getResult() {
-    return result;
+    return read.state() == Future.State.SUCCESS ? read.resultNow() : null;
   }
 
   boolean hasFailed() {
-    return completed && result == null;
+    return read.isCompletedExceptionally();
+  }
+
+  /** Returns whether the read failed for a reason that only an operator can remove. */
+  boolean hasFailedPermanently() {
+    return hasFailed()
+        && !read.isCancelled()
+        && switch (read.exceptionNow()) {
+          case ObjectStoreException error -> error.getKind() == ObjectStoreException.Kind.DENIED;
+          case CorruptDataException _ -> true;
+          default -> false;
+        };
   }
 
   long getRetryTimeNs() {
-    return completionTimeNs + RETRY_DELAY_NS;
+    return retryTimeNs;
   }
 
+  /** Cancels the read or releases its result. */
   void discardResult() {
-    discarded = true;
+    read.cancel(false);
+    ReadResult result = getResult();
     if (result != null) {
       result.batches().release();
-      result = null;
     }
-    if (completed) {
-      setReservedBytes(0);
-    }
-  }
-
-  private void onCompletion(@Nullable ReadResult value, @Nullable Throwable error) {
-    completed = true;
-    completionTimeNs = System.nanoTime();
-    if (value == null) {
-      LOGGER.debug(
-          "A cold read of partitionId={} failed and will be retried", entry.partitionId, error);
-    } else if (discarded || !value.batches().isReadable()) {
-      value.batches().release();
-    } else {
-      result = value;
-    }
-    setReservedBytes(result == null ? 0 : result.batches().readableBytes());
-    entry.session.signalChange();
-  }
-
-  private void setReservedBytes(int sizeBytes) {
-    memory.addUsage(sizeBytes - reservedBytes);
-    entry.session.coldBytes += sizeBytes - reservedBytes;
-    reservedBytes = sizeBytes;
+    session.coldBytes -= maxBytes;
+    var _ = chargedBytes.thenAccept(sizeBytes -> memory.addUsage(-sizeBytes));
   }
 }

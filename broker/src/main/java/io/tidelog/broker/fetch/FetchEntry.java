@@ -2,15 +2,17 @@ package io.tidelog.broker.fetch;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.broker.partition.ServedPartition;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.partition.WireTopic;
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.log.api.BatchRange;
+import io.tidelog.log.api.ReadablePartition;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** One partition of a {@link FetchSession}. Guarded by the log's lock. */
-final class FetchEntry implements ServedPartition.Subscriber {
+/** One partition of a {@link FetchSession}. Confined to the connection's network loop. */
+final class FetchEntry {
   final FetchSession session;
   final int partitionIndex;
 
@@ -32,7 +34,14 @@ final class FetchEntry implements ServedPartition.Subscriber {
   /** Whether the entry is in the session's list of candidates. */
   boolean candidate;
 
-  @Nullable ServedPartition partition;
+  /** The number of the last response that had records of this partition. */
+  long servedResponseNumber;
+
+  @Nullable ReadablePartition partition;
+
+  // The other entries of this partition in the FetchLoop.
+  @Nullable FetchEntry previousSubscriber;
+  @Nullable FetchEntry nextSubscriber;
 
   /** The offsets that the client knows. */
   long sentHighWatermark = -1;
@@ -47,6 +56,11 @@ final class FetchEntry implements ServedPartition.Subscriber {
   long lastStableOffset;
   long logStartOffset;
   int recordBytes;
+
+  /** Where the recordBytes are: in coldResult if there is one, and otherwise in hotRange. */
+  @Nullable ReadResult coldResult;
+
+  final BatchRange hotRange = new BatchRange();
 
   /** Whether the next response must evaluate the entry even without a notification. */
   boolean needsEvaluation;
@@ -63,12 +77,6 @@ final class FetchEntry implements ServedPartition.Subscriber {
     partitionId = topic.getPartitionId(partitionIndex);
   }
 
-  @Override
-  public void onPartitionChanged() {
-    session.addCandidate(this);
-    session.signalChange();
-  }
-
   void setFetchOffset(long offset) {
     if (offset != fetchOffset) {
       fetchOffset = offset;
@@ -77,23 +85,17 @@ final class FetchEntry implements ServedPartition.Subscriber {
     }
   }
 
-  /** Subscribes to {@code newPartition} instead of the current one. */
-  void setPartition(@Nullable ServedPartition newPartition) {
-    if (partition != null) {
-      partition.removeSubscriber(this);
-    }
+  void setPartition(@Nullable ReadablePartition newPartition) {
     partition = newPartition;
     ownershipCheck = null;
     discardColdRead();
-    if (newPartition != null) {
-      newPartition.addSubscriber(this);
-    }
   }
 
   void discardColdRead() {
     if (coldRead != null) {
       coldRead.discardResult();
       coldRead = null;
+      coldResult = null;
     }
   }
 
@@ -111,9 +113,11 @@ final class FetchEntry implements ServedPartition.Subscriber {
     sentHighWatermark = highWatermark;
     sentLastStableOffset = lastStableOffset;
     sentLogStartOffset = logStartOffset;
-    if (recordBytes > 0) {
+    if (error != Errors.NONE) {
+      metrics.recordError(error);
+    } else if (recordBytes > 0) {
       requireNonNull(partition).recordFetch(recordBytes);
-      if (coldRead != null) {
+      if (coldResult != null) {
         metrics.recordColdBytes(recordBytes);
       }
       discardColdRead();

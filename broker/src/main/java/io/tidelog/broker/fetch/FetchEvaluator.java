@@ -5,20 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.PartitionDirectory;
-import io.tidelog.broker.partition.ServedPartition;
 import io.tidelog.broker.security.TrafficGuard;
-import io.tidelog.history.api.ReadResult;
-import io.tidelog.log.api.LeaderPartition;
-import io.tidelog.log.api.Log;
+import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Decides what a Fetch response says about a partition, and starts the ownership checks and cold
- * reads that it needs. Reused by one connection; runs under the log's lock.
+ * reads that it needs. Reused by one connection; confined to its network loop.
  */
 final class FetchEvaluator {
+  private static final long MEMORY_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final PartitionDirectory directory;
   private final Connection connection;
   private final TrafficGuard guard;
@@ -44,42 +43,53 @@ final class FetchEvaluator {
       setError(entry, Errors.TOPIC_AUTHORIZATION_FAILED);
       return false;
     }
-    ServedPartition partition = entry.partition;
-    if (partition == null || partition.getLeader().getStatus() == LeaderPartition.Status.CLOSED) {
-      partition = entry.partitionId < 0 ? null : directory.findPartition(entry.partitionId);
+    ReadablePartition partition = entry.partition;
+    if (partition == null || partition.getStatus() == ReadablePartition.Status.CLOSED) {
+      partition =
+          entry.partitionId < 0
+              ? null
+              : directory.getLog().findReadablePartition(entry.partitionId);
       entry.setPartition(partition);
       if (partition == null) {
         setError(entry, getAbsenceError(entry));
         return false;
       }
     }
-    LeaderPartition leader = partition.getLeader();
-    entry.highWatermark = leader.getHighWatermark();
-    entry.lastStableOffset = leader.getLastStableOffset();
-    entry.logStartOffset = leader.getLogStartOffset();
-    if (leader.getStatus() == LeaderPartition.Status.PAUSED) {
-      long remainingPauseNs = directory.getRemainingPauseNs(partition);
-      if (remainingPauseNs <= 0) {
+    // The check is read first, so that the offsets and the status are not older than its result.
+    boolean ownershipConfirmed = entry.ownershipCheck != null && entry.ownershipCheck.getNow(false);
+    entry.logStartOffset = partition.getLogStartOffset();
+    entry.lastStableOffset = partition.getLastStableOffset();
+    entry.highWatermark = partition.getHighWatermark();
+    if (partition.getStatus() != ReadablePartition.Status.ACTIVE) {
+      long deadlineNs = directory.getPauseDeadlineNs(partition);
+      if (connection.getTimeNs() - deadlineNs >= 0) {
         setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
-        return false;
+      } else {
+        connection.wakeUpAt(deadlineNs);
       }
-      connection.wakeUpAt(System.nanoTime() + remainingPauseNs);
       return false;
     }
-    Errors epochError = partition.checkLeaderEpoch(entry.expectedLeaderEpoch);
+    Errors epochError = PartitionDirectory.checkLeaderEpoch(partition, entry.expectedLeaderEpoch);
     if (epochError != Errors.NONE) {
       setError(entry, epochError);
       return false;
     }
     if (entry.fetchOffset < entry.logStartOffset || entry.fetchOffset > entry.highWatermark) {
-      if (isOwnershipConfirmed(entry)) {
+      if (ownershipConfirmed) {
         setError(entry, Errors.OFFSET_OUT_OF_RANGE);
+      } else {
+        startOwnershipCheck(entry);
       }
       return false;
     }
     if (request.version >= FetchRequest.FIRST_HINT_VERSION
         && connection.getClient().takeRefreshNotice()) {
       setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+      return false;
+    }
+    if (entry.coldRead != null && entry.coldRead.hasFailedPermanently()) {
+      entry.discardColdRead();
+      setError(entry, Errors.KAFKA_STORAGE_ERROR);
       return false;
     }
     entry.needsEvaluation = entry.fetchOffset < getEndOffset(entry);
@@ -97,43 +107,41 @@ final class FetchEvaluator {
       if (!previous.hasFailed()) {
         return;
       }
-      if (previous.getRetryTimeNs() - System.nanoTime() > 0) {
+      if (previous.getRetryTimeNs() - connection.getTimeNs() > 0) {
         connection.wakeUpAt(previous.getRetryTimeNs());
         return;
       }
       entry.discardColdRead();
     }
-    MemoryBudget memory = connection.getResources().responseMemory();
-    long coldBytes = entry.session.coldBytes;
-    // One read is always allowed. Enough for two responses may run, so that reading overlaps
-    // sending.
-    if (coldBytes == 0 || (coldBytes < 2L * request.maxBytes && !memory.isExhausted())) {
-      int maxBytes = Math.max(1, Math.min(entry.maxBytes, request.maxBytes));
-      CompletableFuture<ReadResult> read =
-          requireNonNull(entry.partition)
-              .getLeader()
-              .readCold(entry.fetchOffset, getEndOffset(entry), maxBytes);
-      entry.coldRead = new ColdRead(entry, memory, directory.getLog().getLock(), read, maxBytes);
-      if (read.isDone()) {
-        connection.wakeUp();
-      }
+    // Enough for two responses may run, so that reading overlaps sending.
+    if (entry.session.coldBytes >= Math.max(1, 2L * request.maxBytes)) {
+      return;
     }
+    // The second half of the memory is for each session's first read.
+    MemoryBudget memory = connection.getResources().coldReadMemory();
+    if (memory.getUsedBytes() >= memory.getLimitBytes() / (entry.session.coldBytes == 0 ? 1 : 2)) {
+      connection.wakeUpAt(connection.getTimeNs() + MEMORY_RETRY_NS);
+      return;
+    }
+    int maxBytes = Math.max(1, Math.min(entry.maxBytes, request.maxBytes));
+    entry.coldRead =
+        new ColdRead(
+            entry.session,
+            connection,
+            requireNonNull(entry.partition)
+                .readCold(entry.fetchOffset, getEndOffset(entry), maxBytes),
+            maxBytes,
+            Math.max(maxBytes, entry.topic.getConfig().maxMessageSize()));
   }
 
   /**
    * A former owner has a stale end offset, and its OFFSET_OUT_OF_RANGE would reset the consumer.
    */
-  private boolean isOwnershipConfirmed(FetchEntry entry) {
-    CompletableFuture<Boolean> check = entry.ownershipCheck;
-    if (check == null || !check.getNow(true)) {
-      Log log = directory.getLog();
-      check = log.awaitTicket(log.requestTicket());
-      entry.ownershipCheck = check;
-      if (!check.isDone()) {
-        var _ = check.thenRun(entry.session::signalChange);
-      }
+  private void startOwnershipCheck(FetchEntry entry) {
+    if (entry.ownershipCheck == null || !entry.ownershipCheck.getNow(true)) {
+      entry.ownershipCheck = directory.getLog().confirmOwnership();
+      var _ = entry.ownershipCheck.thenRun(connection::wakeUp);
     }
-    return check.getNow(false);
   }
 
   private Errors getAbsenceError(FetchEntry entry) {

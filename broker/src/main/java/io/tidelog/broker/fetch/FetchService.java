@@ -1,33 +1,48 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ApiEndpoint;
+import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.network.NetworkLoop;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
-import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.Log;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.protocol.ApiKeys;
 
-/** Fetch: the state that all connections share. Guarded by the log's lock. */
-public final class FetchService {
-  /** About 150 MB of heap. */
-  private static final int MAX_ENTRY_COUNT = 1 << 20;
-
+/**
+ * Fetch: what all connections share. Requests are answered on their network loops, from what the
+ * log has published. The log's thread only tells each loop which partitions have changed.
+ * Thread-safe.
+ */
+public final class FetchService implements Log.Listener {
   final PartitionDirectory directory;
   final TrafficMetrics metrics;
-  final Pacer pacer;
   final int maxResponseBytes;
-  private int lastSessionId;
-  private int entryCount;
+  final FetchEntryBudget entryBudget = new FetchEntryBudget(HeapShare.getBytes(6));
+  private final List<FetchLoop> loops;
+  private final AtomicInteger lastSessionId = new AtomicInteger();
 
   public FetchService(
-      Settings settings, PartitionDirectory directory, TrafficMetrics metrics, Pacer pacer) {
+      Settings settings,
+      PartitionDirectory directory,
+      List<NetworkLoop> networkLoops,
+      TrafficMetrics metrics,
+      Pacer pacer) {
     this.directory = directory;
     this.metrics = metrics;
     maxResponseBytes = settings.getValue(ListenerSettings.FETCH_MAX_BYTES);
-    this.pacer = pacer;
+    loops =
+        networkLoops.stream()
+            .map(loop -> new FetchLoop(loop.getScheduler(), directory, pacer))
+            .toList();
+    directory.getLog().addListener(this);
   }
 
   public ApiEndpoint getEndpoint(BrokerSecurity security) {
@@ -38,22 +53,29 @@ public final class FetchService {
             new FetchProcessor(this, connection, security.createGuard(connection, ApiKeys.FETCH)));
   }
 
-  int allocateSessionId() {
-    lastSessionId = lastSessionId % Integer.MAX_VALUE + 1;
-    return lastSessionId;
+  @Override
+  public void onTicketsResolved(List<? extends LeaderPartition> advanced) {
+    onPartitionsChanged(advanced);
   }
 
-  void reserveEntry() {
-    if (entryCount == MAX_ENTRY_COUNT) {
-      throw new MalformedRequestException(
-          "The connections of this broker already fetch "
-              + MAX_ENTRY_COUNT
-              + " partitions in total");
+  @Override
+  public void onPartitionsChanged(List<? extends LeaderPartition> partitions) {
+    if (!partitions.isEmpty()) {
+      var partitionIds = new long[partitions.size()];
+      for (int index = 0; index < partitionIds.length; index++) {
+        partitionIds[index] = partitions.get(index).getPartitionId();
+      }
+      for (FetchLoop loop : loops) {
+        loop.publishChanges(partitionIds);
+      }
     }
-    entryCount++;
   }
 
-  void releaseEntry() {
-    entryCount--;
+  FetchLoop getLoop(Connection connection) {
+    return loops.get(connection.getLoop().getIndex());
+  }
+
+  int allocateSessionId() {
+    return lastSessionId.updateAndGet(sessionId -> sessionId % Integer.MAX_VALUE + 1);
   }
 }

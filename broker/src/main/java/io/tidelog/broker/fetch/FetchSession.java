@@ -4,14 +4,18 @@ import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.broker.security.TrafficGuard;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * The partitions that one connection fetches. The entries outlive requests even if the client uses
  * no session, so that subscriptions and cold reads do too. A response looks only at the candidates,
- * which are the entries that the client or the log changed. Guarded by the log's lock.
+ * which are the entries that the client or the log changed. Confined to the connection's network
+ * loop.
  */
 final class FetchSession {
   private static final int MAX_ENTRY_COUNT = 1 << 16;
@@ -22,15 +26,23 @@ final class FetchSession {
 
   private final FetchService service;
   private final Connection connection;
+  private final TrafficGuard guard;
+  private final Runnable onChanged;
   private final Long2ObjectHashMap<FetchEntry> entries = new Long2ObjectHashMap<>();
   private final ArrayList<FetchEntry> candidates = new ArrayList<>();
   private final ArrayList<FetchEntry> servedCandidates = new ArrayList<>();
   private int sessionId;
   private int nextEpoch;
   private int fullRequestNumber;
-  private boolean wakeUpOnChange;
+  private long responseNumber;
 
-  FetchSession(FetchService service, Connection connection) {
+  /** Includes the entries of unknown partitions, which are only candidates, until one response. */
+  private int entryCount;
+
+  FetchSession(
+      FetchService service, Connection connection, TrafficGuard guard, Runnable onChanged) {
+    this.guard = guard;
+    this.onChanged = onChanged;
     this.service = service;
     this.connection = connection;
   }
@@ -45,34 +57,44 @@ final class FetchSession {
     nextEpoch = FetchRequest.FINAL_EPOCH;
   }
 
-  boolean isNextEpoch(int epoch) {
-    return epoch == nextEpoch;
-  }
-
   List<FetchEntry> getCandidates() {
     return candidates;
   }
 
-  void addCandidate(FetchEntry entry) {
+  void forEachEntry(Consumer<FetchEntry> action) {
+    entries.values().forEach(action);
+  }
+
+  /** Makes the next response evaluate {@code entry}, whose partition has changed. */
+  void onEntryChanged(FetchEntry entry) {
+    addCandidate(entry);
+    onChanged.run();
+  }
+
+  /** Reads the request's partitions, and returns the error of the whole request. */
+  Errors applyRequest(FetchRequest request, WireReader reader) {
+    if (request.isFull()) {
+      applyFullRequest(request, reader);
+      return Errors.NONE;
+    }
+    if (request.sessionId == 0 || request.sessionId != sessionId) {
+      return Errors.FETCH_SESSION_ID_NOT_FOUND;
+    }
+    return request.sessionEpoch == nextEpoch && applyIncrementalRequest(request, reader)
+        ? Errors.NONE
+        : Errors.INVALID_FETCH_SESSION_EPOCH;
+  }
+
+  private void addCandidate(FetchEntry entry) {
     if (!entry.candidate) {
       entry.candidate = true;
       candidates.add(entry);
     }
   }
 
-  void setWakeUpOnChange(boolean wakeUpOnChange) {
-    this.wakeUpOnChange = wakeUpOnChange;
-  }
-
-  void signalChange() {
-    if (wakeUpOnChange) {
-      wakeUpOnChange = false;
-      connection.wakeUp();
-    }
-  }
-
   /** Replaces the partitions with those of a full request, which become candidates in its order. */
-  void applyFullRequest(FetchRequest request, WireReader reader) {
+  private void applyFullRequest(FetchRequest request, WireReader reader) {
+    removeUnknownEntries();
     candidates.forEach(entry -> entry.candidate = false);
     candidates.clear();
     fullRequestNumber++;
@@ -93,7 +115,7 @@ final class FetchSession {
   /**
    * Returns false if the request adds an unknown partition, which only a full request can report.
    */
-  boolean applyIncrementalRequest(FetchRequest request, WireReader reader) {
+  private boolean applyIncrementalRequest(FetchRequest request, WireReader reader) {
     nextEpoch = nextEpoch == Integer.MAX_VALUE ? 1 : nextEpoch + 1;
     if (!readPartitions(request, reader)) {
       invalidateEpoch();
@@ -124,11 +146,15 @@ final class FetchSession {
    * that a size limit starves no partition.
    */
   void commitResponse(TrafficMetrics metrics) {
+    responseNumber++;
+    int recordBytes = 0;
     int keptCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
       FetchEntry entry = candidates.get(index);
       entry.markAsSent(metrics);
       if (entry.recordBytes > 0) {
+        recordBytes += entry.recordBytes;
+        entry.servedResponseNumber = responseNumber;
         servedCandidates.add(entry);
       } else if (entry.needsEvaluation) {
         candidates.set(keptCount++, entry);
@@ -143,6 +169,8 @@ final class FetchSession {
     while (candidates.size() > keptCount) {
       candidates.removeLast();
     }
+    removeUnknownEntries();
+    metrics.recordFetch(recordBytes);
   }
 
   void discardColdReads() {
@@ -150,11 +178,14 @@ final class FetchSession {
   }
 
   void removeAllEntries() {
+    removeUnknownEntries();
     List.copyOf(entries.values()).forEach(this::removeEntry);
     candidates.clear();
   }
 
-  /** Returns whether every partition exists. */
+  /**
+   * Returns whether every partition exists. A denied one counts as unknown, which reveals nothing.
+   */
   private boolean readPartitions(FetchRequest request, WireReader reader) {
     boolean allKnown = true;
     int remainingCount = MAX_ENTRY_COUNT;
@@ -167,7 +198,7 @@ final class FetchSession {
         readPosition(entry, request.version, reader);
         entry.fullRequestNumber = fullRequestNumber;
         addCandidate(entry);
-        allKnown &= entry.partitionId >= 0;
+        allKnown &= entry.partitionId >= 0 && guard.isTopicAllowed(topic);
         remainingCount--;
       }
       reader.skipTaggedFields();
@@ -190,9 +221,13 @@ final class FetchSession {
   private FetchEntry findOrAddEntry(WireTopic topic, int partitionIndex) {
     FetchEntry entry = entries.get(topic.getPartitionId(partitionIndex));
     if (entry == null) {
+      if (entryCount > 0 && entryCount % FetchEntryBudget.BLOCK_ENTRY_COUNT == 0) {
+        service.entryBudget.reserveBlock(connection.getClient().getTenant());
+      }
+      entryCount++;
       entry = new FetchEntry(this, topic, partitionIndex);
       if (entry.partitionId >= 0) {
-        service.reserveEntry();
+        service.getLoop(connection).addSubscriber(entry);
         entries.put(entry.partitionId, entry);
       }
     }
@@ -200,9 +235,27 @@ final class FetchSession {
     return entry;
   }
 
+  private void removeUnknownEntries() {
+    if (entryCount > entries.size()) {
+      candidates.removeIf(entry -> entry.partitionId < 0);
+      candidates.trimToSize();
+      while (entryCount > entries.size()) {
+        releaseEntry();
+      }
+    }
+  }
+
+  private void releaseEntry() {
+    entryCount--;
+    if (entryCount > 0 && entryCount % FetchEntryBudget.BLOCK_ENTRY_COUNT == 0) {
+      service.entryBudget.releaseBlock(connection.getClient().getTenant());
+    }
+  }
+
   private void removeEntry(FetchEntry entry) {
     entries.remove(entry.partitionId);
-    service.releaseEntry();
+    service.getLoop(connection).removeSubscriber(entry);
+    releaseEntry();
     entry.setPartition(null);
     entry.removed = true;
   }

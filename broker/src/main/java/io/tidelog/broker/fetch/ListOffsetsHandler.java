@@ -3,13 +3,13 @@ package io.tidelog.broker.fetch;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.common.Completions;
 import io.tidelog.history.api.TimestampedOffset;
-import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.ReadablePartition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -38,10 +38,10 @@ public final class ListOffsetsHandler implements ApiHandler {
           ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP,
           11);
 
-  private final OffsetLookups lookups;
+  private final PartitionDirectory directory;
 
-  public ListOffsetsHandler(PartitionDirectory directory, Executor executor) {
-    lookups = new OffsetLookups(directory, executor);
+  public ListOffsetsHandler(PartitionDirectory directory) {
+    this.directory = directory;
   }
 
   @Override
@@ -76,7 +76,7 @@ public final class ListOffsetsHandler implements ApiHandler {
         }
       }
     }
-    return lookups
+    return new OffsetLookups(directory, request.executor())
         .answerQueries(queries)
         .thenApply(
             answers -> {
@@ -97,15 +97,18 @@ public final class ListOffsetsHandler implements ApiHandler {
   }
 
   private static CompletableFuture<TimestampedOffset> findOffset(
-      LeaderPartition leader, long timestamp, boolean readCommitted) {
+      ReadablePartition leader, long timestamp, boolean readCommitted) {
     long endOffset = readCommitted ? leader.getLastStableOffset() : leader.getHighWatermark();
     if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
-      return (timestamp >= 0 ? leader.findOffset(timestamp) : leader.findMaxTimestamp())
-          .thenApply(
+      var search = timestamp >= 0 ? leader.findOffset(timestamp) : leader.findMaxTimestamp();
+      var result =
+          search.thenApply(
               found ->
                   found
                       .filter(value -> value.offset() < endOffset)
                       .orElse(OffsetLookups.NOT_FOUND));
+      var _ = Completions.cancelWith(result, search);
+      return result;
     }
     TimestampedOffset value = OffsetLookups.NOT_FOUND;
     if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {

@@ -4,11 +4,10 @@ import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.history.api.TimestampedOffset;
-import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.ReadablePartition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
@@ -19,10 +18,10 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
  * is answered with the current end offset, and no history of epochs is needed.
  */
 public final class OffsetForLeaderEpochHandler implements ApiHandler {
-  private final OffsetLookups lookups;
+  private final PartitionDirectory directory;
 
-  public OffsetForLeaderEpochHandler(PartitionDirectory directory, Executor executor) {
-    lookups = new OffsetLookups(directory, executor);
+  public OffsetForLeaderEpochHandler(PartitionDirectory directory) {
+    this.directory = directory;
   }
 
   @Override
@@ -47,7 +46,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
                         findEpochEnd(leader, partition.leaderEpoch()))));
       }
     }
-    return lookups
+    return new OffsetLookups(directory, request.executor())
         .answerQueries(queries)
         .thenApply(
             answers -> {
@@ -63,7 +62,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
             });
   }
 
-  private static TimestampedOffset findEpochEnd(LeaderPartition leader, int leaderEpoch) {
+  private static TimestampedOffset findEpochEnd(ReadablePartition leader, int leaderEpoch) {
     return leaderEpoch < 0 || leaderEpoch > leader.getLeaderEpoch()
         ? OffsetLookups.NOT_FOUND
         : new TimestampedOffset(leader.getHighWatermark(), -1, leaderEpoch);

@@ -2,30 +2,33 @@ package io.tidelog.broker.fetch;
 
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.partition.PartitionDirectory;
-import io.tidelog.broker.partition.ServedPartition;
+import io.tidelog.common.Completions;
 import io.tidelog.history.api.TimestampedOffset;
-import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
+import io.tidelog.log.api.ReadablePartition;
 import java.util.List;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the per-partition lookups of ListOffsets and OffsetForLeaderEpoch. Their answers move a
  * consumer's position, so none is given before this broker has proved that it owned the partition.
+ * Thread-safe.
  */
 final class OffsetLookups {
-  /** A lookup in one partition. {@code lookUp} runs under the log's lock. */
+  /** A lookup in one partition. Completing the future of {@code lookUp} ends its reads. */
   record Query(
       String topicName,
       int partitionIndex,
       int expectedLeaderEpoch,
-      Function<LeaderPartition, CompletableFuture<TimestampedOffset>> lookUp) {}
+      Function<ReadablePartition, CompletableFuture<TimestampedOffset>> lookUp) {}
 
   /** The answer to a query. */
   record Answer(Errors error, TimestampedOffset value) {
@@ -36,7 +39,14 @@ final class OffsetLookups {
 
   static final TimestampedOffset NOT_FOUND = new TimestampedOffset(-1, -1, -1);
 
-  private static final long LOOKUP_TIMEOUT_MS = 20_000;
+  /** Every client version retries NOT_LEADER_OR_FOLLOWER, which is not true of storage errors. */
+  private static final Answer RETRY = Answer.ofError(Errors.NOT_LEADER_OR_FOLLOWER);
+
+  private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
+  private static final long PAUSE_POLL_INTERVAL_MS = 5;
+
+  /** The lookups that one request may have in progress, so that requests share the readers. */
+  private static final int MAX_CONCURRENT_COUNT = 128;
 
   private final PartitionDirectory directory;
   private final Log log;
@@ -53,79 +63,89 @@ final class OffsetLookups {
    * time.
    */
   CompletableFuture<List<Answer>> answerQueries(List<Query> queries) {
-    synchronized (log.getLock()) {
-      long remainingPauseNs =
-          queries.stream()
-              .map(this::findPartition)
-              .filter(Objects::nonNull)
-              .mapToLong(directory::getRemainingPauseNs)
-              .max()
-              .orElse(0);
-      if (remainingPauseNs > 0) {
-        var change = new CompletableFuture<Boolean>();
-        Runnable waiter = () -> change.complete(true);
-        directory.addChangeWaiter(waiter);
-        return change
-            .completeOnTimeout(false, remainingPauseNs, TimeUnit.NANOSECONDS)
-            .thenComposeAsync(
-                _ -> {
-                  synchronized (log.getLock()) {
-                    directory.removeChangeWaiter(waiter);
-                  }
-                  return answerQueries(queries);
-                },
-                executor);
-      }
-      List<CompletableFuture<Answer>> answers = queries.stream().map(this::startLookup).toList();
-      CompletableFuture<Boolean> ownership =
-          log.awaitTicket(log.requestTicket())
-              .copy()
-              .completeOnTimeout(false, LOOKUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-      return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-          .thenCombineAsync(
-              ownership,
-              (_, owned) ->
-                  answers.stream()
-                      .map(CompletableFuture::join)
-                      .map(
-                          answer ->
-                              owned || answer.error() != Errors.NONE
-                                  ? answer
-                                  : Answer.ofError(Errors.NOT_LEADER_OR_FOLLOWER))
-                      .toList(),
-              executor);
-    }
+    long deadlineNs = log.getScheduler().getTimeNs() + TIMEOUT_NS;
+    List<Lookup> lookups = queries.stream().map(query -> new Lookup(query, deadlineNs)).toList();
+    var unstarted = new ConcurrentLinkedQueue<>(lookups);
+    return Completions.awaitAll(
+            Stream.generate(() -> runLookups(unstarted))
+                .limit(Math.min(queries.size(), MAX_CONCURRENT_COUNT))
+                .toList())
+        .thenCompose(
+            _ ->
+                log.confirmOwnership()
+                    .completeOnTimeout(false, TIMEOUT_NS / 4, TimeUnit.NANOSECONDS))
+        .thenApplyAsync(
+            confirmed -> lookups.stream().map(lookup -> lookup.getAnswer(confirmed)).toList(),
+            executor);
   }
 
-  private CompletableFuture<Answer> startLookup(Query query) {
-    ServedPartition partition = findPartition(query);
-    Errors error;
-    if (partition == null || partition.getLeader().getStatus() != LeaderPartition.Status.ACTIVE) {
-      error =
-          findPartitionId(query) == TopicLookup.NO_PARTITION
-              ? Errors.UNKNOWN_TOPIC_OR_PARTITION
-              : Errors.NOT_LEADER_OR_FOLLOWER;
-    } else {
-      error = partition.checkLeaderEpoch(query.expectedLeaderEpoch());
-      if (error == Errors.NONE) {
-        // Every client version retries NOT_LEADER_OR_FOLLOWER, which is not true of storage errors.
-        Answer retry = Answer.ofError(Errors.NOT_LEADER_OR_FOLLOWER);
-        return query
-            .lookUp()
-            .apply(partition.getLeader())
-            .handle((value, failure) -> failure == null ? new Answer(Errors.NONE, value) : retry)
-            .completeOnTimeout(retry, LOOKUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  /** Runs one lookup after another until none is left. */
+  private CompletableFuture<Void> runLookups(Queue<Lookup> unstarted) {
+    for (Lookup lookup = unstarted.poll(); lookup != null; lookup = unstarted.poll()) {
+      CompletableFuture<Void> completion = lookup.startLookup();
+      if (!completion.isDone()) {
+        return completion.thenComposeAsync(_ -> runLookups(unstarted), executor);
       }
     }
-    return CompletableFuture.completedFuture(Answer.ofError(error));
+    return CompletableFuture.completedFuture(null);
   }
 
-  private @Nullable ServedPartition findPartition(Query query) {
-    long partitionId = findPartitionId(query);
-    return partitionId == TopicLookup.NO_PARTITION ? null : directory.findPartition(partitionId);
-  }
+  /** The progress of one query. One thread uses it at a time. */
+  private final class Lookup {
+    private final Query query;
+    private final long deadlineNs;
+    private @Nullable ReadablePartition partition;
+    private Answer answer = RETRY;
 
-  private long findPartitionId(Query query) {
-    return TopicLookup.findPartitionId(log.getView(), query.topicName(), query.partitionIndex());
+    Lookup(Query query, long deadlineNs) {
+      this.query = query;
+      this.deadlineNs = deadlineNs;
+    }
+
+    CompletableFuture<Void> startLookup() {
+      long partitionId =
+          TopicLookup.findPartitionId(log.getView(), query.topicName(), query.partitionIndex());
+      ReadablePartition found = log.findReadablePartition(partitionId);
+      long nowNs = log.getScheduler().getTimeNs();
+      if (partitionId == TopicLookup.NO_PARTITION) {
+        answer = Answer.ofError(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      } else if (found != null && nowNs - deadlineNs < 0) {
+        ReadablePartition.Status status = found.getStatus();
+        if (status == ReadablePartition.Status.ACTIVE) {
+          return queryPartition(found, deadlineNs - nowNs);
+        }
+        if (status == ReadablePartition.Status.PAUSED
+            && nowNs - directory.getPauseDeadlineNs(found) < 0) {
+          return CompletableFuture.completedFuture(this)
+              .thenComposeAsync(
+                  Lookup::startLookup,
+                  CompletableFuture.delayedExecutor(
+                      PAUSE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, executor));
+        }
+      }
+      return CompletableFuture.completedFuture(null);
+    }
+
+    Answer getAnswer(boolean confirmed) {
+      return partition == null
+              || (confirmed && partition.getStatus() == ReadablePartition.Status.ACTIVE)
+          ? answer
+          : RETRY;
+    }
+
+    private CompletableFuture<Void> queryPartition(ReadablePartition found, long timeoutNs) {
+      Errors error = PartitionDirectory.checkLeaderEpoch(found, query.expectedLeaderEpoch());
+      if (error != Errors.NONE) {
+        answer = Answer.ofError(error);
+        return CompletableFuture.completedFuture(null);
+      }
+      partition = found;
+      return query
+          .lookUp()
+          .apply(found)
+          .orTimeout(timeoutNs, TimeUnit.NANOSECONDS)
+          .handle((value, failure) -> failure == null ? new Answer(Errors.NONE, value) : RETRY)
+          .thenAccept(result -> answer = result);
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
+import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
@@ -20,7 +21,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
@@ -78,24 +81,32 @@ public final class BrokerInspection {
         if (view.getLeaderId(partition) != brokerId) {
           continue;
         }
-        List<KeyedRecord> records;
-        // Locking per partition keeps the data path from waiting for the whole scan.
-        synchronized (log.getLock()) {
-          LeaderPartition leader = log.findPartition(partition.partitionId());
-          if (leader == null) {
-            continue;
-          }
-          offsets
-              .rangeByPartitionId()
-              .put(
-                  partition.partitionId(),
-                  new OffsetRange(leader.getLogStartOffset(), leader.getHighWatermark()));
-          records = holdsGroups ? leader.getKeyedRecords() : List.of();
+        ReadablePartition leader = log.findReadablePartition(partition.partitionId());
+        if (leader == null) {
+          continue;
         }
+        offsets
+            .rangeByPartitionId()
+            .put(
+                partition.partitionId(),
+                new OffsetRange(leader.getLogStartOffset(), leader.getHighWatermark()));
+        List<KeyedRecord> records =
+            holdsGroups ? readKeyedRecords(log, partition.partitionId()) : List.of();
         records.forEach(record -> addCommittedOffset(record, view, offsets));
       }
     }
     return offsets;
+  }
+
+  private static List<KeyedRecord> readKeyedRecords(Log log, long partitionId) {
+    return CompletableFuture.supplyAsync(
+            () ->
+                Optional.ofNullable(log.findPartition(partitionId))
+                    .map(LeaderPartition::copyKeyedRecords),
+            log.getScheduler())
+        .join()
+        .map(Supplier::get)
+        .orElse(List.of());
   }
 
   private static void addCommittedOffset(KeyedRecord record, ClusterView view, Offsets offsets) {

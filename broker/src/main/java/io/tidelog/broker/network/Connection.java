@@ -6,17 +6,19 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.common.Completions;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * One client connection: splits its bytes into requests, starts them in order and writes the
  * responses in order. Produce requests overlap each other; any other request runs alone. A request
  * that cannot start stays in the input, and the socket is not read until it has started. Confined
- * to the channel's event loop, except where a method says otherwise.
+ * to the {@link NetworkLoop} that currently serves it, except where a method says otherwise.
  */
 public final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
@@ -37,6 +39,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private static final int MAX_CONTROL_REQUEST_BYTES = 16 << 20;
 
   private static final int MAX_PENDING_WEIGHT = 4096;
+
+  /** The cost of a request, beside about one nanosecond for each byte. */
+  private static final int REQUEST_COST = 16_000;
+
   private static final long MEMORY_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** How long one transfer may hold memory while other connections lack it. */
@@ -47,15 +53,28 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final ListenerResources resources;
   private final RequestInput input;
   private final ResponseOutput output;
-  private final WakeUpTimer timer;
+  private final boolean encrypted;
   private final ClientState client;
   private final WireReader reader = new WireReader();
   private final Map<ApiKeys, RequestProcessor> processors = new EnumMap<>(ApiKeys.class);
   private final ArrayDeque<PendingResponse> pendingResponses = new ArrayDeque<>(8);
   private final AtomicBoolean wakeUpQueued = new AtomicBoolean();
   private final Runnable wakeUpTask = this::onWakeUp;
+  private volatile NetworkLoop loop;
+  private WakeUpTimer timer;
+
+  /** The loop to which the connection moves once its started requests are answered. */
+  private @Nullable NetworkLoop targetLoop;
+
+  /** Whether the connection has left one loop and has not yet joined the next. */
+  private volatile boolean betweenLoops;
+
+  /** An estimate of CPU time in nanoseconds, which halves with each {@link #checkTimeouts}. */
+  private long recentCost;
+
   private int pendingWeight;
   private boolean closed;
+  private volatile boolean inactive;
   private boolean activeSinceCheck = true;
   private long lastActiveNs;
   private boolean requestStartedSinceCheck = true;
@@ -68,14 +87,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       ClientState client,
       Map<ApiKeys, ApiEndpoint> endpoints,
       ListenerResources resources,
-      ReadBuffers readBuffers) {
+      NetworkLoop loop) {
+    this.loop = loop;
+    encrypted = channel.pipeline().get(SslHandler.class) != null;
     this.channel = channel;
     this.client = client;
     this.endpoints = endpoints;
     this.resources = resources;
-    input = new RequestInput(readBuffers, resources.requestMemory(), channel.alloc());
-    output = new ResponseOutput(channel, resources.responseMemory(), this::wakeUp);
-    timer = new WakeUpTimer(channel.eventLoop(), this::onWakeUp);
+    input = new RequestInput(loop.getReadBuffers(), resources.requestMemory(), channel.alloc());
+    output = new ResponseOutput(channel, resources.responseMemory(), encrypted, this::wakeUp);
+    timer = new WakeUpTimer(loop.getScheduler(), this::resumeNow);
   }
 
   /**
@@ -89,6 +110,18 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     return channel;
   }
 
+  public NetworkLoop getLoop() {
+    return loop;
+  }
+
+  public boolean isEncrypted() {
+    return encrypted;
+  }
+
+  public long getTimeNs() {
+    return loop.getScheduler().getTimeNs();
+  }
+
   public ClientState getClient() {
     return client;
   }
@@ -100,11 +133,30 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Makes the connection resume its requests and retry its next response. Thread-safe. */
   public void wakeUp() {
     if (wakeUpQueued.compareAndSet(false, true)) {
-      try {
-        channel.eventLoop().execute(wakeUpTask);
-      } catch (RejectedExecutionException e) {
-        LOGGER.debug("The event loop of connection {} has stopped", channel.remoteAddress(), e);
+      loop.getScheduler().execute(wakeUpTask);
+    }
+  }
+
+  /** As {@link #wakeUp}, but at once. Must not be called from within this connection's own work. */
+  public void resumeNow() {
+    // A connection that is moving resumes when it joins its new loop.
+    if (betweenLoops || !loop.getEventLoop().inEventLoop()) {
+      return;
+    }
+    if (inactive) {
+      releaseResources();
+    }
+    if (closed) {
+      return;
+    }
+    try {
+      PendingResponse latest = pendingResponses.peekLast();
+      if (latest != null) {
+        latest.resumeRequest();
       }
+      processEvents(input.getBacklog());
+    } catch (RuntimeException | Error e) {
+      channel.pipeline().fireExceptionCaught(Completions.unwrapFailure(e));
     }
   }
 
@@ -116,7 +168,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Starts no further request for {@code durationMs}, because the client exceeds its quota. */
   public void pauseRequests(int durationMs) {
     paused = true;
-    resumeTimeNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMs);
+    resumeTimeNs = getTimeNs() + TimeUnit.MILLISECONDS.toNanos(durationMs);
   }
 
   /** Closes the connection once the current event has been processed. */
@@ -128,6 +180,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
           () -> "Closing the connection from " + channel.remoteAddress() + ": " + reason);
       scheduleClose();
     }
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    loop.addConnection(this);
   }
 
   @Override
@@ -145,12 +202,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    closed = true;
-    timer.cancelTimer();
-    input.releaseBacklog();
-    pendingResponses.forEach(PendingResponse::cancelRequest);
-    pendingResponses.clear();
-    processors.values().forEach(RequestProcessor::onConnectionClosed);
+    inactive = true;
+    wakeUp();
   }
 
   @Override
@@ -184,6 +237,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       receiveStartNs = nowNs;
     }
     activeSinceCheck = false;
+    recentCost /= 2;
     processors.values().forEach(processor -> processor.onPeriodicCheck(nowNs));
     requestStartedSinceCheck = false;
     if (nowNs - lastActiveNs > resources.idleTimeoutNs()
@@ -199,9 +253,68 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       closeChannel("its request arrives slowly while request memory is exhausted");
     } else if (output.isDraining()
         && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS
-        && resources.responseMemory().isExhausted()) {
+        && output.isHoldingScarceMemory()) {
       closeChannel("it reads its response slowly while response memory is exhausted");
     }
+  }
+
+  long getRecentCost() {
+    return recentCost;
+  }
+
+  boolean isMoving() {
+    return targetLoop != null;
+  }
+
+  /** Starts no further request on this loop, and continues on {@code target}. */
+  void moveToLoop(NetworkLoop target) {
+    targetLoop = target;
+    wakeUp();
+  }
+
+  private void releaseResources() {
+    closed = true;
+    loop.removeConnection(this);
+    timer.cancelTimer();
+    input.releaseBacklog();
+    pendingResponses.forEach(PendingResponse::cancelRequest);
+    pendingResponses.clear();
+    processors.values().forEach(RequestProcessor::onConnectionClosed);
+    processors.clear();
+  }
+
+  private void leaveLoop(NetworkLoop target) {
+    betweenLoops = true;
+    channel
+        .deregister()
+        .addListener(
+            _ -> {
+              // Until this task the channel could still deliver bytes, or close.
+              if (channel.isOpen() && !closed) {
+                loop.removeConnection(this);
+                timer.cancelTimer();
+                processors.values().forEach(RequestProcessor::onLeavingLoop);
+                // The old loop still fires channelUnregistered, so a later task passes the channel
+                // on.
+                loop.getScheduler()
+                    .execute(() -> target.getScheduler().execute(() -> joinLoop(target)));
+              } else {
+                closed = true;
+                betweenLoops = false;
+                resumeNow();
+              }
+            });
+  }
+
+  private void joinLoop(NetworkLoop target) {
+    loop = target;
+    targetLoop = null;
+    betweenLoops = false;
+    timer = new WakeUpTimer(target.getScheduler(), this::resumeNow);
+    input.setReadBuffers(target.getReadBuffers());
+    processors.values().forEach(RequestProcessor::onJoinedLoop);
+    target.addConnection(this);
+    target.getEventLoop().register(channel).addListener(_ -> resumeNow());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed close leaves nothing to do.
@@ -211,17 +324,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private void onWakeUp() {
     wakeUpQueued.set(false);
-    if (closed) {
-      return;
-    }
-    try {
-      PendingResponse latest = pendingResponses.peekLast();
-      if (latest != null) {
-        latest.resumeRequest();
-      }
-      processEvents(input.getBacklog());
-    } catch (RuntimeException | Error e) {
-      channel.pipeline().fireExceptionCaught(e);
+    if (loop.getEventLoop().inEventLoop()) {
+      resumeNow();
+    } else {
+      wakeUp();
     }
   }
 
@@ -229,7 +335,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     do {
       startRequests(source);
     } while (writeResponses() && source.isReadable());
-    output.flushResponses();
+    recentCost += output.flushResponses();
     if (closed) {
       return;
     }
@@ -237,15 +343,18 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     boolean incomplete = source.readableBytes() < requiredBytes;
     boolean readable = input.keepRemainder(source, requiredBytes);
     if (incomplete && !readable) {
-      wakeUpAt(System.nanoTime() + MEMORY_RETRY_NS);
+      wakeUpAt(getTimeNs() + MEMORY_RETRY_NS);
     }
     if (readable != channel.config().isAutoRead()) {
       channel.config().setAutoRead(readable);
     }
+    if (targetLoop != null && pendingResponses.isEmpty() && !output.isDraining() && !betweenLoops) {
+      leaveLoop(targetLoop);
+    }
   }
 
   private void startRequests(ByteBuf source) {
-    while (!closed) {
+    while (!closed && targetLoop == null) {
       int requiredBytes = getRequiredBytes(source);
       if (source.readableBytes() < requiredBytes || (paused && !tryResume())) {
         return;
@@ -269,11 +378,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       pendingResponses.addLast(response);
       pendingWeight += response.getWeight();
       requestStartedSinceCheck = true;
+      recentCost += REQUEST_COST + requiredBytes;
     }
   }
 
   private boolean tryResume() {
-    paused = resumeTimeNs - System.nanoTime() > 0;
+    paused = resumeTimeNs - getTimeNs() > 0;
     if (paused) {
       wakeUpAt(resumeTimeNs);
     }

@@ -11,12 +11,14 @@ public record ListenerResources(
     int maxRequestFieldCount,
     long idleTimeoutNs,
     MemoryBudget requestMemory,
-    MemoryBudget responseMemory) {
+    MemoryBudget responseMemory,
+    MemoryBudget coldReadMemory) {
   public static ListenerResources createFromSettings(
       Settings settings, PrometheusRegistry metrics) {
     var requestMemory = new MemoryBudget(settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES));
     var responseMemory =
         new MemoryBudget(settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES));
+    var coldReadMemory = new MemoryBudget(responseMemory.getLimitBytes());
     GaugeWithCallback.builder()
         .name("tidelog_kafka_buffered_bytes")
         .help("Memory held by waiting requests and unsent responses")
@@ -25,6 +27,7 @@ public record ListenerResources(
             callback -> {
               callback.call((double) requestMemory.getUsedBytes(), "request");
               callback.call((double) responseMemory.getUsedBytes(), "response");
+              callback.call((double) coldReadMemory.getUsedBytes(), "cold_read");
             })
         .register(metrics);
     return new ListenerResources(
@@ -32,6 +35,7 @@ public record ListenerResources(
         settings.getValue(ListenerSettings.REQUEST_MAX_FIELDS),
         TimeUnit.MILLISECONDS.toNanos(settings.getValue(ListenerSettings.IDLE_TIMEOUT_MS)),
         requestMemory,
-        responseMemory);
+        responseMemory,
+        coldReadMemory);
   }
 }

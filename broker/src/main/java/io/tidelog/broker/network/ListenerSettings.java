@@ -54,7 +54,7 @@ public final class ListenerSettings {
           256L << 20,
           1 << 20,
           1L << 40,
-          "The memory for unsent responses of all connections. When it is exhausted, Fetch responses become small.");
+          "The memory for unsent responses of all connections. When it is exhausted, Fetch responses become small. Reads that miss the hot cache may hold as much again.");
   public static final Setting<Integer> DECOMPRESSED_MAX_BYTES =
       Setting.ofInt(
           "produce.decompressed.max.bytes",
@@ -72,17 +72,10 @@ public final class ListenerSettings {
   public static final Setting<Integer> NETWORK_THREADS =
       Setting.ofInt(
           "network.threads",
-          2,
+          8,
           1,
           64,
-          "The number of threads that serve Kafka connections. One handles about 15,000 requests or 120 MB of records a second.");
-  public static final Setting<Integer> FIRST_THREAD_CONNECTIONS =
-      Setting.ofInt(
-          "network.first.thread.connections",
-          100,
-          0,
-          1_000_000,
-          "The connections that the first network thread takes before the others get any, which saves CPU. Set it to 0 if fewer connections saturate a thread.");
+          "The most threads that serve Kafka connections, limited to the number of cores. The broker uses as few as its load needs.");
   public static final Setting<Integer> PACING_MAX_MS =
       Setting.ofInt(
           "network.pacing.max.ms",

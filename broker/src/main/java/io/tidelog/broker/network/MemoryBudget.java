@@ -22,6 +22,10 @@ public final class MemoryBudget {
     usedBytes.addAndGet(deltaBytes);
   }
 
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
   public long getUsedBytes() {
     return usedBytes.get();
   }

@@ -5,47 +5,88 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.rpc.EventLoopScheduler;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The paced event loops of the Kafka listener. A few connections cost the least CPU on the first
- * loop, where they share the log's state in one core's cache. Many connections mean many small
- * requests, whose system calls need more than one core. Thread-safe.
+ * The paced event loops of the Kafka listener. The first one also runs the log. Only as many serve
+ * connections as {@link LoopBalancer} finds necessary. Thread-safe.
  */
 public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
-  private record Loop(EventLoop eventLoop, AtomicInteger channelCount) {}
+  private static final long BALANCE_INTERVAL_MS = 250;
 
-  private final List<Loop> loops = new ArrayList<>();
-  private final int firstLoopChannelCount;
+  private final List<NetworkLoop> loops = new ArrayList<>();
+  private final AtomicLongArray threadIds;
+  private final LoopBalancer balancer;
 
   public NetworkLoops(Settings settings, Pacer pacer) {
     super(
-        settings.getValue(ListenerSettings.NETWORK_THREADS),
+        Math.min(
+            settings.getValue(ListenerSettings.NETWORK_THREADS),
+            Math.max(2, Runtime.getRuntime().availableProcessors())),
         new DefaultThreadFactory("network", true),
         PacedIoHandler.createFactory(pacer));
-    firstLoopChannelCount = settings.getValue(ListenerSettings.FIRST_THREAD_CONNECTIONS);
-    forEach(executor -> loops.add(new Loop((EventLoop) executor, new AtomicInteger())));
+    threadIds = new AtomicLongArray(executorCount());
+    for (EventExecutor executor : this) {
+      var eventLoop = (EventLoop) executor;
+      int index = loops.size();
+      loops.add(new NetworkLoop(index, eventLoop, new EventLoopScheduler(eventLoop, new Object())));
+      eventLoop.execute(() -> threadIds.set(index, Thread.currentThread().threadId()));
+    }
+    balancer = new LoopBalancer(loops.size());
+    getLogScheduler().scheduleMs(BALANCE_INTERVAL_MS, this::balanceLoops);
   }
 
-  public EventLoop getFirstLoop() {
-    return loops.getFirst().eventLoop();
+  public List<NetworkLoop> getLoops() {
+    return Collections.unmodifiableList(loops);
+  }
+
+  public EventLoop getLogLoop() {
+    return loops.getFirst().getEventLoop();
+  }
+
+  public Scheduler getLogScheduler() {
+    return loops.getFirst().getScheduler();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An event loop is equal only to itself.
+  NetworkLoop getLoop(EventLoop eventLoop) {
+    return loops.stream().filter(loop -> loop.getEventLoop() == eventLoop).findAny().orElseThrow();
   }
 
   @Override
   public ChannelFuture register(Channel channel) {
-    Loop loop =
-        loops.getFirst().channelCount().get() < firstLoopChannelCount
-            ? loops.getFirst()
-            : loops.stream()
-                .min(Comparator.comparingInt(candidate -> candidate.channelCount().get()))
-                .orElseThrow();
-    loop.channelCount().incrementAndGet();
-    ChannelFuture registration = loop.eventLoop().register(channel);
-    channel.closeFuture().addListener(_ -> loop.channelCount().decrementAndGet());
-    return registration;
+    return loops
+        .get(ThreadLocalRandom.current().nextInt(balancer.getActiveCount()))
+        .getEventLoop()
+        .register(channel);
+  }
+
+  private void balanceLoops() {
+    var cpuTimesNs = new long[loops.size()];
+    Arrays.setAll(
+        cpuTimesNs,
+        index ->
+            threadIds.get(index) == 0
+                ? 0
+                : ManagementFactory.getThreadMXBean().getThreadCpuTime(threadIds.get(index)));
+    for (LoopBalancer.Move move : balancer.planMoves(cpuTimesNs, getLogScheduler().getTimeNs())) {
+      NetworkLoop source = loops.get(move.sourceIndex());
+      if (source.getConnectionCount() > 0) {
+        source
+            .getScheduler()
+            .execute(() -> source.moveConnections(move.fraction(), loops.get(move.targetIndex())));
+      }
+    }
+    getLogScheduler().scheduleMs(BALANCE_INTERVAL_MS, this::balanceLoops);
   }
 }

@@ -44,11 +44,15 @@ final class PacedIoHandler implements IoHandler {
     }
   }
 
+  /** How often a loop that always has tasks polls the volume's channel. */
+  private static final long BUSY_POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(300);
+
   private final EventExecutor eventLoop;
   private final Pacer pacer;
   private final IoHandler allChannels;
   private final IoHandler unpacedChannels;
   private long lastPollNs = System.nanoTime();
+  private long lastUnpacedPollNs = lastPollNs;
   private long timerExpiryNs = lastPollNs;
 
   private PacedIoHandler(EventExecutor eventLoop, Pacer pacer) {
@@ -74,7 +78,12 @@ final class PacedIoHandler implements IoHandler {
       timerExpiryNs = pollTimeNs;
       var _ = eventLoop.schedule(() -> {}, pollTimeNs - nowNs, TimeUnit.NANOSECONDS);
     }
-    return context.canBlock() ? unpacedChannels.run(context) : 0;
+    if (!context.canBlock() && nowNs - lastUnpacedPollNs < BUSY_POLL_INTERVAL_NS) {
+      return 0;
+    }
+    int eventCount = unpacedChannels.run(context);
+    lastUnpacedPollNs = System.nanoTime();
+    return eventCount;
   }
 
   @Override

@@ -31,11 +31,11 @@ public final class Pacer {
     sampleTimeNs = nowNs;
   }
 
-  /** Counts what a Produce request appended. Runs under the log's lock. */
-  public void recordRequest(int requestBatchCount, int requestSizeBytes, long nowNs) {
-    requestCount++;
-    batchCount += requestBatchCount;
-    sizeBytes += requestSizeBytes;
+  /** Counts what Produce requests have appended. Runs on the log's thread. */
+  public void recordTraffic(int newRequestCount, int newBatchCount, long newSizeBytes, long nowNs) {
+    requestCount += newRequestCount;
+    batchCount += newBatchCount;
+    sizeBytes += newSizeBytes;
     if (nowNs - sampleTimeNs >= SAMPLE_INTERVAL_NS) {
       cycleNs = TimeUnit.MILLISECONDS.toNanos(computeCycleMs((nowNs - sampleTimeNs) / 1e6));
       sampleTimeNs = nowNs;
@@ -50,15 +50,10 @@ public final class Pacer {
     return roundUp(lastPollNs, getCycleNs(nowNs));
   }
 
-  /**
-   * Returns the earliest time for a tail consumer's next response: the middle of a cycle, when its
-   * commit is confirmed. All consumers share these times, and so copy batches that are in the CPU's
-   * cache.
-   */
-  public long getNextFetchTimeNs(long lastResponseNs, long nowNs) {
-    long currentCycleNs = getCycleNs(nowNs);
-    return roundUp(lastResponseNs - currentCycleNs / 2, CYCLES_PER_FETCH * currentCycleNs)
-        + currentCycleNs / 2;
+  /** Returns the least time between two responses to a tail consumer. */
+  public long getFetchIntervalNs(long nowNs) {
+    // Responses follow confirmations, whose time within a cycle varies.
+    return getCycleNs(nowNs) * (2 * CYCLES_PER_FETCH - 1) / 2;
   }
 
   private long computeCycleMs(double elapsedMs) {

@@ -20,7 +20,7 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int GROWTH_FACTOR = 4;
   private static final int MAX_READS_PER_EVENT = 4;
 
-  private final ReadBuffers readBuffers;
+  private ReadBuffers readBuffers;
   private final MemoryBudget memory;
   private final ByteBufAllocator allocator;
   private @Nullable ByteBuf backlog;
@@ -34,6 +34,10 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
     this.allocator = allocator;
   }
 
+  void setReadBuffers(ReadBuffers readBuffers) {
+    this.readBuffers = readBuffers;
+  }
+
   @Override
   public ExtendedHandle newHandle() {
     return new MaxMessageHandle() {
@@ -42,7 +46,9 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
         if (backlog != null && backlog.isWritable()) {
           return backlog.retain();
         }
-        return (memory.isExhausted() ? readBuffers.small() : readBuffers.large()).clear().retain();
+        return memory.isExhausted()
+            ? allocator.directBuffer(SMALL_BUFFER_BYTES)
+            : readBuffers.retainBuffer(allocator);
       }
 
       @Override
@@ -62,8 +68,15 @@ final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
     if (received != backlog) {
       if (backlog.writableBytes() < received.readableBytes()) {
         // These bytes have already been read, by TLS or after the client's FIN.
-        backlog.discardReadBytes();
-        grownWithoutPermission |= backlog.writableBytes() < received.readableBytes();
+        // A Produce request may retain the old buffer, so its bytes must stay where they are.
+        int sizeBytes = backlog.readableBytes() + received.readableBytes();
+        grownWithoutPermission |= sizeBytes > backlog.capacity();
+        ByteBuf replacement =
+            allocator
+                .ioBuffer(allocator.calculateNewCapacity(sizeBytes, Integer.MAX_VALUE))
+                .writeBytes(backlog);
+        backlog.release();
+        backlog = replacement;
       }
 
       backlog.writeBytes(received);

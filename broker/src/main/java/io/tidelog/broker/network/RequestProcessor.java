@@ -15,6 +15,12 @@ public interface RequestProcessor {
   /** Lets the processor release what an inactive client holds. Called about once a second. */
   default void onPeriodicCheck(long nowNs) {}
 
+  /** Precedes a move to another network loop. The connection has no request in progress. */
+  default void onLeavingLoop() {}
+
+  /** Follows {@link #onLeavingLoop}, on the new loop. */
+  default void onJoinedLoop() {}
+
   /** Releases the state of the connection, which has closed. */
   default void onConnectionClosed() {}
 }

@@ -6,7 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.tidelog.broker.protocol.WireWriter;
+import io.tidelog.log.api.CachedSegment;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,20 +17,31 @@ import org.jspecify.annotations.Nullable;
  * to the connection's event loop.
  */
 public final class ResponseOutput {
-  /** Bytes that belong before the byte at {@code index} of the writer's buffer. */
-  public record Insertion(int index, ByteBuf bytes) {}
+  /**
+   * Bytes that belong before the byte at {@code index} of the writer's buffer.
+   *
+   * @param segment the owner of {@code bytes}, if they are in the hot cache
+   */
+  public record Insertion(int index, ByteBuf bytes, @Nullable CachedSegment segment) {}
 
   private final Channel channel;
   private final MemoryBudget memory;
+  private final boolean encrypted;
   private final Runnable onDrained;
   private final WireWriter writer = new WireWriter();
+  private final Set<CachedSegment> pinnedSegments = new HashSet<>();
   private @Nullable ByteBuf buffer;
   private @Nullable ChannelFuture lastWrite;
   private long queuedBytes;
+
+  /** The part of queuedBytes that is in the hot cache, and takes no memory of its own. */
+  private long queuedCacheBytes;
+
   private boolean draining;
   private long drainStartNs;
 
-  ResponseOutput(Channel channel, MemoryBudget memory, Runnable onDrained) {
+  ResponseOutput(Channel channel, MemoryBudget memory, boolean encrypted, Runnable onDrained) {
+    this.encrypted = encrypted;
     this.channel = channel;
     this.memory = memory;
     this.onDrained = onDrained;
@@ -44,13 +58,18 @@ public final class ResponseOutput {
 
   /**
    * Completes the collected responses with {@code insertions}, which are in index order, without a
-   * copy. Takes ownership of their bytes.
+   * copy. Retains their bytes until they are sent.
    */
   public void insertBytes(List<Insertion> insertions) {
     ByteBuf collected = requireNonNull(buffer);
     for (Insertion insertion : insertions) {
       queueWrite(collected.readRetainedSlice(insertion.index() - collected.readerIndex()));
-      queueWrite(insertion.bytes());
+      queueWrite(insertion.bytes().retain());
+      // TLS copies the bytes when they are flushed.
+      if (insertion.segment() != null && !encrypted) {
+        pinnedSegments.add(insertion.segment());
+        queuedCacheBytes += insertion.bytes().capacity();
+      }
     }
     queueBuffer();
   }
@@ -66,31 +85,44 @@ public final class ResponseOutput {
     return draining;
   }
 
+  /** Returns whether unsent bytes hold memory that others lack. */
+  boolean isHoldingScarceMemory() {
+    return memory.isExhausted()
+        || pinnedSegments.stream().anyMatch(CachedSegment::isReleaseRequested);
+  }
+
   long getDrainStartNs() {
     return drainStartNs;
   }
 
-  void flushResponses() {
+  /** Returns the size of what it flushed. */
+  long flushResponses() {
     queueBuffer();
     ChannelFuture write = lastWrite;
     if (write == null) {
-      return;
+      return 0;
     }
-    long sizeBytes = queuedBytes;
+    long sentBytes = queuedBytes;
+    long sizeBytes = queuedBytes - queuedCacheBytes;
+    queuedCacheBytes = 0;
     lastWrite = null;
     queuedBytes = 0;
     channel.flush();
-    if (!write.isDone()) {
+    if (write.isDone()) {
+      pinnedSegments.clear();
+    } else {
       draining = true;
       drainStartNs = System.nanoTime();
       memory.addUsage(sizeBytes);
       write.addListener(
           _ -> {
             draining = false;
+            pinnedSegments.clear();
             memory.addUsage(-sizeBytes);
             onDrained.run();
           });
     }
+    return sentBytes;
   }
 
   /** Drops the responses that have not been flushed, the last of which may be incomplete. */

@@ -2,12 +2,12 @@ package io.tidelog.broker.network;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -16,7 +16,6 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.UnixChannelOption;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.netty.util.concurrent.ScheduledFuture;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.settings.NodeSettings;
@@ -25,15 +24,10 @@ import io.tidelog.rpc.Transport;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -49,34 +43,12 @@ public final class SocketServer implements AutoCloseable {
   private static final int LOOPBACK_INTERFACE_INDEX = 1;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketServer.class);
-  private static final long TIMEOUT_CHECK_INTERVAL_MS = 1000;
 
   /** Behind a gate, handlers keep the buffers that they receive, so those cannot be shared. */
   private static final RecvByteBufAllocator GATED_READ_BUFFERS =
       new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10);
 
-  /** The state of one event loop, which only that loop touches. */
-  private static final class LoopState {
-    final Set<Connection> connections = new LinkedHashSet<>();
-    final ReadBuffers readBuffers = ReadBuffers.allocateBuffers();
-    final ScheduledFuture<?> timeoutCheck;
-
-    LoopState(EventLoop eventLoop) {
-      timeoutCheck =
-          eventLoop.scheduleWithFixedDelay(
-              this::checkTimeouts,
-              TIMEOUT_CHECK_INTERVAL_MS,
-              TIMEOUT_CHECK_INTERVAL_MS,
-              TimeUnit.MILLISECONDS);
-    }
-
-    private void checkTimeouts() {
-      long nowNs = System.nanoTime();
-      connections.forEach(connection -> connection.checkTimeouts(nowNs));
-    }
-  }
-
-  private final Map<EventLoop, LoopState> loopStates = new ConcurrentHashMap<>();
+  private final NetworkLoops loops;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final ChannelGroup clientChannels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
@@ -93,11 +65,12 @@ public final class SocketServer implements AutoCloseable {
   /** Binds the port. Connections wait in the kernel's queue until {@link #startAccepting}. */
   public SocketServer(
       Settings settings,
-      EventLoopGroup eventLoops,
+      NetworkLoops loops,
       Map<ApiKeys, ApiEndpoint> endpoints,
       @Nullable ConnectionGate gate,
       PrometheusRegistry metrics) {
     this.gate = gate;
+    this.loops = loops;
     this.endpoints = endpoints;
     resources = ListenerResources.createFromSettings(settings, metrics);
     maxConnectionCount = settings.getValue(ListenerSettings.MAX_CONNECTIONS);
@@ -110,7 +83,8 @@ public final class SocketServer implements AutoCloseable {
     bootstrapPort = settings.getValue(ListenerSettings.BOOTSTRAP_PORT);
     server =
         new ServerBootstrap()
-            .group(eventLoops)
+            .group(loops)
+            .childOption(ChannelOption.ALLOCATOR, createAllocator(loops.getLoops().size()))
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
@@ -169,6 +143,10 @@ public final class SocketServer implements AutoCloseable {
     }
   }
 
+  public ListenerResources getResources() {
+    return resources;
+  }
+
   public int getPort() {
     return ((InetSocketAddress) serverChannel.localAddress()).getPort();
   }
@@ -192,9 +170,7 @@ public final class SocketServer implements AutoCloseable {
 
   /** Applies {@code action} to each connection, later and on its event loop. */
   public void forEachConnection(Consumer<Connection> action) {
-    loopStates.forEach(
-        (eventLoop, state) ->
-            eventLoop.execute(() -> List.copyOf(state.connections).forEach(action)));
+    loops.getLoops().forEach(loop -> loop.forEachConnection(action));
   }
 
   @Override
@@ -202,21 +178,7 @@ public final class SocketServer implements AutoCloseable {
     Stream.of(serverChannel, bootstrapChannel)
         .filter(Objects::nonNull)
         .forEach(channel -> channel.close().syncUninterruptibly());
-    loopStates.forEach(
-        (eventLoop, state) ->
-            eventLoop
-                .submit(
-                    () -> {
-                      state.timeoutCheck.cancel(false);
-                      List.copyOf(state.connections)
-                          .forEach(
-                              connection -> {
-                                var _ = connection.getChannel().close();
-                              });
-                      state.readBuffers.releaseBuffers();
-                    })
-                .syncUninterruptibly());
-    loopStates.clear();
+    clientChannels.close().awaitUninterruptibly();
   }
 
   private void acceptChannel(Channel channel) {
@@ -243,11 +205,24 @@ public final class SocketServer implements AutoCloseable {
 
   @CanIgnoreReturnValue
   private Connection addConnection(Channel channel, ClientState client) {
-    LoopState state = loopStates.computeIfAbsent(channel.eventLoop(), LoopState::new);
-    var connection = new Connection(channel, client, endpoints, resources, state.readBuffers);
-    state.connections.add(connection);
+    var connection =
+        new Connection(channel, client, endpoints, resources, loops.getLoop(channel.eventLoop()));
     channel.pipeline().addLast(connection);
-    channel.closeFuture().addListener(_ -> state.connections.remove(connection));
     return connection;
+  }
+
+  /**
+   * Netty's default allocator zeroes new memory for each buffer that holds a large Fetch response.
+   */
+  private static ByteBufAllocator createAllocator(int loopCount) {
+    return new PooledByteBufAllocator(
+        /* preferDirect= */ true,
+        /* nHeapArena= */ 0,
+        /* nDirectArena= */ loopCount,
+        /* pageSize= */ 8192,
+        /* maxOrder= */ 11,
+        PooledByteBufAllocator.defaultSmallCacheSize(),
+        PooledByteBufAllocator.defaultNormalCacheSize(),
+        /* useCacheForAllThreads= */ false);
   }
 }

@@ -14,7 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
 public interface TransactionVerifier {
   /**
    * Verifies that the partitions are in the producer's ongoing transaction, or from Produce version
-   * 12 adds them to it. Called without the log's lock; must not block, and must complete within a
+   * 12 adds them to it. Called on the log's thread; must not block, and must complete within a
    * bounded time, because the connection's later requests wait.
    *
    * @return the Produce error of each partition that must be refused

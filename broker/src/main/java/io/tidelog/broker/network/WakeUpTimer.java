@@ -1,22 +1,20 @@
 package io.tidelog.broker.network;
 
-import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
+import io.tidelog.common.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a task no later than each requested time, and possibly earlier. A pending earlier timer is
- * kept, so that a long poll that ends early costs no timer operation. Confined to the event loop.
+ * kept, so that a long poll that ends early costs no timer operation. Confined to the scheduler.
  */
-final class WakeUpTimer {
-  private final EventLoop eventLoop;
+public final class WakeUpTimer {
+  private final Scheduler scheduler;
   private final Runnable onExpiry;
-  private @Nullable ScheduledFuture<?> timer;
+  private Scheduler.@Nullable Timer timer;
   private long expiryNs;
 
-  WakeUpTimer(EventLoop eventLoop, Runnable task) {
-    this.eventLoop = eventLoop;
+  public WakeUpTimer(Scheduler scheduler, Runnable task) {
+    this.scheduler = scheduler;
     onExpiry =
         () -> {
           timer = null;
@@ -24,17 +22,17 @@ final class WakeUpTimer {
         };
   }
 
-  void scheduleAt(long timeNs) {
+  public void scheduleAt(long timeNs) {
     if (timer == null || timeNs - expiryNs < 0) {
       cancelTimer();
       expiryNs = timeNs;
-      timer = eventLoop.schedule(onExpiry, timeNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+      timer = scheduler.scheduleNs(Math.max(0, timeNs - scheduler.getTimeNs()), onExpiry);
     }
   }
 
-  void cancelTimer() {
+  public void cancelTimer() {
     if (timer != null) {
-      timer.cancel(false);
+      timer.cancelTask();
       timer = null;
     }
   }

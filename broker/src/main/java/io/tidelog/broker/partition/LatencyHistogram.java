@@ -6,11 +6,13 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.DoubleStream;
 
 /**
- * A histogram whose callers already hold {@code lock}, so that an observation needs neither the
- * atomic operations nor the allocation of the Prometheus client's own.
+ * A histogram that one thread updates, so that an observation needs neither the atomic operations
+ * nor the allocation of the Prometheus client's own.
  */
 final class LatencyHistogram implements Collector {
   private static final double[] UPPER_BOUNDS_SECONDS =
@@ -41,14 +43,13 @@ final class LatencyHistogram implements Collector {
           .map(milliseconds -> milliseconds / 1000)
           .toArray();
 
-  private final Object lock;
   private final String name;
   private final String help;
-  private final long[] counts = new long[UPPER_BOUNDS_SECONDS.length];
-  private double sumSeconds;
+  private final AtomicLongArray counts = new AtomicLongArray(UPPER_BOUNDS_SECONDS.length);
+  private final AtomicLong sumNs = new AtomicLong();
 
-  LatencyHistogram(Object lock, String name, String help) {
-    this.lock = lock;
+  LatencyHistogram(String name, String help) {
+
     this.name = name;
     this.help = help;
   }
@@ -56,8 +57,9 @@ final class LatencyHistogram implements Collector {
   void recordLatency(long latencyNs) {
     double seconds = latencyNs / 1e9;
     int index = Arrays.binarySearch(UPPER_BOUNDS_SECONDS, seconds);
-    counts[index >= 0 ? index : -index - 1]++;
-    sumSeconds += seconds;
+    int bucket = index >= 0 ? index : -index - 1;
+    counts.setRelease(bucket, counts.getPlain(bucket) + 1);
+    sumNs.setRelease(sumNs.getPlain() + latencyNs);
   }
 
   @Override
@@ -67,16 +69,16 @@ final class LatencyHistogram implements Collector {
 
   @Override
   public MetricSnapshot collect() {
-    synchronized (lock) {
-      return HistogramSnapshot.builder()
-          .name(name)
-          .help(help)
-          .dataPoint(
-              HistogramDataPointSnapshot.builder()
-                  .classicHistogramBuckets(ClassicHistogramBuckets.of(UPPER_BOUNDS_SECONDS, counts))
-                  .sum(sumSeconds)
-                  .build())
-          .build();
-    }
+    var snapshot = new long[counts.length()];
+    Arrays.setAll(snapshot, counts::get);
+    return HistogramSnapshot.builder()
+        .name(name)
+        .help(help)
+        .dataPoint(
+            HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(UPPER_BOUNDS_SECONDS, snapshot))
+                .sum(sumNs.get() / 1e9)
+                .build())
+        .build();
   }
 }

@@ -1,98 +1,82 @@
 package io.tidelog.broker.partition;
 
 import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Counts Produce and Fetch traffic. The counters are guarded by the log's lock. */
+/** Counts Produce and Fetch traffic. Thread-safe, except where a method says otherwise. */
 public final class TrafficMetrics {
-  private final Object lock;
-  private final PrometheusRegistry registry;
   private final Counter errors;
+  private final Counter produceRequestCount;
+  private final Counter batchCount;
+  private final Counter bytesIn;
+  private final Counter fetchResponseCount;
+  private final Counter bytesOut;
+  private final Counter coldBytesOut;
   private final LatencyHistogram produceLatency;
   private final LongConsumer produceLatencyListener;
-  private long produceRequestCount;
-  private long batchCount;
-  private long bytesIn;
-  private long fetchResponseCount;
-  private long bytesOut;
-  private long coldBytesOut;
 
-  public TrafficMetrics(
-      Object lock, PrometheusRegistry registry, LongConsumer produceLatencyListener) {
+  public TrafficMetrics(PrometheusRegistry registry, LongConsumer produceLatencyListener) {
     this.produceLatencyListener = produceLatencyListener;
-    this.lock = lock;
-    this.registry = registry;
     errors =
-        Counter.builder()
-            .name("tidelog_partition_errors_total")
-            .help("Partitions that got an error in a Produce or Fetch response")
+        createBuilder(
+                "tidelog_partition_errors_total",
+                "Partitions that got an error in a Produce or Fetch response")
             .labelNames("error")
-            .withoutExemplars()
             .register(registry);
-    registerCounter(
-        "tidelog_produce_requests_total",
-        "Produce requests that appended a batch",
-        () -> produceRequestCount);
-    registerCounter(
-        "tidelog_produce_batches_total", "Batches accepted from producers", () -> batchCount);
-    registerCounter(
-        "tidelog_produce_bytes_total",
-        "Bytes of the batches accepted from producers",
-        () -> bytesIn);
-    registerCounter("tidelog_fetch_responses_total", "Fetch responses", () -> fetchResponseCount);
-    registerCounter(
-        "tidelog_fetch_bytes_total", "Bytes of the batches sent to consumers", () -> bytesOut);
-    registerCounter(
-        "tidelog_fetch_cold_bytes_total",
-        "The part of the bytes sent to consumers that missed the hot cache",
-        () -> coldBytesOut);
+    produceRequestCount =
+        createBuilder("tidelog_produce_requests_total", "Produce requests that appended a batch")
+            .register(registry);
+    batchCount =
+        createBuilder("tidelog_produce_batches_total", "Batches accepted from producers")
+            .register(registry);
+    bytesIn =
+        createBuilder("tidelog_produce_bytes_total", "Bytes of the batches accepted from producers")
+            .register(registry);
+    fetchResponseCount =
+        createBuilder("tidelog_fetch_responses_total", "Fetch responses").register(registry);
+    bytesOut =
+        createBuilder("tidelog_fetch_bytes_total", "Bytes of the batches sent to consumers")
+            .register(registry);
+    coldBytesOut =
+        createBuilder(
+                "tidelog_fetch_cold_bytes_total",
+                "The part of the bytes sent to consumers that missed the hot cache")
+            .register(registry);
     produceLatency =
         new LatencyHistogram(
-            lock,
             "tidelog_produce_latency_seconds",
             "Time from parsing a Produce request to the outcome of its WAL write");
     registry.register(produceLatency);
   }
 
-  public void recordAppends(int appendedBatchCount, int sizeBytes) {
-    produceRequestCount += Integer.signum(appendedBatchCount);
-    batchCount += appendedBatchCount;
-    bytesIn += sizeBytes;
+  public void recordAppends(int requestCount, int appendedBatchCount, long sizeBytes) {
+    produceRequestCount.inc(requestCount);
+    batchCount.inc(appendedBatchCount);
+    bytesIn.inc(sizeBytes);
   }
 
   public void recordFetch(int sizeBytes) {
-    fetchResponseCount++;
-    bytesOut += sizeBytes;
+    fetchResponseCount.inc();
+    bytesOut.inc(sizeBytes);
   }
 
   public void recordColdBytes(int sizeBytes) {
-    coldBytesOut += sizeBytes;
+    coldBytesOut.inc(sizeBytes);
   }
 
+  /** Call it on the log's thread. */
   public void recordProduceLatency(long latencyNs) {
     produceLatency.recordLatency(latencyNs);
     produceLatencyListener.accept(latencyNs);
   }
 
-  /** Needs no lock. */
   public void recordError(Errors error) {
     errors.labelValues(error.name()).inc();
   }
 
-  private void registerCounter(String name, String help, LongSupplier value) {
-    CounterWithCallback.builder()
-        .name(name)
-        .help(help)
-        .callback(
-            callback -> {
-              synchronized (lock) {
-                callback.call((double) value.getAsLong());
-              }
-            })
-        .register(registry);
+  private static Counter.Builder createBuilder(String name, String help) {
+    return Counter.builder().name(name).help(help).withoutExemplars();
   }
 }

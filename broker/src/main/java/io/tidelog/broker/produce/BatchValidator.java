@@ -64,6 +64,12 @@ final class BatchValidator {
     return decompressedBytes > decompressionLimitBytes;
   }
 
+  /** Returns whether a batch, which may be invalid, names a codec. */
+  static boolean isCompressed(ByteBuf buffer, int index, int sizeBytes) {
+    return sizeBytes >= HEADER_SIZE_BYTES
+        && (buffer.getShort(index + ATTRIBUTES_OFFSET) & COMPRESSION_MASK) != 0;
+  }
+
   /**
    * Returns whether the topic stores a batch, which may be invalid, with another codec than it has.
    */

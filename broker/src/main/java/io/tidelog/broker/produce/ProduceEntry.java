@@ -1,7 +1,6 @@
 package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
-import io.tidelog.broker.partition.ServedPartition;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.log.state.RetryTracker;
 import org.apache.kafka.common.protocol.Errors;
@@ -36,8 +35,10 @@ final class ProduceEntry {
   /** The result of {@link RetryTracker#recordAttempt}. */
   boolean oldest;
 
-  /** The partition for which the transaction is being verified or has been. */
-  @Nullable ServedPartition verifiedPartition;
+  boolean transactional;
+
+  /** The leader epoch for which the transaction is being verified or has been. */
+  int verifiedLeaderEpoch;
 
   /** The producer's coordinator epoch before the verification. Every marker changes it. */
   int verifiedCoordinatorEpoch;
@@ -63,7 +64,9 @@ final class ProduceEntry {
     decided = false;
     producerId = -1;
     leaderEpoch = RetryTracker.NO_LEADER_EPOCH;
-    verifiedPartition = null;
+    oldest = false;
+    transactional = false;
+    verifiedLeaderEpoch = RetryTracker.NO_LEADER_EPOCH;
     error = Errors.NONE;
     rejection = null;
     ticket = NO_TICKET;

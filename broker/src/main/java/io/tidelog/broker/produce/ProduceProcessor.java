@@ -1,55 +1,169 @@
 package io.tidelog.broker.produce;
 
+import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
+import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.TrafficGuard;
+import io.tidelog.log.api.ReadablePartition;
+import io.tidelog.log.state.RetryTracker;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
-/** The Produce state of one connection. Confined to its event loop. */
+/** The Produce state of one connection. Confined to its network loop, except where noted. */
 final class ProduceProcessor implements RequestProcessor {
-  private static final int MAX_POOLED_OPERATIONS = 512;
-  private static final int MAX_POOLED_ENTRIES = 256;
+  /** About a millisecond of checksums and record headers. */
+  private static final int MAX_INLINE_REQUEST_BYTES = 2 << 20;
 
+  /** Bounds the cost of input that decompresses to little, such as empty gzip blocks. */
+  private static final int MAX_INLINE_COMPRESSED_BYTES = 64 << 10;
+
+  /** A connection whose request took longer to decompress uses the workers for a while. */
+  private static final long MAX_INLINE_DECOMPRESSION_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final int WORKER_PERIOD_FACTOR = 100;
+
+  final ProduceService service;
   final Connection connection;
-  final TrafficGuard guard;
-  final Runnable wakeUpTask;
-  final RequestValidator validator;
-  final BatchAppender appender;
-  final LeaderHints hints;
-  private final ProduceService service;
-  private final ArrayDeque<ProduceOperation> operationPool;
 
-  /** The validator and the pool are shared by the connections of the event loop. */
-  ProduceProcessor(
-      ProduceService service,
-      Connection connection,
-      TrafficGuard guard,
-      RequestValidator validator,
-      ArrayDeque<ProduceOperation> operationPool) {
+  /** The requests that wait to be appended, oldest first. Confined to the log's thread. */
+  @Nullable ArrayDeque<ProduceOperation> blockedOperations;
+
+  /** Whether there are blockedOperations. The log's thread sets it. */
+  volatile boolean blocked;
+
+  volatile boolean closed;
+
+  private final TrafficGuard guard;
+  private final RetryTracker retries = new RetryTracker();
+  private final LeaderHints hints;
+  private boolean hasStartedRequest;
+
+  /** The time from which this connection may decompress on its network loop again. */
+  private long inlineDecompressionTimeNs;
+
+  ProduceProcessor(ProduceService service, Connection connection, TrafficGuard guard) {
     this.service = service;
     this.connection = connection;
     this.guard = guard;
-    this.validator = validator;
-    this.operationPool = operationPool;
-    wakeUpTask = connection::wakeUp;
-    appender = new BatchAppender(service.directory);
     hints = new LeaderHints(service.directory);
+    inlineDecompressionTimeNs = connection.getTimeNs();
   }
 
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
-    ProduceOperation operation =
-        operationPool.isEmpty() ? new ProduceOperation(service, this) : operationPool.pop();
-    operation.startRequest(this, version, correlationId, reader);
+    ProduceLoop loop = service.getLoop(connection);
+    ProduceOperation operation = loop.acquireOperation(this);
+    ProduceRequest request = operation.request;
+    request.parseFields(version, correlationId, reader, service.directory.getTopics());
+    guard.beginRequest(version, reader);
+    // A throttled client that reconnects would otherwise escape the pause of its connection.
+    int delayMs = hasStartedRequest ? 0 : guard.checkThrottleTimeMs();
+    hasStartedRequest = true;
+    request.throttleMs = guard.chargeBytes(reader.getSizeBytes());
+    if (guard.hasAcls()) {
+      request.refuseUnauthorizedEntries(guard);
+    }
+    long nowNs = loop.scheduler.getTimeNs();
+    operation.earliestAppendNs = nowNs + TimeUnit.MILLISECONDS.toNanos(delayMs);
+    operation.startRequest(this, reader, nowNs, validateInline(loop, request, reader, nowNs));
     return operation;
   }
 
-  void recycleOperation(ProduceOperation operation, int entryCapacity) {
-    if (entryCapacity <= MAX_POOLED_ENTRIES && operationPool.size() < MAX_POOLED_OPERATIONS) {
-      operationPool.push(operation);
+  @Override
+  public void onConnectionClosed() {
+    closed = true;
+  }
+
+  /** Precedes the append of a validated request. */
+  void recordAttempts(ProduceRequest request) {
+    if (connection.getClient().isRefreshPending()) {
+      forceMetadataRefresh(request);
+    }
+    for (int index = 0; retries.isTracking() && index < request.entryCount; index++) {
+      ProduceEntry entry = request.entries[index];
+      ReadablePartition partition =
+          service.directory.getLog().findReadablePartition(entry.partitionId);
+      if (partition != null) {
+        entry.leaderEpoch = partition.getLeaderEpoch();
+      }
+      entry.oldest =
+          retries.recordAttempt(
+              entry.partitionId,
+              entry.leaderEpoch,
+              entry.producerId,
+              entry.producerEpoch,
+              entry.baseSequence);
+    }
+  }
+
+  void writeResponse(ProduceRequest request, ResponseOutput output) {
+    for (int index = 0; index < request.entryCount; index++) {
+      ProduceEntry entry = request.entries[index];
+      entry.error =
+          retries.recordOutcome(
+              entry.partitionId,
+              entry.leaderEpoch,
+              entry.producerId,
+              entry.producerEpoch,
+              entry.baseSequence,
+              entry.oldest,
+              entry.error);
+      if (entry.error != Errors.NONE) {
+        service.metrics.recordError(entry.error);
+        // Only a closed connection makes a client that expects no response refresh its metadata.
+        if (request.acks == 0) {
+          connection.closeChannel("a Produce request with acks=0 got " + entry.error);
+        }
+      }
+    }
+    if (request.acks != 0) {
+      request.writeResponse(output, hints);
+    }
+  }
+
+  /** Returns whether the whole request was validated without delaying the loop's other clients. */
+  private boolean validateInline(
+      ProduceLoop loop, ProduceRequest request, WireReader reader, long nowNs) {
+    if (reader.getSizeBytes() > MAX_INLINE_REQUEST_BYTES) {
+      return false;
+    }
+    ByteBuf buffer = reader.getBuffer();
+    if (loop.validator.validateEntries(
+        request, buffer, reader.getStartIndex(), RequestValidator.Mode.UNCOMPRESSED)) {
+      return true;
+    }
+    if (reader.getSizeBytes() > MAX_INLINE_COMPRESSED_BYTES
+        || !loop.canDecompress()
+        || nowNs - inlineDecompressionTimeNs < 0) {
+      return false;
+    }
+    boolean validated =
+        loop.validator.validateEntries(
+            request, buffer, reader.getStartIndex(), RequestValidator.Mode.LIMITED_DECOMPRESSION);
+    long elapsedNs = loop.scheduler.getTimeNs() - nowNs;
+    loop.recordDecompression(elapsedNs);
+    if (elapsedNs > MAX_INLINE_DECOMPRESSION_NS) {
+      inlineDecompressionTimeNs = nowNs + WORKER_PERIOD_FACTOR * elapsedNs;
+    }
+    return validated;
+  }
+
+  /**
+   * Refuses one batch without a leader hint. Clients that predate hints could not recover anyway.
+   */
+  private void forceMetadataRefresh(ProduceRequest request) {
+    if (request.version >= ProduceRequest.FIRST_HINT_VERSION
+        && request.acks != 0
+        && request.entryCount > 0
+        && !request.entries[0].decided
+        && connection.getClient().takeRefreshNotice()) {
+      request.entries[0].setError(Errors.NOT_LEADER_OR_FOLLOWER);
     }
   }
 }

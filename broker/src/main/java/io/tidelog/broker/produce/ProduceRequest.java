@@ -31,13 +31,17 @@ final class ProduceRequest {
   short acks;
   int timeoutMs;
   int throttleMs;
+  boolean hasRecordErrors;
   ProduceEntry[] entries = new ProduceEntry[8];
   int entryCount;
+  @Nullable ProduceEntry firstTransactionalEntry;
 
   void parseFields(short version, int correlationId, WireReader reader, TopicTable topics) {
     this.version = version;
     this.correlationId = correlationId;
     entryCount = 0;
+    hasRecordErrors = false;
+    firstTransactionalEntry = null;
     reader.skipNullableString();
     reader.setFlexible(version >= FIRST_FLEXIBLE_VERSION);
     reader.skipTaggedFields();

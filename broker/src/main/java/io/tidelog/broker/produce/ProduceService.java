@@ -2,56 +2,61 @@ package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.ApiEndpoint;
+import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.network.MemoryBudget;
+import io.tidelog.broker.network.NetworkLoop;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.log.api.LeaderPartition;
-import io.tidelog.log.api.Log;
-import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
 
-/** Produce: the state that all connections share. */
-public final class ProduceService implements Log.Listener {
+/**
+ * Produce: what all connections share. A request is parsed and validated on its connection's
+ * network loop ({@link ProduceProcessor}), appended on the log's thread ({@link AppendPipeline}),
+ * and answered on the network loop again. {@link ProduceLoop} carries it between the two.
+ * Immutable.
+ */
+public final class ProduceService {
   final PartitionDirectory directory;
-  final Log log;
-  final TransactionVerifier verifier;
   final TrafficMetrics metrics;
-  final Pacer pacer;
-  private final Executor workers;
+  final MemoryBudget memory;
+  private final Function<Connection, Executor> getWorker;
+  private final int maxDecompressedBytes;
+  private final List<ProduceLoop> loops;
 
-  /** In order of their last tickets. Guarded by the log's lock. */
-  private final ArrayDeque<ProduceOperation> confirmingOperations = new ArrayDeque<>();
-
-  @SuppressWarnings("ThreadLocalUsage") // One service lives as long as its threads.
-  private final ThreadLocal<RequestValidator> validators;
-
-  @SuppressWarnings("ThreadLocalUsage")
-  private final ThreadLocal<ArrayDeque<ProduceOperation>> operationPools =
-      ThreadLocal.withInitial(ArrayDeque::new);
-
-  /** {@code workers} run the validation that is too long for an event loop. */
+  /**
+   * {@code getWorker} returns a connection's executor for validation that would delay a network
+   * loop.
+   */
   public ProduceService(
       Settings settings,
       PartitionDirectory directory,
+      List<NetworkLoop> networkLoops,
+      MemoryBudget memory,
       TransactionVerifier verifier,
-      Executor workers,
+      Function<Connection, Executor> getWorker,
       TrafficMetrics metrics,
       Pacer pacer) {
     this.directory = directory;
-    this.workers = workers;
+    this.memory = memory;
+    this.getWorker = getWorker;
     this.metrics = metrics;
-    this.pacer = pacer;
-    log = directory.getLog();
-    this.verifier = verifier;
-    int maxDecompressedBytes = settings.getValue(ListenerSettings.DECOMPRESSED_MAX_BYTES);
-    validators = ThreadLocal.withInitial(() -> new RequestValidator(log, maxDecompressedBytes));
+    maxDecompressedBytes = settings.getValue(ListenerSettings.DECOMPRESSED_MAX_BYTES);
+    var pipeline = new AppendPipeline(directory, verifier, metrics, pacer);
+    directory.getLog().addListener(pipeline);
+    loops =
+        networkLoops.stream()
+            .map(loop -> new ProduceLoop(loop.getScheduler(), pipeline, createValidator()))
+            .toList();
   }
 
   public ApiEndpoint getEndpoint(BrokerSecurity security) {
@@ -60,43 +65,27 @@ public final class ProduceService implements Log.Listener {
         ProduceRequest.MAX_VERSION,
         connection ->
             new ProduceProcessor(
-                this,
-                connection,
-                security.createGuard(connection, ApiKeys.PRODUCE),
-                validators.get(),
-                operationPools.get()));
+                this, connection, security.createGuard(connection, ApiKeys.PRODUCE)));
   }
 
-  @Override
-  public void onTicketsResolved(List<? extends LeaderPartition> advanced) {
-    while (!confirmingOperations.isEmpty() && !isPending(confirmingOperations.getFirst())) {
-      confirmingOperations.removeFirst().resolveTickets();
-    }
+  ProduceLoop getLoop(Connection connection) {
+    return loops.get(connection.getLoop().getIndex());
   }
 
-  /**
-   * Resolves {@code operation} once its last ticket is no longer pending. Runs under the log's
-   * lock.
-   */
-  void awaitTickets(ProduceOperation operation) {
-    if (isPending(operation)) {
-      confirmingOperations.addLast(operation);
-    } else {
-      operation.resolveTickets();
-    }
-  }
-
-  /** Undoes {@link #awaitTickets}. Runs under the log's lock. */
-  void removeOperation(ProduceOperation operation) {
-    confirmingOperations.remove(operation);
-  }
-
-  CompletableFuture<Void> validateOnWorker(ProduceRequest request, ByteBuf requestCopy) {
+  CompletableFuture<Void> validateOnWorker(
+      Connection connection, ProduceRequest request, ByteBuf bytes) {
     return CompletableFuture.runAsync(
-        () -> validators.get().validateEntries(request, requestCopy, 0, false), workers);
+        () -> {
+          if (!connection.getChannel().isOpen()) {
+            throw new CancellationException(
+                "The connection closed before its request was validated");
+          }
+          createValidator().validateEntries(request, bytes, 0, RequestValidator.Mode.ALL);
+        },
+        getWorker.apply(connection));
   }
 
-  private boolean isPending(ProduceOperation operation) {
-    return log.getTicketStatus(operation.getLastTicket()) == Log.TicketStatus.PENDING;
+  private RequestValidator createValidator() {
+    return new RequestValidator(directory.getLog(), maxDecompressedBytes);
   }
 }

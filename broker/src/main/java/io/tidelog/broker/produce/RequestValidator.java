@@ -1,15 +1,25 @@
 package io.tidelog.broker.produce;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.Log;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.storage.internals.log.LogConfig;
 
-/** Validates the entries of Produce requests, without the log's lock. One instance per thread. */
+/** Validates the entries of Produce requests. One instance per thread. */
 final class RequestValidator {
+  /** The work after which validation stops, so that a worker continues it. */
+  enum Mode {
+    UNCOMPRESSED,
+    LIMITED_DECOMPRESSION,
+    ALL
+  }
+
   /** What an event loop decompresses for one request: about a millisecond of work. */
   private static final int INLINE_DECOMPRESSION_BYTES = 2 << 20;
 
@@ -25,17 +35,18 @@ final class RequestValidator {
   /**
    * Validates or rejects the entries that are not yet validated.
    *
-   * @param inline whether to stop at work that would delay the other connections of an event loop
    * @return whether all entries are done
    */
   @CanIgnoreReturnValue
-  boolean validateEntries(ProduceRequest request, ByteBuf buffer, int startIndex, boolean inline) {
+  boolean validateEntries(ProduceRequest request, ByteBuf buffer, int startIndex, Mode mode) {
     long nowMs = System.currentTimeMillis();
     batchValidator.beginRequest(
         request.version,
         nowMs,
         log.getMaxBatchSizeBytes(),
-        inline ? Math.min(INLINE_DECOMPRESSION_BYTES, maxDecompressedBytes) : maxDecompressedBytes);
+        mode != Mode.ALL
+            ? Math.min(INLINE_DECOMPRESSION_BYTES, maxDecompressedBytes)
+            : maxDecompressedBytes);
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       if (entry.validated) {
@@ -45,12 +56,21 @@ final class RequestValidator {
       if (error != Errors.NONE) {
         entry.setError(error);
       } else if (!validateEntry(
-          request, entry, buffer, startIndex + entry.batchPosition, nowMs, inline)) {
+          request, entry, buffer, startIndex + entry.batchPosition, nowMs, mode)) {
         return false;
       }
       entry.validated = true;
     }
     return true;
+  }
+
+  private static void checkSameProducer(ProduceRequest request, ProduceEntry entry) {
+    ProduceEntry first = requireNonNullElse(request.firstTransactionalEntry, entry);
+    request.firstTransactionalEntry = first;
+    if (entry.producerId != first.producerId || entry.producerEpoch != first.producerEpoch) {
+      throw new MalformedRequestException(
+          "A transactional Produce request has batches of several producers");
+    }
   }
 
   private Errors checkDestination(ProduceRequest request, ProduceEntry entry) {
@@ -70,10 +90,13 @@ final class RequestValidator {
       ByteBuf buffer,
       int batchIndex,
       long nowMs,
-      boolean inline) {
+      Mode mode) {
     LogConfig config = entry.topic.getConfig();
-    if (inline
-        && BatchValidator.needsRecompression(buffer, batchIndex, entry.batchSizeBytes, config)) {
+    if ((mode == Mode.UNCOMPRESSED
+            && BatchValidator.isCompressed(buffer, batchIndex, entry.batchSizeBytes))
+        || (mode != Mode.ALL
+            && BatchValidator.needsRecompression(
+                buffer, batchIndex, entry.batchSizeBytes, config))) {
       return false;
     }
     try {
@@ -90,14 +113,19 @@ final class RequestValidator {
       entry.producerId = RecordBatches.getProducerId(buffer, batchIndex);
       entry.producerEpoch = RecordBatches.getProducerEpoch(buffer, batchIndex);
       entry.baseSequence = RecordBatches.getBaseSequence(buffer, batchIndex);
+      entry.transactional = RecordBatches.isTransactional(buffer, batchIndex);
+      if (entry.transactional) {
+        checkSameProducer(request, entry);
+      }
       if (config.messageTimestampType == TimestampType.LOG_APPEND_TIME) {
         entry.logAppendTimeMs = nowMs;
       }
     } catch (BatchRejectedException e) {
-      if (inline && batchValidator.isDecompressionLimitExceeded()) {
+      if (mode != Mode.ALL && batchValidator.isDecompressionLimitExceeded()) {
         return false;
       }
       entry.rejectBatch(e);
+      request.hasRecordErrors |= !e.getRecordErrors().isEmpty();
     }
     return true;
   }

@@ -32,13 +32,10 @@ class PacerTest {
   }
 
   @Test
-  void releasesFetchesInTheMiddleOfEveryThirdCycle() {
+  void answersTailConsumersInEveryThirdCycle() {
     applyLoad(4000, 6, 6000);
 
-    assertEquals(1012 * MILLISECOND_NS, pacer.getNextFetchTimeNs(SECOND_NS, SECOND_NS));
-    assertEquals(
-        1036 * MILLISECOND_NS,
-        pacer.getNextFetchTimeNs(1012 * MILLISECOND_NS, 1013 * MILLISECOND_NS));
+    assertEquals(20 * MILLISECOND_NS, pacer.getFetchIntervalNs(SECOND_NS));
   }
 
   @Test
@@ -46,12 +43,12 @@ class PacerTest {
     applyLoad(4000, 6, 6000);
 
     assertEquals(2 * SECOND_NS, pacer.getNextPollTimeNs(2 * SECOND_NS, 2 * SECOND_NS));
-    assertEquals(2 * SECOND_NS, pacer.getNextFetchTimeNs(2 * SECOND_NS, 2 * SECOND_NS));
+    assertEquals(0, pacer.getFetchIntervalNs(2 * SECOND_NS));
   }
 
   private void applyLoad(int requestsPerSecond, int batchCount, int sizeBytes) {
     for (long index = 1; index <= requestsPerSecond; index++) {
-      pacer.recordRequest(batchCount, sizeBytes, index * SECOND_NS / requestsPerSecond);
+      pacer.recordTraffic(1, batchCount, sizeBytes, index * SECOND_NS / requestsPerSecond);
     }
   }
 }

@@ -45,7 +45,7 @@ class RequestValidatorTest {
     var request = new ProduceRequest();
     request.version = ProduceRequest.MAX_VERSION;
     request.entries[request.entryCount++] = entry;
-    validator.validateEntries(request, buffer, 0, false);
+    validator.validateEntries(request, buffer, 0, RequestValidator.Mode.ALL);
     return entry.error;
   }
 

@@ -1,9 +1,12 @@
 package io.tidelog.broker.transaction;
 
+import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
+import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -29,8 +32,23 @@ final class FakeLog implements Log {
   }
 
   @Override
-  public Object getLock() {
-    return this;
+  public Scheduler getScheduler() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public HotReader createHotReader() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public ReadablePartition findReadablePartition(long partitionId) {
+    return partition;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmOwnership() {
+    return awaitTicket(requestTicket());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tidelog.controller.client;
 
-import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
@@ -16,12 +15,9 @@ public final class BrokerProbes {
 
   private BrokerProbes() {}
 
-  /** Pings are answered on {@code scheduler}, the session's, so that a blocked broker is silent. */
-  public static void addHandlers(
-      RpcServer server, RpcClient client, Scheduler scheduler, ControllerSession session) {
+  public static void addHandlers(RpcServer server, RpcClient client, ControllerSession session) {
     server.addHandler(
-        ControllerProtocol.PING,
-        _ -> CompletableFuture.supplyAsync(session::getBrokerEpoch, scheduler));
+        ControllerProtocol.PING, _ -> CompletableFuture.completedFuture(session.getLiveEpoch()));
     server.addHandler(ControllerProtocol.PROBE, suspect -> pingBroker(client, suspect));
   }
 

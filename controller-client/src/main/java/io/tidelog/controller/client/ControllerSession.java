@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -56,24 +57,41 @@ public final class ControllerSession implements AutoCloseable {
 
   private final Identity identity;
   private final Scheduler scheduler;
+  private final Scheduler heartbeatScheduler;
+  private final BooleanSupplier isProgressing;
   private final RandomGenerator random;
   private final SessionClient client;
   private final Supplier<BrokerLoad> measureLoad;
   private final Listener listener;
-  private long brokerEpoch = NO_EPOCH;
+  private volatile long brokerEpoch = NO_EPOCH;
+
+  /** Confined to heartbeatScheduler. */
   private long nextLoadReportTimeNs;
+
   private boolean closed;
 
-  /** {@code random} must differ between processes, since it yields the registration ids. */
+  /**
+   * Creates a session that has not registered.
+   *
+   * @param heartbeatScheduler sends heartbeats and calls {@code measureLoad}, so that no long task
+   *     of {@code scheduler} delays them
+   * @param isProgressing whether {@code scheduler} still runs its tasks; otherwise the broker is
+   *     silent
+   * @param random must differ between processes, since it yields the registration ids
+   */
   public ControllerSession(
       Identity identity,
       Scheduler scheduler,
+      Scheduler heartbeatScheduler,
+      BooleanSupplier isProgressing,
       RandomGenerator random,
       SessionClient client,
       Supplier<BrokerLoad> measureLoad,
       Listener listener) {
     this.identity = identity;
     this.scheduler = scheduler;
+    this.heartbeatScheduler = heartbeatScheduler;
+    this.isProgressing = isProgressing;
     this.random = random;
     this.client = client;
     this.measureLoad = measureLoad;
@@ -85,8 +103,16 @@ public final class ControllerSession implements AutoCloseable {
     scheduler.execute(this::registerBroker);
   }
 
+  /** May be called from any thread. */
   public long getBrokerEpoch() {
     return brokerEpoch;
+  }
+
+  /**
+   * Returns the brokerEpoch, or NO_EPOCH while the broker is silent. May be called from any thread.
+   */
+  public long getLiveEpoch() {
+    return isProgressing.getAsBoolean() ? brokerEpoch : NO_EPOCH;
   }
 
   /** Stops heartbeats and updates. May be called from any thread. */
@@ -126,8 +152,11 @@ public final class ControllerSession implements AutoCloseable {
     }
     brokerEpoch = result.value();
     LOG.info("Registered brokerId={} with brokerEpoch={}", identity.brokerId(), brokerEpoch);
-    nextLoadReportTimeNs = scheduler.getTimeNs();
-    sendHeartbeat(brokerEpoch);
+    heartbeatScheduler.execute(
+        () -> {
+          nextLoadReportTimeNs = scheduler.getTimeNs();
+          sendHeartbeat(result.value());
+        });
     pollUpdate(0, result.version());
   }
 
@@ -135,14 +164,21 @@ public final class ControllerSession implements AutoCloseable {
     if (epoch != brokerEpoch) {
       return;
     }
+    Runnable scheduleNext =
+        () -> heartbeatScheduler.scheduleMs(HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(epoch));
+    if (!isProgressing.getAsBoolean()) {
+      scheduleNext.run();
+      return;
+    }
     BrokerLoad load = null;
     if (scheduler.getTimeNs() - nextLoadReportTimeNs >= 0) {
       nextLoadReportTimeNs = scheduler.getTimeNs() + LOAD_REPORT_INTERVAL_NS;
       load = measureLoad.get();
     }
-    awaitResponse(
+    heartbeatScheduler.onCompletion(
         client.sendHeartbeat(new Heartbeat(identity.brokerId(), epoch, load)),
-        _ -> scheduler.scheduleMs(HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(epoch)));
+        _ -> scheduleNext.run(),
+        ControllerSession::logClosedClient);
   }
 
   private void pollUpdate(long knownVersion, long minVersion) {
@@ -201,6 +237,10 @@ public final class ControllerSession implements AutoCloseable {
             onResponse.accept(value);
           }
         },
-        error -> LOG.debug("The controller client is closed", error));
+        ControllerSession::logClosedClient);
+  }
+
+  private static void logClosedClient(Throwable error) {
+    LOG.debug("The controller client is closed", error);
   }
 }

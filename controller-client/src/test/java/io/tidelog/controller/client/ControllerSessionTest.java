@@ -61,10 +61,13 @@ class ControllerSessionTest {
           return update;
         }
       };
+  private boolean progressing = true;
   private final ControllerSession session =
       new ControllerSession(
           new ControllerSession.Identity(7, "host", ADDRESS, ADDRESS, "", 1000),
           scheduler,
+          scheduler,
+          () -> this.progressing,
           new Random(1),
           client,
           () -> new BrokerLoad(List.of(), 1, 2, BrokerHealth.UNMEASURED),
@@ -82,6 +85,20 @@ class ControllerSessionTest {
     scheduler.runFor(1000);
     assertEquals(10, heartbeats.size());
     assertEquals(2, heartbeats.stream().filter(heartbeat -> heartbeat.load() != null).count());
+  }
+
+  @Test
+  void isSilentWhileItsSchedulerMakesNoProgress() {
+    progressing = false;
+    heartbeats.clear();
+    scheduler.runFor(1000);
+    assertEquals(List.of(), heartbeats);
+    assertEquals(ControllerSession.NO_EPOCH, session.getLiveEpoch());
+
+    progressing = true;
+    scheduler.runFor(1000);
+    assertEquals(5, heartbeats.size());
+    assertEquals(session.getBrokerEpoch(), session.getLiveEpoch());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidelog.log.api;
 
+import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The partitions that this broker owns.
  *
- * <p>One lock guards all state. Callers on any thread hold {@link #getLock} for every call to this
- * interface and to {@link LeaderPartition}, once per request rather than once per batch. Listeners
- * run, and futures complete, under that lock, so they must not block.
+ * <p>One thread, that of {@link #getScheduler}, owns all state, and any exception on it halts the
+ * process. Other threads submit tasks to it, and read what it has published through {@link
+ * ReadablePartition} and {@link HotReader}. Methods must be called on the log's thread unless they
+ * are marked as thread-safe. Listeners run, and futures complete, on that thread, so they must not
+ * block.
  *
  * <p>A <em>ticket</em> names a point in the WAL. Tickets never decrease and resolve in order. No
  * append, duplicate, sequence error, out-of-range error or end offset may be reported to a client
@@ -25,7 +28,7 @@ public interface Log {
     FAILED
   }
 
-  /** Receives events under the lock, never from within a call to this interface. */
+  /** Receives events on the log's thread, never from within a call to this interface. */
   interface Listener {
     /** Tickets have resolved. {@code advanced} has new high watermarks; do not keep the list. */
     default void onTicketsResolved(List<? extends LeaderPartition> advanced) {}
@@ -43,17 +46,31 @@ public interface Log {
     default void onFenced() {}
   }
 
-  Object getLock();
+  /** Thread-safe. */
+  Scheduler getScheduler();
 
-  /** Returns the view on which the log has acted. Needs no lock. */
+  /** Thread-safe. */
+  HotReader createHotReader();
+
+  /** Returns the partition if its status is ACTIVE or PAUSED. Thread-safe. */
+  @Nullable ReadablePartition findReadablePartition(long partitionId);
+
+  /**
+   * Awaits a new ticket. If it is confirmed, a partition that was ACTIVE before this call and is
+   * ACTIVE afterwards had no other owner before this call. Thread-safe.
+   */
+  CompletableFuture<Boolean> confirmOwnership();
+
+  /** Returns the view on which the log has acted. Thread-safe. */
   ClusterView getView();
 
-  /** Returns the size of the largest batch that every written WAL can store. Needs no lock. */
+  /** Returns the size of the largest batch that every written WAL can store. Thread-safe. */
   int getMaxBatchSizeBytes();
 
-  /** Returns the total size of keyed records for which the WAL has room. Needs no lock. */
+  /** Returns the total size of keyed records for which the WAL has room. Thread-safe. */
   long getMaxKeyedSizeBytes();
 
+  /** Thread-safe. */
   void addListener(Listener listener);
 
   /** Returns the partition if its status is ACTIVE or PAUSED. */

@@ -29,7 +29,9 @@ class BatchSizeLimitTest {
   private static final String CAPACITY_KEY = SupervisorSettings.WAL_CAPACITY_BYTES.key();
   private static final long MIN_CAPACITY_BYTES = 64 << 20;
   private static final int DEFAULT_LIMIT_BYTES = 1_048_588;
-  private static final int WAL_LIMIT_BYTES = (2 << 20) - 48;
+
+  /** A quarter of the data ring's 23 segments of 2 MiB, less an entry's header. */
+  private static final int WAL_LIMIT_BYTES = (23 << 21) / 4 - 8;
 
   @AutoClose
   private static final ProtocolFixture FIXTURE =

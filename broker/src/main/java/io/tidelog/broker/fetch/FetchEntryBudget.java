@@ -1,0 +1,44 @@
+package io.tidelog.broker.fetch;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.tidelog.broker.protocol.MalformedRequestException;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds the heap memory of fetch sessions. A tenant may hold no more than remains free, so it
+ * never takes the last of it from the others. Thread-safe.
+ */
+final class FetchEntryBudget {
+  /** Sessions reserve entries in blocks, of which the first is free. */
+  static final int BLOCK_ENTRY_COUNT = 16;
+
+  private static final int ENTRY_SIZE_BYTES = 256;
+
+  @GuardedBy("this")
+  private final Map<Object, Integer> blockCountsByTenant = new HashMap<>();
+
+  @GuardedBy("this")
+  private long freeBlockCount;
+
+  FetchEntryBudget(long limitBytes) {
+    freeBlockCount = limitBytes / ENTRY_SIZE_BYTES / BLOCK_ENTRY_COUNT;
+  }
+
+  /** Throws {@link MalformedRequestException} if the tenant has its share. */
+  synchronized void reserveBlock(Object tenant) {
+    int blockCount = blockCountsByTenant.getOrDefault(tenant, 0);
+    if (blockCount >= freeBlockCount) {
+      throw new MalformedRequestException(
+          "The fetch sessions of %s already have partitionCount=%d, which is their share of this broker's memory"
+              .formatted(tenant, blockCount * BLOCK_ENTRY_COUNT));
+    }
+    blockCountsByTenant.put(tenant, blockCount + 1);
+    freeBlockCount--;
+  }
+
+  synchronized void releaseBlock(Object tenant) {
+    blockCountsByTenant.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
+    freeBlockCount++;
+  }
+}

@@ -1,0 +1,109 @@
+package io.tidelog.broker.network;
+
+import io.netty.channel.EventLoop;
+import io.tidelog.common.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One network thread, and the connections that it serves. Confined to that thread, except where a
+ * method says otherwise.
+ */
+public final class NetworkLoop {
+  private static final long TIMEOUT_CHECK_INTERVAL_MS = 1000;
+
+  private final int index;
+  private final EventLoop eventLoop;
+  private final Scheduler scheduler;
+  private final ReadBuffers readBuffers = new ReadBuffers();
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private volatile int connectionCount;
+  private boolean checkScheduled;
+
+  /** {@code scheduler} must run its tasks on {@code eventLoop}. */
+  public NetworkLoop(int index, EventLoop eventLoop, Scheduler scheduler) {
+    this.index = index;
+    this.eventLoop = eventLoop;
+    this.scheduler = scheduler;
+  }
+
+  /** Returns the index by which services find their state for this loop. Thread-safe. */
+  public int getIndex() {
+    return index;
+  }
+
+  /** Thread-safe. */
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  /** Thread-safe. */
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  /** Thread-safe. */
+  int getConnectionCount() {
+    return connectionCount;
+  }
+
+  /** Applies {@code action} to each connection, in a later task. Thread-safe. */
+  void forEachConnection(Consumer<Connection> action) {
+    scheduler.execute(() -> List.copyOf(connections).forEach(action));
+  }
+
+  ReadBuffers getReadBuffers() {
+    return readBuffers;
+  }
+
+  void addConnection(Connection connection) {
+    connections.add(connection);
+    connectionCount = connections.size();
+    scheduleTimeoutCheck();
+  }
+
+  void removeConnection(Connection connection) {
+    connections.remove(connection);
+    connectionCount = connections.size();
+  }
+
+  /**
+   * Moves connections that caused at most {@code fraction} of the recent work to {@code target}.
+   */
+  void moveConnections(double fraction, NetworkLoop target) {
+    List<Connection> candidates =
+        connections.stream().filter(connection -> !connection.isMoving()).toList();
+    double remainingCost =
+        fraction * (double) candidates.stream().mapToLong(Connection::getRecentCost).sum();
+    // Taking every nth connection keeps the mix of producers and consumers on both loops.
+    double dueCost = 0;
+    for (Connection connection : candidates) {
+      double cost = (double) connection.getRecentCost();
+      dueCost += fraction * cost;
+      if (fraction >= 1 || (cost <= 2 * dueCost && cost < 1.5 * remainingCost)) {
+        dueCost -= cost;
+        remainingCost -= cost;
+        connection.moveToLoop(target);
+      }
+    }
+  }
+
+  private void scheduleTimeoutCheck() {
+    if (!checkScheduled && !connections.isEmpty()) {
+      checkScheduled = true;
+      scheduler.scheduleMs(TIMEOUT_CHECK_INTERVAL_MS, this::checkTimeouts);
+    }
+  }
+
+  private void checkTimeouts() {
+    long nowNs = scheduler.getTimeNs();
+    connections.forEach(connection -> connection.checkTimeouts(nowNs));
+    if (connections.isEmpty()) {
+      readBuffers.releaseBuffer();
+    }
+    checkScheduled = false;
+    scheduleTimeoutCheck();
+  }
+}

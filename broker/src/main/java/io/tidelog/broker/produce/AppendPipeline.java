@@ -1,0 +1,194 @@
+package io.tidelog.broker.produce;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.broker.network.Pacer;
+import io.tidelog.broker.network.TransactionVerifier;
+import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.broker.partition.TrafficMetrics;
+import io.tidelog.common.Scheduler;
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.Log;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Appends validated requests and resolves them once their tickets are. A request that must wait for
+ * a handoff, for WAL space or for its transaction coordinator blocks the later requests of its
+ * connection, so that each partition's batches are appended in order. Confined to the log's thread,
+ * where any exception halts the process.
+ */
+final class AppendPipeline implements Log.Listener {
+  private static final long DEADLINE_CHECK_INTERVAL_MS = 100;
+
+  private final Log log;
+  private final Scheduler scheduler;
+  private final RequestAppender appender;
+  private final TrafficMetrics metrics;
+
+  /** The connections that have blocked operations, in the order of their turns. */
+  private final ArrayDeque<ProduceProcessor> blockedProcessors = new ArrayDeque<>();
+
+  /** The appended operations whose last ticket is pending, oldest first. */
+  private final ArrayDeque<ProduceOperation> confirmingOperations = new ArrayDeque<>();
+
+  private final List<ProduceLoop> loopsWithResults = new ArrayList<>();
+  private boolean deadlineCheckScheduled;
+
+  AppendPipeline(
+      PartitionDirectory directory,
+      TransactionVerifier verifier,
+      TrafficMetrics metrics,
+      Pacer pacer) {
+    this.metrics = metrics;
+    log = directory.getLog();
+    scheduler = log.getScheduler();
+    appender =
+        new RequestAppender(directory, verifier, metrics, pacer, this::retryBlockedOperations);
+  }
+
+  /** Takes over {@code operations}. Any thread may call this. */
+  void submitOperations(List<ProduceOperation> operations) {
+    scheduler.execute(() -> appendOperations(operations));
+  }
+
+  @Override
+  public void onTicketsResolved(List<? extends LeaderPartition> advanced) {
+    long nowNs = scheduler.getTimeNs();
+    while (!confirmingOperations.isEmpty() && !isPending(confirmingOperations.getFirst())) {
+      resolveOperation(confirmingOperations.removeFirst(), nowNs);
+    }
+    finishTask();
+  }
+
+  @Override
+  public void onPartitionsChanged(List<? extends LeaderPartition> partitions) {
+    retryBlockedOperations();
+  }
+
+  @Override
+  public void onCapacityAvailable() {
+    retryBlockedOperations();
+  }
+
+  private void appendOperations(List<ProduceOperation> operations) {
+    long nowNs = scheduler.getTimeNs();
+    appender.prefetchPartitions(operations);
+    for (ProduceOperation operation : operations) {
+      ProduceProcessor processor = operation.getProcessor();
+      if (processor.blockedOperations == null) {
+        if (tryAppend(operation, nowNs)) {
+          continue;
+        }
+        processor.blockedOperations = new ArrayDeque<>();
+        processor.blocked = true;
+        blockedProcessors.add(processor);
+      }
+      operation.detachBytes();
+      processor.blockedOperations.add(operation);
+    }
+    finishTask();
+  }
+
+  /** Takes one request from each connection in turn, so that all share the WAL's free space. */
+  private void retryBlockedOperations() {
+    long nowNs = scheduler.getTimeNs();
+    List<ProduceProcessor> stillBlocked = new ArrayList<>();
+    while (!blockedProcessors.isEmpty()) {
+      ProduceProcessor processor = blockedProcessors.removeFirst();
+      ArrayDeque<ProduceOperation> operations = requireNonNull(processor.blockedOperations);
+      if (operations.isEmpty()) {
+        processor.blockedOperations = null;
+        processor.blocked = false;
+      } else if (tryAppend(operations.getFirst(), nowNs)) {
+        operations.removeFirst();
+        blockedProcessors.add(processor);
+      } else {
+        stillBlocked.add(processor);
+      }
+    }
+    blockedProcessors.addAll(stillBlocked);
+    finishTask();
+  }
+
+  private boolean tryAppend(ProduceOperation operation, long nowNs) {
+    ProduceProcessor processor = operation.getProcessor();
+    // The client of a closed connection retries on another, which this request must not follow.
+    if (nowNs - operation.deadlineNs >= 0 || (processor.blocked && processor.closed)) {
+      appender.expireRequest(operation);
+    } else if (nowNs - operation.earliestAppendNs < 0
+        || !appender.appendRequest(operation, nowNs)) {
+      return false;
+    }
+    operation.releaseBytes();
+    if (operation.request.acks == 0 || operation.lastTicket == ProduceEntry.NO_TICKET) {
+      returnOperation(operation);
+    } else if (isPending(operation)) {
+      confirmingOperations.add(operation);
+    } else {
+      resolveOperation(operation, nowNs);
+    }
+    return true;
+  }
+
+  /** Reads the outcome of each ticket; a pending one has timed out. */
+  private void resolveOperation(ProduceOperation operation, long nowNs) {
+    ProduceRequest request = operation.request;
+    long ticket = ProduceEntry.NO_TICKET;
+    boolean confirmed = true;
+    for (int index = 0; index < request.entryCount; index++) {
+      ProduceEntry entry = request.entries[index];
+      if (entry.ticket != ticket) {
+        ticket = entry.ticket;
+        confirmed =
+            ticket == ProduceEntry.NO_TICKET
+                || log.getTicketStatus(ticket) == Log.TicketStatus.CONFIRMED;
+      }
+      if (!confirmed) {
+        // The batch may survive. Clients would take NOT_LEADER_OR_FOLLOWER to mean that it did not.
+        entry.setError(Errors.REQUEST_TIMED_OUT);
+      }
+    }
+    metrics.recordProduceLatency(nowNs - operation.startNs);
+    returnOperation(operation);
+  }
+
+  private void returnOperation(ProduceOperation operation) {
+    if (operation.loop.addResolvedOperation(operation)) {
+      loopsWithResults.add(operation.loop);
+    }
+  }
+
+  private void finishTask() {
+    appender.reportTraffic();
+    while (!loopsWithResults.isEmpty()) {
+      loopsWithResults.removeLast().returnOperations();
+    }
+    if (!deadlineCheckScheduled
+        && !(confirmingOperations.isEmpty() && blockedProcessors.isEmpty())) {
+      deadlineCheckScheduled = true;
+      scheduler.scheduleMs(DEADLINE_CHECK_INTERVAL_MS, this::checkDeadlines);
+    }
+  }
+
+  /** The batches of an operation that times out stay in the WAL, and may still be confirmed. */
+  private void checkDeadlines() {
+    deadlineCheckScheduled = false;
+    long nowNs = scheduler.getTimeNs();
+    for (int remainingCount = confirmingOperations.size(); remainingCount > 0; remainingCount--) {
+      ProduceOperation operation = confirmingOperations.removeFirst();
+      if (nowNs - operation.deadlineNs >= 0) {
+        resolveOperation(operation, nowNs);
+      } else {
+        confirmingOperations.add(operation);
+      }
+    }
+    retryBlockedOperations();
+  }
+
+  private boolean isPending(ProduceOperation operation) {
+    return log.getTicketStatus(operation.lastTicket) == Log.TicketStatus.PENDING;
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidelog.broker.produce;
+
+import io.tidelog.broker.network.Connection;
+import io.tidelog.common.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The Produce state of one network loop. It sends the requests of each pass over the sockets to the
+ * log in one task, and receives those of each confirmation in one task. Confined to the loop,
+ * except where a method says otherwise.
+ */
+final class ProduceLoop {
+  private static final int MAX_POOLED_OPERATIONS = 2048;
+  private static final int MAX_POOLED_ENTRIES = 64;
+
+  /** The time that one pass may spend on decompression. Workers do the rest. */
+  private static final long MAX_DECOMPRESSION_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  final Scheduler scheduler;
+  final RequestValidator validator;
+  private final AppendPipeline pipeline;
+  private final ArrayDeque<ProduceOperation> operationPool = new ArrayDeque<>();
+  private List<ProduceOperation> validatedOperations = new ArrayList<>();
+  private boolean passEndScheduled;
+  private long decompressionNs;
+
+  /** Confined to the log's thread. */
+  private List<ProduceOperation> resolvedOperations = new ArrayList<>();
+
+  ProduceLoop(Scheduler scheduler, AppendPipeline pipeline, RequestValidator validator) {
+    this.scheduler = scheduler;
+    this.pipeline = pipeline;
+    this.validator = validator;
+  }
+
+  ProduceOperation acquireOperation(ProduceProcessor processor) {
+    return operationPool.isEmpty() ? new ProduceOperation(this, processor) : operationPool.pop();
+  }
+
+  void recycleOperation(ProduceOperation operation) {
+    if (operation.request.entries.length <= MAX_POOLED_ENTRIES
+        && operationPool.size() < MAX_POOLED_OPERATIONS) {
+      operationPool.push(operation);
+    }
+  }
+
+  boolean canDecompress() {
+    return decompressionNs < MAX_DECOMPRESSION_NS;
+  }
+
+  void recordDecompression(long elapsedNs) {
+    decompressionNs += elapsedNs;
+    schedulePassEnd();
+  }
+
+  /** Gives {@code operation} to the log's thread, which owns it until it is resolved. */
+  void submitOperation(ProduceOperation operation) {
+    validatedOperations.add(operation);
+    schedulePassEnd();
+  }
+
+  /** Returns whether it is the first since {@link #returnOperations}. Runs on the log's thread. */
+  boolean addResolvedOperation(ProduceOperation operation) {
+    resolvedOperations.add(operation);
+    return resolvedOperations.size() == 1;
+  }
+
+  /** Gives the resolved operations back to this loop. Runs on the log's thread. */
+  void returnOperations() {
+    List<ProduceOperation> operations = resolvedOperations;
+    resolvedOperations = new ArrayList<>(operations.size());
+    scheduler.execute(() -> answerOperations(operations));
+  }
+
+  private void schedulePassEnd() {
+    if (!passEndScheduled) {
+      passEndScheduled = true;
+      scheduler.execute(this::endPass);
+    }
+  }
+
+  private void endPass() {
+    passEndScheduled = false;
+    decompressionNs = 0;
+    List<ProduceOperation> operations = validatedOperations;
+    validatedOperations = new ArrayList<>(operations.size());
+    pipeline.submitOperations(operations);
+  }
+
+  /** Marks all first, so that the responses of one connection leave in one system call. */
+  private static void answerOperations(List<ProduceOperation> operations) {
+    List<Connection> connections = new ArrayList<>(operations.size());
+    for (ProduceOperation operation : operations) {
+      operation.markAsResolved();
+      Connection connection = operation.getProcessor().connection;
+      if (connections.isEmpty() || !connections.getLast().equals(connection)) {
+        connections.add(connection);
+      }
+    }
+    connections.forEach(Connection::resumeNow);
+  }
+}

@@ -1,0 +1,214 @@
+package io.tidelog.broker.produce;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.network.Pacer;
+import io.tidelog.broker.network.TransactionVerifier;
+import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.broker.partition.TrafficMetrics;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.Log;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Appends or refuses each batch of a validated request. Confined to the log's thread. */
+final class RequestAppender {
+  private final PartitionDirectory directory;
+  private final Log log;
+  private final TransactionVerifier verifier;
+  private final TrafficMetrics metrics;
+  private final Pacer pacer;
+  private final Runnable onVerified;
+  private final AppendResult result = new AppendResult();
+  private final List<ProduceEntry> unverifiedEntries = new ArrayList<>();
+
+  /** The entries about which each operation has asked its transaction coordinator. */
+  private final Map<ProduceOperation, List<ProduceEntry>> pendingVerifications = new HashMap<>();
+
+  // The traffic since reportTraffic.
+  private int requestCount;
+  private int batchCount;
+  private long batchBytes;
+
+  @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
+  private long prefetchResult;
+
+  /** {@code onVerified} runs when a request that waited for its coordinator can continue. */
+  RequestAppender(
+      PartitionDirectory directory,
+      TransactionVerifier verifier,
+      TrafficMetrics metrics,
+      Pacer pacer,
+      Runnable onVerified) {
+    this.directory = directory;
+    this.log = directory.getLog();
+    this.verifier = verifier;
+    this.metrics = metrics;
+    this.pacer = pacer;
+    this.onVerified = onVerified;
+  }
+
+  void prefetchPartitions(List<ProduceOperation> operations) {
+    long sum = 0;
+    for (ProduceOperation operation : operations) {
+      ProduceRequest request = operation.request;
+      for (int index = 0; index < request.entryCount; index++) {
+        ProduceEntry entry = request.entries[index];
+        LeaderPartition partition = log.findPartition(entry.partitionId);
+        sum += partition == null ? 0 : partition.prefetchState(entry.producerId);
+      }
+    }
+    prefetchResult += sum;
+  }
+
+  /** Appends the undecided entries that need not wait, and returns whether all are decided. */
+  boolean appendRequest(ProduceOperation operation, long nowNs) {
+    if (!pendingVerifications.isEmpty() && pendingVerifications.containsKey(operation)) {
+      return false;
+    }
+    ProduceRequest request = operation.request;
+    int previousBatchCount = batchCount;
+    boolean complete = true;
+    boolean walFull = false;
+    // After a full WAL, a smaller batch must not overtake a larger one of the same partition.
+    for (int index = 0; index < request.entryCount && !walFull; index++) {
+      ProduceEntry entry = request.entries[index];
+      LeaderPartition partition = entry.decided ? null : findWritablePartition(entry, nowNs);
+      walFull = partition != null && !appendEntry(operation, entry, partition);
+      complete &= entry.decided;
+    }
+    requestCount += batchCount > previousBatchCount ? 1 : 0;
+    if (!unverifiedEntries.isEmpty()) {
+      startVerification(operation, List.copyOf(unverifiedEntries));
+      unverifiedEntries.clear();
+    }
+    return complete;
+  }
+
+  /** Fails the undecided entries. */
+  void expireRequest(ProduceOperation operation) {
+    pendingVerifications.remove(operation);
+    for (int index = 0; index < operation.request.entryCount; index++) {
+      ProduceEntry entry = operation.request.entries[index];
+      if (!entry.decided) {
+        entry.setError(Errors.REQUEST_TIMED_OUT);
+      }
+    }
+  }
+
+  void reportTraffic() {
+    if (batchCount > 0) {
+      metrics.recordAppends(requestCount, batchCount, batchBytes);
+      pacer.recordTraffic(requestCount, batchCount, batchBytes, log.getScheduler().getTimeNs());
+      requestCount = 0;
+      batchCount = 0;
+      batchBytes = 0;
+    }
+  }
+
+  /** Returns null if the entry must wait or has been refused. */
+  private @Nullable LeaderPartition findWritablePartition(ProduceEntry entry, long nowNs) {
+    LeaderPartition partition = log.findPartition(entry.partitionId);
+    if (partition == null || partition.getStatus() != LeaderPartition.Status.ACTIVE) {
+      if (partition == null || nowNs - directory.getPauseDeadlineNs(partition) >= 0) {
+        entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
+      }
+      return null;
+    }
+    entry.oldest &= entry.leaderEpoch == partition.getLeaderEpoch();
+    entry.leaderEpoch = partition.getLeaderEpoch();
+    if (entry.transactional && !isVerified(entry, partition)) {
+      entry.verifiedLeaderEpoch = partition.getLeaderEpoch();
+      entry.verifiedCoordinatorEpoch = partition.getCoordinatorEpoch(entry.producerId);
+      unverifiedEntries.add(entry);
+      return null;
+    }
+    return partition;
+  }
+
+  /** Returns false if the WAL is full. */
+  private boolean appendEntry(
+      ProduceOperation operation, ProduceEntry entry, LeaderPartition partition) {
+    ByteBuf recompressed = entry.recompressedBatch;
+    ByteBuf buffer = recompressed == null ? operation.getBuffer() : recompressed;
+    int batchIndex = recompressed == null ? operation.getStartIndex() + entry.batchPosition : 0;
+    int sizeBytes = recompressed == null ? entry.batchSizeBytes : recompressed.readableBytes();
+    partition.appendBatch(buffer, batchIndex, sizeBytes, entry.oldest, result);
+    if (result.getStatus() == AppendResult.Status.WAL_FULL) {
+      return false;
+    }
+    if (result.getStatus().getError() == Errors.NONE) {
+      entry.decided = true;
+      entry.baseOffset = result.getBaseOffset();
+      if (entry.logAppendTimeMs >= 0) {
+        entry.logAppendTimeMs = RecordBatches.getMaxTimestamp(buffer, batchIndex);
+      }
+      batchCount++;
+      batchBytes += entry.batchSizeBytes;
+    } else {
+      entry.setError(result.getStatus().getError());
+    }
+    entry.ticket = result.getTicket();
+    entry.logStartOffset = partition.getLogStartOffset();
+    operation.lastTicket = entry.ticket;
+    return true;
+  }
+
+  /**
+   * A verification is invalid once a marker has ended the transaction, or the partition has moved.
+   */
+  private static boolean isVerified(ProduceEntry entry, LeaderPartition partition) {
+    return partition.hasOpenTransaction(entry.producerId, entry.producerEpoch)
+        || (entry.verifiedLeaderEpoch == partition.getLeaderEpoch()
+            && entry.verifiedCoordinatorEpoch == partition.getCoordinatorEpoch(entry.producerId));
+  }
+
+  private void startVerification(ProduceOperation operation, List<ProduceEntry> entries) {
+    pendingVerifications.put(operation, entries);
+    log.getScheduler()
+        .onCompletion(
+            verifier.verifyPartitions(
+                requireNonNull(operation.request.transactionalId),
+                entries.getFirst().producerId,
+                entries.getFirst().producerEpoch,
+                entries.stream().map(RequestAppender::getTopicPartition).toList(),
+                operation.request.version),
+            errors ->
+                finishVerification(
+                    operation,
+                    entries,
+                    entry -> errors.getOrDefault(getTopicPartition(entry), Errors.NONE)),
+            _ -> finishVerification(operation, entries, _ -> Errors.NOT_ENOUGH_REPLICAS));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An operation that expired may have been reused.
+  private void finishVerification(
+      ProduceOperation operation,
+      List<ProduceEntry> entries,
+      Function<ProduceEntry, Errors> getError) {
+    if (pendingVerifications.get(operation) != entries) {
+      return;
+    }
+    pendingVerifications.remove(operation);
+    for (ProduceEntry entry : entries) {
+      Errors error = getError.apply(entry);
+      if (error != Errors.NONE) {
+        entry.setError(error);
+      }
+    }
+    onVerified.run();
+  }
+
+  private static TopicPartition getTopicPartition(ProduceEntry entry) {
+    return new TopicPartition(entry.topic.getName(), entry.partitionIndex);
+  }
+}

@@ -1,0 +1,128 @@
+package io.tidelog.log;
+
+import static io.tidelog.log.BatchIndex.BASE_OFFSET;
+import static io.tidelog.log.BatchIndex.START_POSITION;
+
+import io.tidelog.log.api.BatchRange;
+import io.tidelog.log.api.HotReader;
+import io.tidelog.log.api.ReadablePartition;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link HotReader} of a broker's log. Confined to one thread, which need not be the log's. */
+final class HotCacheReader implements HotReader {
+  private final BatchIndex index;
+  private final List<HotSegment> pinnedSegments = new ArrayList<>();
+
+  /** For each batch, newest first: its index in pinnedSegments, its buffer index and its size. */
+  private final IntArrayList batches = new IntArrayList();
+
+  HotCacheReader(BatchIndex index) {
+    this.index = index;
+  }
+
+  @Override
+  public boolean locateBatches(
+      ReadablePartition partition,
+      long offset,
+      long endOffset,
+      int maxBytes,
+      boolean allowOversize,
+      BatchRange range) {
+    var owned = (OwnedPartition) partition;
+    return offset >= owned.getMinHotOffset()
+        && locateInChain(
+            owned.getHotCache(),
+            owned.getLastEntryId(),
+            offset,
+            endOffset,
+            maxBytes,
+            allowOversize,
+            range);
+  }
+
+  @Override
+  public boolean readBatches(
+      ReadablePartition partition, BatchRange range, BatchConsumer consumer) {
+    return readRange(((OwnedPartition) partition).getHotCache(), range, consumer);
+  }
+
+  @Override
+  public void unpinSegments() {
+    while (!pinnedSegments.isEmpty()) {
+      pinnedSegments.removeLast().getBuffer().release();
+    }
+  }
+
+  /** As {@link #locateBatches}, for the tail whose newest entry is {@code chainEndId}. */
+  boolean locateInChain(
+      HotCache cache,
+      long chainEndId,
+      long offset,
+      long endOffset,
+      int maxBytes,
+      boolean allowOversize,
+      BatchRange range) {
+    long lastId = index.findEntry(chainEndId, BASE_OFFSET, endOffset - 1);
+    long firstId = index.findEntry(lastId, BASE_OFFSET, offset);
+    long startPosition = index.getField(firstId, START_POSITION);
+    if (index.getEndOffset(lastId) > endOffset) {
+      lastId = index.getPreviousEntryId(lastId);
+    }
+    if (lastId >= firstId && index.getEndPosition(lastId) - startPosition > maxBytes) {
+      lastId = index.findEntry(lastId, START_POSITION, startPosition + maxBytes);
+      if (lastId != firstId || !allowOversize) {
+        lastId = index.getPreviousEntryId(lastId);
+      }
+    }
+    if (lastId < firstId) {
+      range.setBounds(BatchIndex.NO_ENTRY, 0, offset);
+    } else {
+      range.setBounds(
+          lastId, (int) (index.getEndPosition(lastId) - startPosition), index.getEndOffset(lastId));
+    }
+    return index.getField(firstId, BASE_OFFSET) <= offset
+        && cache.findById(index.getSegmentId(firstId)) != null
+        && index.isIntact(firstId);
+  }
+
+  /** As {@link #readBatches}, for a range in {@code cache}. */
+  boolean readRange(HotCache cache, BatchRange range, BatchConsumer consumer) {
+    batches.clear();
+    long entryId = range.getLastEntryId();
+    for (int remainingBytes = range.getSizeBytes(); remainingBytes > 0; ) {
+      long segmentId = index.getSegmentId(entryId);
+      int bufferIndex = index.getBufferIndex(entryId);
+      int sizeBytes = index.getSizeBytes(entryId);
+      long previousEntryId = index.getPreviousEntryId(entryId);
+      int pinIndex = index.isIntact(entryId) ? pinSegment(cache.findById(segmentId)) : -1;
+      if (pinIndex < 0) {
+        return false;
+      }
+      batches.addInt(pinIndex);
+      batches.addInt(bufferIndex);
+      batches.addInt(sizeBytes);
+      remainingBytes -= sizeBytes;
+      entryId = previousEntryId;
+    }
+    for (int start = batches.size() - 3; start >= 0; start -= 3) {
+      consumer.acceptBatch(
+          pinnedSegments.get(batches.getInt(start)),
+          batches.getInt(start + 1),
+          batches.getInt(start + 2));
+    }
+    return true;
+  }
+
+  /** Returns the segment's index in pinnedSegments, or -1 if it has been evicted. */
+  private int pinSegment(@Nullable HotSegment segment) {
+    int pinIndex = pinnedSegments.lastIndexOf(segment);
+    if (pinIndex >= 0 || segment == null || !segment.tryPin()) {
+      return pinIndex;
+    }
+    pinnedSegments.add(segment);
+    return pinnedSegments.size() - 1;
+  }
+}

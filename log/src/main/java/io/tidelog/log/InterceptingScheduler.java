@@ -1,0 +1,28 @@
+package io.tidelog.log;
+
+import io.tidelog.common.Scheduler;
+import java.util.function.Consumer;
+
+/** A scheduler that passes each task to {@code taskRunner}, which runs it. */
+record InterceptingScheduler(Scheduler scheduler, Consumer<Runnable> taskRunner)
+    implements Scheduler {
+  @Override
+  public long getTimeNs() {
+    return scheduler.getTimeNs();
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return scheduler.getWallTimeMs();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    scheduler.execute(() -> taskRunner.accept(task));
+  }
+
+  @Override
+  public Timer scheduleNs(long delayNs, Runnable task) {
+    return scheduler.scheduleNs(delayNs, () -> taskRunner.accept(task));
+  }
+}

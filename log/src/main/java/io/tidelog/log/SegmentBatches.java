@@ -1,0 +1,55 @@
+package io.tidelog.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.RecordBatches;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The batches of one segment that is in memory, in WAL order. Any thread may read them while the
+ * buffer is retained.
+ *
+ * @param batchIndexes where each batch starts in {@code buffer}; has at least {@code batchCount}
+ */
+record SegmentBatches(ByteBuf buffer, int[] batchIndexes, int batchCount) {
+  /** Collects batches. Later additions do not affect an earlier result. Not thread-safe. */
+  static final class Builder {
+    private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+    private int[] batchIndexes = new int[64];
+    private int batchCount;
+
+    /** Every call must pass the same buffer. */
+    void addBatch(ByteBuf segmentBuffer, int index) {
+      if (batchCount == 0) {
+        buffer = segmentBuffer;
+      } else if (batchCount == batchIndexes.length) {
+        batchIndexes = Arrays.copyOf(batchIndexes, batchCount * 2);
+      }
+      batchIndexes[batchCount++] = index;
+    }
+
+    SegmentBatches build() {
+      return new SegmentBatches(buffer, batchIndexes, batchCount);
+    }
+  }
+
+  SegmentBatches retainBuffer() {
+    buffer.retain();
+    return this;
+  }
+
+  /** Returns the indexes of the tail's batches that end in (startOffset, endOffset]. */
+  IntStream findBatches(TailKey key, long startOffset, long endOffset) {
+    return Arrays.stream(batchIndexes, 0, batchCount)
+        .filter(
+            index ->
+                DataEntries.getKey(buffer, index).equals(key)
+                    && endsInRange(index, startOffset, endOffset));
+  }
+
+  boolean endsInRange(int index, long startOffset, long endOffset) {
+    long batchEndOffset = RecordBatches.getEndOffset(buffer, index);
+    return batchEndOffset > startOffset && batchEndOffset <= endOffset;
+  }
+}

@@ -1,0 +1,190 @@
+package io.tidelog.log;
+
+import io.tidelog.wal.CorruptWalException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+
+/**
+ * The consecutive {@link SegmentRun}s of one tail that are not yet uploaded. A full WAL of small
+ * batches has millions, so all but the last are packed into about six bytes each: varints of the
+ * difference in segmentNumber, the offset count, the difference in maxTimestamp, and sizeBytes. Not
+ * thread-safe.
+ */
+final class SegmentRunList implements Iterable<SegmentRun> {
+  /** The stored form of the packed runs, whose first difference is relative to {@code base}. */
+  record PackedRuns(SegmentRun base, byte[] varints) {}
+
+  private static final SegmentRun NO_RUN = new SegmentRun(0, 0, 0, 0, 0);
+  private static final byte[] NO_BYTES = {};
+  private static final long NO_SEGMENT = -1;
+  private static final int MAX_PACKED_RUN_BYTES = 35;
+
+  // The last run, which changes with each append.
+  private long segmentNumber = NO_SEGMENT;
+  private long endOffset;
+  private long maxTimestamp;
+  private int sizeBytes;
+
+  /** The run before the first one. */
+  private SegmentRun base = NO_RUN;
+
+  // The run before the last one.
+  private long previousSegmentNumber;
+  private long previousEndOffset;
+  private long previousMaxTimestamp;
+
+  private byte[] varints = NO_BYTES;
+  private int varintsLength;
+  private long packedBatchBytes;
+
+  /** Restores a list from {@link #getPackedRuns} and the runs that follow those. */
+  static SegmentRunList fromSnapshot(PackedRuns packed, List<SegmentRun> laterRuns) {
+    var runs = new SegmentRunList();
+    SegmentRun run = packed.base();
+    for (var input = ByteBuffer.wrap(packed.varints()); input.hasRemaining(); ) {
+      run = unpackRun(input, run);
+      runs.addStoredRun(run);
+    }
+    laterRuns.forEach(runs::addStoredRun);
+    return runs;
+  }
+
+  PackedRuns getPackedRuns() {
+    return new PackedRuns(
+        varintsLength == 0 ? NO_RUN : base, Arrays.copyOf(varints, varintsLength));
+  }
+
+  List<SegmentRun> getUnpackedRuns() {
+    return isEmpty() ? List.of() : List.of(getLastRun());
+  }
+
+  boolean isEmpty() {
+    return segmentNumber == NO_SEGMENT;
+  }
+
+  SegmentRun getFirstRun() {
+    return varintsLength == 0 ? getLastRun() : unpackRun(ByteBuffer.wrap(varints), base);
+  }
+
+  SegmentRun getLastRun() {
+    return new SegmentRun(segmentNumber, previousEndOffset, endOffset, maxTimestamp, sizeBytes);
+  }
+
+  /** Returns the size of the batches of all runs. */
+  long getBatchBytes() {
+    return packedBatchBytes + sizeBytes;
+  }
+
+  int getPackedSizeBytes() {
+    return varintsLength;
+  }
+
+  /** Adds batches that follow the last run, and are in its segment or a later one. */
+  void addBatches(
+      long newSegmentNumber, long startOffset, long newEndOffset, long timestamp, int batchBytes) {
+    if (newSegmentNumber != segmentNumber) {
+      SegmentRun previous;
+      if (isEmpty()) {
+        base = new SegmentRun(newSegmentNumber, startOffset, startOffset, timestamp, 0);
+        previous = base;
+      } else {
+        previous = getLastRun();
+        packLastRun();
+      }
+      previousSegmentNumber = previous.segmentNumber();
+      previousEndOffset = previous.endOffset();
+      previousMaxTimestamp = previous.maxTimestamp();
+      segmentNumber = newSegmentNumber;
+      maxTimestamp = timestamp;
+      sizeBytes = 0;
+    }
+    endOffset = newEndOffset;
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+    sizeBytes += batchBytes;
+  }
+
+  /** Removes the runs that end at or before {@code offset}. */
+  void removeRuns(long offset) {
+    if (offset >= endOffset) {
+      segmentNumber = NO_SEGMENT;
+      sizeBytes = 0;
+    }
+    var input = ByteBuffer.wrap(varints, 0, varintsLength);
+    int removedLength = 0;
+    while (input.hasRemaining()) {
+      SegmentRun run = unpackRun(input, base);
+      if (run.endOffset() > offset) {
+        break;
+      }
+      base = run;
+      packedBatchBytes -= run.sizeBytes();
+      removedLength = input.position();
+    }
+    if (removedLength > 0) {
+      varints = Arrays.copyOfRange(varints, removedLength, varintsLength);
+      varintsLength = varints.length;
+    }
+  }
+
+  /** Returns the runs in offset order. The list must not change during the iteration. */
+  @Override
+  public Iterator<SegmentRun> iterator() {
+    return new Iterator<>() {
+      private final ByteBuffer input = ByteBuffer.wrap(varints, 0, varintsLength);
+      private SegmentRun run = base;
+      private boolean finished = isEmpty();
+
+      @Override
+      public boolean hasNext() {
+        return !finished;
+      }
+
+      @Override
+      public SegmentRun next() {
+        finished = !input.hasRemaining();
+        run = finished ? getLastRun() : unpackRun(input, run);
+        return run;
+      }
+    };
+  }
+
+  private void addStoredRun(SegmentRun run) {
+    // A reader would take a negative segmentNumber for a trimmed one, and retry without a report.
+    if (run.segmentNumber() <= segmentNumber || (!isEmpty() && run.startOffset() != endOffset)) {
+      throw new CorruptWalException(
+          "%s does not follow segmentNumber=%d, endOffset=%d", run, segmentNumber, endOffset);
+    }
+    addBatches(
+        run.segmentNumber(),
+        run.startOffset(),
+        run.endOffset(),
+        run.maxTimestamp(),
+        run.sizeBytes());
+  }
+
+  private void packLastRun() {
+    if (varints.length - varintsLength < MAX_PACKED_RUN_BYTES) {
+      varints =
+          Arrays.copyOf(varints, varintsLength + varintsLength / 4 + 2 * MAX_PACKED_RUN_BYTES);
+    }
+    ByteBuffer output = ByteBuffer.wrap(varints).position(varintsLength);
+    ByteUtils.writeVarlong(segmentNumber - previousSegmentNumber, output);
+    ByteUtils.writeVarlong(endOffset - previousEndOffset, output);
+    ByteUtils.writeVarlong(maxTimestamp - previousMaxTimestamp, output);
+    ByteUtils.writeVarint(sizeBytes, output);
+    varintsLength = output.position();
+    packedBatchBytes += sizeBytes;
+  }
+
+  private static SegmentRun unpackRun(ByteBuffer input, SegmentRun previous) {
+    return new SegmentRun(
+        previous.segmentNumber() + ByteUtils.readVarlong(input),
+        previous.endOffset(),
+        previous.endOffset() + ByteUtils.readVarlong(input),
+        previous.maxTimestamp() + ByteUtils.readVarlong(input),
+        ByteUtils.readVarint(input));
+  }
+}

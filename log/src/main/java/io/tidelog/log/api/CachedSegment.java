@@ -1,0 +1,12 @@
+package io.tidelog.log.api;
+
+import io.netty.buffer.ByteBuf;
+
+/** A WAL segment in the hot cache. Thread-safe. */
+public interface CachedSegment {
+  /** Returns the memory, which is not reused while it or a slice of it is retained. */
+  ByteBuf getBuffer();
+
+  /** Returns whether the segment is evicted, and retained segments leave the cache too small. */
+  boolean isReleaseRequested();
+}

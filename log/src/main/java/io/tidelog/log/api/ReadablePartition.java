@@ -1,0 +1,61 @@
+package io.tidelog.log.api;
+
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.metadata.model.AbortedTransaction;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What any thread may read of one partition during one leader epoch on this broker. The log
+ * publishes the high watermark before the last stable offset, so read them in the opposite order.
+ */
+public interface ReadablePartition {
+  /** What to do with a request for the partition. */
+  enum Status {
+    /** Serve it. */
+    ACTIVE,
+    /** A handoff to or from this broker is undecided. Delay it for a bounded time. */
+    PAUSED,
+    /** Refuse it, with the leader of {@link Log#getView} as the hint. Terminal. */
+    CLOSED
+  }
+
+  long getPartitionId();
+
+  int getLeaderEpoch();
+
+  Status getStatus();
+
+  /** Returns when a PAUSED partition became so, by the clock of {@link Log#getScheduler}. */
+  long getPauseStartNs();
+
+  long getLogStartOffset();
+
+  /** Returns the end of the confirmed records. */
+  long getHighWatermark();
+
+  long getLastStableOffset();
+
+  /**
+   * Returns the aborted transactions that overlap [startOffset, endOffset). The list is complete if
+   * a later {@link HotReader#readBatches} of that range succeeds.
+   */
+  List<AbortedTransaction> getAbortedTransactions(long startOffset, long endOffset);
+
+  /**
+   * Reads at least one batch, from a WAL or from objects, and none at or after {@code endOffset}. A
+   * failure never means that the offset is out of range. Cancelling the future ends the read.
+   */
+  CompletableFuture<ReadResult> readCold(long offset, long endOffset, int maxBytes);
+
+  /** Finds the first record in [logStartOffset, highWatermark) at or after {@code timestamp}. */
+  CompletableFuture<Optional<TimestampedOffset>> findOffset(long timestamp);
+
+  /** Finds the first record with the highest timestamp in [logStartOffset, highWatermark). */
+  CompletableFuture<Optional<TimestampedOffset>> findMaxTimestamp();
+
+  /** Counts bytes sent to a consumer, for the balancer. */
+  void recordFetch(int sizeBytes);
+}
