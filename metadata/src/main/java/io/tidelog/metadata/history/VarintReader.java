@@ -1,20 +1,22 @@
 package io.tidelog.metadata.history;
 
-import java.util.Arrays;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
 
 /**
  * Reads what {@link VarintWriter} wrote. Throws {@link CorruptDataException} on any other input.
  */
 public final class VarintReader {
-  private final byte[] bytes;
-  private int position;
+  private final CodedInputStream input;
+  private final int sizeBytes;
 
   public VarintReader(byte[] bytes) {
-    this.bytes = bytes;
+    input = CodedInputStream.newInstance(bytes);
+    sizeBytes = bytes.length;
   }
 
   public boolean hasRemaining() {
-    return position < bytes.length;
+    return input.getTotalBytesRead() < sizeBytes;
   }
 
   /** Reads a value in [0, maxValue]. */
@@ -23,7 +25,7 @@ public final class VarintReader {
     if (value < 0 || value > maxValue) {
       throw new CorruptDataException(
           "Varint value=%d before position=%d is not in [0, %d]"
-              .formatted(value, position, maxValue));
+              .formatted(value, input.getTotalBytesRead(), maxValue));
     }
     return value;
   }
@@ -34,30 +36,23 @@ public final class VarintReader {
   }
 
   public long readSigned() {
-    long bits = readBits();
-    return bits >>> 1 ^ -(bits & 1);
+    return CodedInputStream.decodeZigZag64(readBits());
   }
 
   public byte[] readBytes() {
-    int length = readSize();
-    if (length > bytes.length - position) {
-      throw new CorruptDataException(
-          "Array length=%d at position=%d exceeds sizeBytes=%d"
-              .formatted(length, position, bytes.length));
+    try {
+      return input.readRawBytes(readSize());
+    } catch (IOException e) {
+      throw new CorruptDataException("An array's length exceeds sizeBytes=" + sizeBytes);
     }
-    position += length;
-    return Arrays.copyOfRange(bytes, position - length, position);
   }
 
   private long readBits() {
-    long bits = 0;
-    for (int shift = 0; shift < Long.SIZE && position < bytes.length; shift += 7) {
-      byte group = bytes[position++];
-      bits |= (group & 0x7FL) << shift;
-      if (group >= 0) {
-        return bits;
-      }
+    try {
+      return input.readRawVarint64();
+    } catch (IOException e) {
+      throw new CorruptDataException(
+          "Unterminated varint before position=" + input.getTotalBytesRead());
     }
-    throw new CorruptDataException("Unterminated varint before position=" + position);
   }
 }

@@ -1,52 +1,45 @@
 package io.tidelog.metadata.history;
 
-import java.util.Arrays;
+import com.google.protobuf.CodedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** Appends base-128 integers, least significant group first, to a growing array. */
 public final class VarintWriter {
-  private static final int MAX_VARINT_SIZE_BYTES = 10;
+  private static final int BUFFER_SIZE_BYTES = 128;
 
-  private byte[] bytes;
-  private int sizeBytes;
-
-  public VarintWriter() {
-    this(256);
-  }
-
-  public VarintWriter(int initialCapacityBytes) {
-    bytes = new byte[initialCapacityBytes];
-  }
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_SIZE_BYTES);
 
   public void writeUnsigned(long value) {
-    ensureCapacity(MAX_VARINT_SIZE_BYTES);
-    long remaining = value;
-    while ((remaining & ~0x7FL) != 0) {
-      bytes[sizeBytes++] = (byte) (remaining | 0x80);
-      remaining >>>= 7;
+    try {
+      output.writeUInt64NoTag(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    bytes[sizeBytes++] = (byte) remaining;
   }
 
   /** Writes a zigzag-encoded value. */
   public void writeSigned(long value) {
-    writeUnsigned(value << 1 ^ value >> 63);
+    writeUnsigned(CodedOutputStream.encodeZigZag64(value));
   }
 
   /** Writes the length of {@code array}, then its content. */
   public void writeBytes(byte[] array) {
-    writeUnsigned(array.length);
-    ensureCapacity(array.length);
-    System.arraycopy(array, 0, bytes, sizeBytes, array.length);
-    sizeBytes += array.length;
+    try {
+      output.writeByteArrayNoTag(array);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public byte[] toByteArray() {
-    return Arrays.copyOf(bytes, sizeBytes);
-  }
-
-  private void ensureCapacity(int additionalBytes) {
-    if (sizeBytes + additionalBytes > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * bytes.length + additionalBytes);
+    try {
+      output.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+    return bytes.toByteArray();
   }
 }
