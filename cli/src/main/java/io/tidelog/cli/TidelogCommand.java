@@ -5,6 +5,7 @@ import io.tidelog.cli.command.AbandonWalCommand;
 import io.tidelog.cli.command.ConsoleCommand;
 import io.tidelog.cli.command.DownCommand;
 import io.tidelog.cli.command.DrainCommand;
+import io.tidelog.cli.command.FinishUpgradeCommand;
 import io.tidelog.cli.command.InspectWalCommand;
 import io.tidelog.cli.command.MoveCommand;
 import io.tidelog.cli.command.RestartCommand;
@@ -61,6 +62,7 @@ public final class TidelogCommand {
           ScaleCommand.class,
           DrainCommand.class,
           MoveCommand.class,
+          FinishUpgradeCommand.class,
           HistoryCommands.class,
           QuorumCommands.class,
           InspectWalCommand.class,

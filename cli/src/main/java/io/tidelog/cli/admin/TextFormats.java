@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,21 @@ import org.jspecify.annotations.Nullable;
 public final class TextFormats {
   private static final List<String> BYTE_UNITS = List.of("KiB", "MiB", "GiB", "TiB", "PiB", "EiB");
 
+  /** The method name, exception class, system call and socket address around a reason. */
+  private static final Pattern INTERNAL_DETAILS =
+      Pattern.compile(
+          "Call of \\S+ at \\S+ failed: |(\\w+\\.)+\\w+Exception: |\\w+\\(\\.\\.\\) failed[^:]*: |: \\S*/\\S+:\\d+$");
+
   private TextFormats() {}
+
+  /** Returns why a request failed, in an operator's terms. */
+  public static String formatCause(Throwable error) {
+    return formatCause(String.valueOf(error.getMessage()));
+  }
+
+  static String formatCause(String message) {
+    return INTERNAL_DETAILS.matcher(message).replaceAll("").replaceAll("timeoutMs=(\\d+)", "$1 ms");
+  }
 
   public static String formatBytes(long sizeBytes) {
     if (sizeBytes < 1024) {

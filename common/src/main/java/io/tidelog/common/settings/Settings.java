@@ -18,6 +18,11 @@ public final class Settings {
     return new Settings(entries);
   }
 
+  /** Returns whether {@code setting} was given, as opposed to having its default. */
+  public boolean hasValue(Setting<?> setting) {
+    return textByKey.containsKey(setting.key());
+  }
+
   /** Returns the parsed value or the default. Parses on each call, so read it once at start-up. */
   public <T> T getValue(Setting<T> setting) {
     String text = textByKey.getOrDefault(setting.key(), setting.defaultText());

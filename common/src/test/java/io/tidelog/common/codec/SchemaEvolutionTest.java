@@ -24,6 +24,7 @@ class SchemaEvolutionTest {
 
   enum NewMode {
     FIRST,
+    @Since(2)
     SECOND
   }
 
@@ -53,7 +54,10 @@ class SchemaEvolutionTest {
       implements NewMessage {}
 
   @Tag(8)
+  @Since(1)
   record AddedVariant() implements NewMessage {}
+
+  record Wrapper(List<NewMessage> messages, NewMode mode) {}
 
   record OldPayload(OldItem item, ByteBuf data) {}
 
@@ -117,6 +121,15 @@ class SchemaEvolutionTest {
     assertThrows(
         UnknownVariantException.class,
         () -> convertValue(NewMode.class, NewMode.SECOND, OldMode.class));
+  }
+
+  @Test
+  void aValueRequiresTheHighestLevelOfItsContent() {
+    var codec = RecordCodec.of(Wrapper.class);
+    List<NewMessage> added = List.of(new AddedVariant());
+    assertEquals(0, codec.getRequiredLevel(new Wrapper(List.of(), NewMode.FIRST)));
+    assertEquals(1, codec.getRequiredLevel(new Wrapper(added, NewMode.FIRST)));
+    assertEquals(2, codec.getRequiredLevel(new Wrapper(added, NewMode.SECOND)));
   }
 
   @Test

@@ -30,6 +30,9 @@ public record ClusterView(
 
   /** Returns the view after {@code update}. */
   public ClusterView applyUpdate(ClusterUpdate update) {
+    if (update.entries() != null) {
+      ActiveFeatureLevel.requireSupported(update.entries());
+    }
     boolean topicsChanged =
         update.full() || !update.topics().isEmpty() || !update.deletedTopicNumbers().isEmpty();
     Map<Integer, TopicView> newTopics =

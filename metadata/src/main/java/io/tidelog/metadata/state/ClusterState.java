@@ -3,6 +3,7 @@ package io.tidelog.metadata.state;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -32,6 +33,10 @@ public final class ClusterState {
   /** Returns the version of the last command, or 0. */
   public long getVersion() {
     return tables.changes.getVersion();
+  }
+
+  public int getFeatureLevel() {
+    return ActiveFeatureLevel.getLevel(tables.topics.getEntries());
   }
 
   /** Returns a read-only view, valid until the next {@link #loadSnapshot}. */

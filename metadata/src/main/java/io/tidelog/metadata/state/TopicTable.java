@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import java.util.Collection;
@@ -81,6 +82,7 @@ final class TopicTable {
   }
 
   void replaceEntries(Map<String, byte[]> newEntries) {
+    ActiveFeatureLevel.requireSupported(newEntries);
     entries = Collections.unmodifiableMap(new TreeMap<>(newEntries));
     changes.recordEntriesChange();
   }

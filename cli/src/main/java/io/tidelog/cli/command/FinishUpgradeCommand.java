@@ -1,0 +1,95 @@
+package io.tidelog.cli.command;
+
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.Address;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerClientSettings;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.rpc.Transport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Activates this release's feature level. */
+@Command(
+    name = "finish-upgrade",
+    description =
+        "Turns on this release's new commands and formats, once every node supports them.",
+    footer = "%nAfterwards, no node can return to a release that lacks them.")
+public final class FinishUpgradeCommand implements Runnable {
+  private static final long CALL_TIMEOUT_MS = 10_000;
+
+  @Mixin private TargetOptions target = new TargetOptions();
+
+  @Override
+  public void run() {
+    Settings settings = target.loadRunningClusterSettings();
+    int level = FeatureLevel.getSupportedLevel();
+    try (var admin = new ClusterAdmin(settings)) {
+      ClusterView view = admin.fetchView();
+      if (ActiveFeatureLevel.getLevel(view.entries()) < level) {
+        requireSupport(settings, listNodes(settings, view), level);
+        admin.submitCommand(
+            new TopicCommand.UpdateEntries(ActiveFeatureLevel.createEntry(level), List.of()));
+      }
+    }
+    System.out.println("Feature level " + level + " is active.");
+  }
+
+  private static Map<Address, String> listNodes(Settings settings, ClusterView view) {
+    Map<Address, String> namesByAddress = new LinkedHashMap<>();
+    settings
+        .getValue(ControllerClientSettings.CONTROLLER_ADDRESSES)
+        .forEach(address -> namesByAddress.put(address, "The controller"));
+    if (settings.hasValue(VolumeSettings.SERVICE_ADDRESSES)) {
+      settings
+          .getValue(VolumeSettings.SERVICE_ADDRESSES)
+          .forEach(address -> namesByAddress.put(address, "The volume service"));
+    }
+    view.brokers().values().stream()
+        .filter(Broker::isRunning)
+        .forEach(broker -> namesByAddress.put(broker.rpcAddress(), "Broker " + broker.brokerId()));
+    return namesByAddress;
+  }
+
+  private static void requireSupport(Settings settings, Map<Address, String> nodes, int level) {
+    EventLoopGroup group = Transport.createGroup("upgrade", 1);
+    try (var client = new RpcClient(group.next(), settings)) {
+      List<CompletableFuture<String>> checks =
+          nodes.entrySet().stream()
+              .map(node -> checkNode(client, node.getValue(), node.getKey(), level))
+              .toList();
+      String failures = checks.stream().map(CompletableFuture::join).collect(Collectors.joining());
+      if (!failures.isEmpty()) {
+        throw new OperationException("Cannot activate feature level " + level + "." + failures);
+      }
+    } finally {
+      Transport.closeGroup(group);
+    }
+  }
+
+  /** Returns why the node prevents the activation as a new line, or the empty string. */
+  @SuppressWarnings("NullAway") // A request of type Void is null.
+  private static CompletableFuture<String> checkNode(
+      RpcClient client, String name, Address address, int level) {
+    String prefix = "\n" + name + " at " + address;
+    return client
+        .callMethod(address, RpcServer.GET_SUPPORTED_FEATURE_LEVEL, null, CALL_TIMEOUT_MS)
+        .thenApply(supportedLevel -> supportedLevel >= level ? "" : prefix + " needs the upgrade.")
+        .exceptionally(error -> prefix + " does not answer: " + TextFormats.formatCause(error));
+  }
+}
