@@ -74,7 +74,7 @@ public final class TlsContexts {
     var signature =
         Signature.getInstance(
             switch (key.getAlgorithm()) {
-              case "EC" -> "SHA256withECDSA";
+              case "EC", "ECDSA" -> "SHA256withECDSA";
               case "RSA", "DSA" -> "SHA256with" + key.getAlgorithm();
               default -> key.getAlgorithm();
             });

@@ -14,6 +14,7 @@ import io.tidelog.cli.http.HttpSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.rpc.RpcSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,7 +95,9 @@ public final class LocalCluster {
 
   /** Returns the address on which every running broker accepts clients. */
   public String getBootstrap() {
-    return NodeConfigurator.HOST + ":" + getDefinition().basePort();
+    return new NodeConfigurator(directory, getDefinition()).getBootstrapHost()
+        + ":"
+        + getDefinition().basePort();
   }
 
   /** Returns the settings, secrets included, for clients of the controllers and the services. */
@@ -149,7 +152,9 @@ public final class LocalCluster {
   /** Removes a stored setting, so that its default applies from each node's next start. */
   public void removeOverride(String scopedKey) {
     Setting<?> setting = SettingsCatalog.findSetting(ClusterDefinition.removeScope(scopedKey));
-    if (setting != null && setting.secret()) {
+    if (setting != null
+        && setting.secret()
+        && !setting.equals(RpcSettings.PREVIOUS_CLUSTER_SECRET)) {
       throw new ConfigurationException(
           "The secret " + scopedKey + " can be replaced, but not removed.");
     }

@@ -5,15 +5,18 @@ import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.emulator.object.ObjectServiceSettings;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Derives the settings of each node of a local cluster from its definition. */
 record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition) {
@@ -46,6 +49,7 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
   Map<String, String> getNodeEntries(NodeId node) {
     Map<String, String> entries = new TreeMap<>();
     entries.put(NodeSettings.NODE_ID.key(), String.valueOf(node.id()));
+    entries.put(NodeSettings.ADVERTISED_HOST.key(), getHost(node));
     getDefaultPorts(node).forEach((key, port) -> entries.put(key, port.toString()));
     if (node.role() == Role.BROKER) {
       entries.put(VolumeSettings.LOCK_DIRECTORY.key(), directory.getNodeDirectory(node).toString());
@@ -101,9 +105,41 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
     return portByKey;
   }
 
+  /** Returns the host of the port that the brokers share. */
+  String getBootstrapHost() {
+    return findHost(Role.BROKER + "/", "");
+  }
+
+  private String getHost(NodeId node) {
+    return findHost(node + "/", node.role() + "/", "");
+  }
+
+  /** Returns the address that reaches the bind.host of the first of {@code scopes} that has one. */
+  private String findHost(String... scopes) {
+    String host =
+        Arrays.stream(scopes)
+            .flatMap(
+                scope ->
+                    Stream.ofNullable(
+                        definition.settings().get(scope + NodeSettings.BIND_HOST.key())))
+            .findFirst()
+            .orElse(HOST)
+            .strip();
+    if (host.equals("0.0.0.0") || host.equals("::")) {
+      return HOST;
+    }
+    if (host.isEmpty() || host.contains(":")) {
+      throw new ConfigurationException(
+          "Invalid setting bind.host="
+              + host
+              + ": a local cluster needs an IPv4 address or a host name.");
+    }
+    return host;
+  }
+
   private String joinAddresses(Role role, String prefix, Function<NodeId, Integer> getPort) {
     return definition.listNodes(role).stream()
-        .map(node -> prefix + HOST + ":" + getPort.apply(node))
+        .map(node -> prefix + getHost(node) + ":" + getPort.apply(node))
         .collect(Collectors.joining(","));
   }
 }

@@ -26,7 +26,7 @@ final class PortCheck {
       NodeConfigurator configurator, List<NodeId> nodes, boolean includeBootstrap) {
     int basePort = configurator.definition().basePort();
     if (includeBootstrap) {
-      requireFreePort(NodeConfigurator.HOST, basePort, "the bootstrap port", basePort);
+      requireFreePort(configurator.getBootstrapHost(), basePort, "the bootstrap port", basePort);
     }
     for (NodeId node : nodes) {
       Map<String, String> entries = configurator.getNodeEntries(node);
