@@ -1,4 +1,4 @@
-# See "Kubernetes" in docs/operations.md. The Secret `tidelog` is created separately.
+# See "Kubernetes" in docs/operations.md. The Secrets `tidelog` and `tidelog-tls` are created separately.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: tidelog

@@ -1,4 +1,4 @@
-# Admits only Tidelog's own pods, and pods of any namespace that carry the label tidelog-client=true.
+# Admits only Tidelog's own pods, and pods labeled tidelog-client=true in a namespace with the same label.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:
@@ -11,7 +11,8 @@ spec:
         - podSelector:
             matchLabels: {app.kubernetes.io/name: tidelog}
     - from:
-        - namespaceSelector: {}
+        - namespaceSelector:
+            matchLabels: {tidelog-client: "true"}
           podSelector:
             matchLabels: {tidelog-client: "true"}
       ports:

@@ -34,7 +34,7 @@ spec:
             - {name: http, containerPort: 9094}
           # There is no liveness probe: a node that waits for its peers is not ready, and a restart would not help it.
           readinessProbe:
-            httpGet: {path: /health, port: http}
+            httpGet: {path: /health, port: http, scheme: HTTPS}
             periodSeconds: 2
           securityContext:
             allowPrivilegeEscalation: false
@@ -42,10 +42,13 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: settings, mountPath: /etc/tidelog, readOnly: true}
+            - {name: tls, mountPath: /etc/tidelog-tls, readOnly: true}
             # For native libraries and the device lock.
             - {name: temporary, mountPath: /tmp}
       volumes:
         - name: settings
           configMap: {name: tidelog}
+        - name: tls
+          secret: {secretName: tidelog-tls}
         - name: temporary
           emptyDir: {medium: Memory, sizeLimit: 64Mi}

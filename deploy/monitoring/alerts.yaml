@@ -2,27 +2,21 @@
 groups:
   - name: tidelog
     rules:
-      - alert: TidelogNoControllerLeader
-        expr: (max(tidelog_controller_leader) or vector(0)) == 0
+      # The list of `tidelog status` and the console. Each series has its own severity label.
+      - alert: TidelogProblem
+        expr: max by (kind, severity, action) (tidelog_cluster_problems) > 0
+        for: 1m
+        annotations:
+          summary: "{{ $labels.kind }}. `tidelog status` names the cause."
+          description: "{{ $labels.action }}"
+      - alert: TidelogProblemsUnknown
+        expr: absent(tidelog_cluster_problems)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No controller is the leader.
-          description: Brokers serve until their WALs fill, but nothing is taken over or committed. Restore a majority of the controllers.
-      - alert: TidelogPartitionsUnavailable
-        expr: max(tidelog_controller_unavailable_partitions) > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} partitions have no owner."
-          description: A takeover is not finishing. Read the controller leader's log, and check the volume service.
-      - alert: TidelogWalNearlyFull
-        expr: tidelog_log_wal_used_bytes / (tidelog_log_wal_capacity_bytes > 0) > 0.75
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "The WAL of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
-          description: Producers block when it is full. Check the object store and the controllers, which uploads need.
+          summary: No controller reports the cluster's problems.
+          description: Start the controllers, and check that Prometheus scrapes their /metrics/problems.
+      # The remaining rules need a history, which only Prometheus has.
       - alert: TidelogWalCorrupt
         expr: increase(tidelog_log_events_total{event="wal_corrupt"}[15m]) > 0
         labels: {severity: critical}
@@ -42,13 +36,6 @@ groups:
         annotations:
           summary: "The {{ $labels.role }} at {{ $labels.instance }} does not answer."
           description: Start it again, or remove the target if the node has retired.
-      - alert: TidelogControllerAwaitsPeers
-        expr: tidelog_controller_awaited_peers > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "The controller at {{ $labels.instance }} waits for its peers."
-          description: It does not vote until then. `tidelog quorum status` names them.
       - alert: TidelogBackupStale
         expr: time() - (max(tidelog_controller_backup_timestamp_seconds) > 0) > 900
         for: 5m
@@ -56,12 +43,6 @@ groups:
         annotations:
           summary: "The controllers' backup is {{ $value | humanizeDuration }} old."
           description: Check the controller leader's access to the object store.
-      - alert: TidelogUploadsFailing
-        expr: increase(tidelog_log_events_total{event="flush_failed"}[5m]) > 0 unless ignoring(event) increase(tidelog_log_events_total{event="flush_committed"}[5m]) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} has failed to upload for 5 minutes."
-          description: Its WAL is filling. Check the object store and its credentials.
       - alert: TidelogWalWithoutStandby
         expr: max(tidelog_controller_wals_without_standby) > 0 and max(tidelog_controller_active_brokers) > 1
         for: 5m

@@ -39,7 +39,7 @@ class KubernetesManifestsTest {
         listAddresses("volume-service", "", rpcPort).toString(),
         settings.getValue(VolumeSettings.SERVICE_ADDRESSES).toString());
     assertEquals(
-        listAddresses("object-service", "http://", settings.getValue(ObjectServiceSettings.PORT))
+        listAddresses("object-service", "https://", settings.getValue(ObjectServiceSettings.PORT))
             .toString(),
         settings.getValue(ObjectStoreSettings.ENDPOINTS).toString());
   }

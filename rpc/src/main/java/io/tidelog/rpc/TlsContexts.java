@@ -8,9 +8,11 @@ import io.tidelog.common.settings.Settings;
 import java.io.File;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +76,7 @@ public final class TlsContexts {
     var signature =
         Signature.getInstance(
             switch (key.getAlgorithm()) {
-              case "EC", "ECDSA" -> "SHA256withECDSA";
+              case "EC" -> "SHA256withECDSA";
               case "RSA", "DSA" -> "SHA256with" + key.getAlgorithm();
               default -> key.getAlgorithm();
             });
@@ -89,7 +91,12 @@ public final class TlsContexts {
   /** Netty offers its PEM parser only to subclasses. */
   private abstract static class PemKeyReader extends SslContext {
     static PrivateKey readKey(File file) throws GeneralSecurityException, IOException {
-      return toPrivateKey(file, null);
+      PrivateKey key = toPrivateKey(file, null);
+      // With Bouncy Castle on the class path, an EC key has a name that the JDK's signatures
+      // refuse.
+      return key.getAlgorithm().equals("ECDSA")
+          ? KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key.getEncoded()))
+          : key;
     }
 
     static PublicKey readPublicKey(File certificateFile) throws GeneralSecurityException {

@@ -56,6 +56,8 @@ public final class BrokerInspection {
   public static void addHandlers(
       RpcServer server, int brokerId, Log log, PrometheusRegistry registry) {
     server.addHandler(
+        BatchInspection.READ_BATCHES, position -> BatchInspection.readBatches(log, position));
+    server.addHandler(
         GET_METRICS, _ -> CompletableFuture.supplyAsync(() -> formatMetrics(registry)));
     server.addHandler(
         GET_OFFSETS, _ -> CompletableFuture.supplyAsync(() -> collectOffsets(brokerId, log)));

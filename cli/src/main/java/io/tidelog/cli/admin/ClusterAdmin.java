@@ -180,6 +180,9 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Assigns a partition to a broker, and returns its id at once. */
   @CanIgnoreReturnValue
   public long requestMove(String topicName, int partitionIndex, int brokerId) {
+    if (brokerId < 0) {
+      throw new OperationException("The cluster has no broker " + brokerId + ".");
+    }
     Topic topic = fetchView().topicsByName().get(topicName);
     if (topic == null) {
       throw new OperationException("The cluster has no topic '" + topicName + "'.");
@@ -242,7 +245,10 @@ public final class ClusterAdmin implements AutoCloseable {
           "No controller leader answered within "
               + callTimeout.toSeconds()
               + " s."
-              + (lastError == null ? "" : " Last error: " + lastError));
+              + (lastError == null
+                  ? ""
+                  : " Last error: " + TextFormats.formatCause(lastError) + "."),
+          e.getCause());
     }
   }
 }

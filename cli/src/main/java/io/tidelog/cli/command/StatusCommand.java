@@ -3,7 +3,6 @@ package io.tidelog.cli.command;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidelog.cli.admin.TextFormats;
-import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.status.StatusCollector;
 import io.tidelog.cli.status.StatusReport;
@@ -21,15 +20,14 @@ import picocli.CommandLine.Option;
 /** Prints the state of a cluster. */
 @Command(
     name = "status",
-    description = "Shows the nodes, their partitions and the object store's usage.")
+    description = "Shows the nodes, their partitions, the object store's usage and any problems.")
 public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Prints JSON.")
   private boolean json;
 
   @Option(
       names = "--check",
-      description =
-          "Exits with code 1 unless every partition is available, and every local node or remote controller is running.")
+      description = "Exits with code 1 if there is a problem on which an operator has to act.")
   private boolean check;
 
   @Mixin private TargetOptions target = new TargetOptions();
@@ -48,15 +46,7 @@ public final class StatusCommand implements Callable<Integer> {
     } else {
       printText(report);
     }
-    boolean isHealthy =
-        report.cluster() != null
-            && report.cluster().unavailablePartitionCount() == 0
-            && report.listNodes(Role.BROKER).stream()
-                .anyMatch(node -> node.state() == StatusReport.State.RUNNING)
-            // The controller keeps listing a remote broker that has left the fleet.
-            && (cluster == null ? report.listNodes(Role.CONTROLLER) : report.nodes())
-                .stream().allMatch(node -> node.state() == StatusReport.State.RUNNING);
-    return check && !isHealthy ? ExitCode.SOFTWARE : ExitCode.OK;
+    return check && !report.problems().isEmpty() ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 
   private static void printText(StatusReport report) {
@@ -100,6 +90,7 @@ public final class StatusCommand implements Callable<Integer> {
                   : TextFormats.formatBytes(node.unuploadedBytes())));
     }
     System.out.print("\n" + TextFormats.formatTable(rows));
+    report.problems().forEach(problem -> System.out.println("\n" + problem.formatText()));
     report.warnings().forEach(System.err::println);
   }
 }

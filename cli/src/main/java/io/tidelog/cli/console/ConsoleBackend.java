@@ -1,27 +1,26 @@
 package io.tidelog.cli.console;
 
 import io.tidelog.broker.inspection.BrokerInspection;
-import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.cli.health.HealthSample;
+import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.Collection;
-import java.util.Map;
 
 /**
  * What the console reads from and does to a cluster. Calls block, and throw OperationException on
- * failure.
+ * failure. Its cause is a TimeoutException if the outcome is unknown.
  */
 public interface ConsoleBackend {
-  ClusterStatus describeCluster();
+  HealthSample sampleHealth();
 
   ClusterView fetchView();
 
-  /** Returns the metrics of those {@code brokers} that answer in time, by broker id. */
-  Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers);
-
   /** Returns the offsets of those {@code brokers} that answer in time. */
   Collection<BrokerInspection.Offsets> fetchOffsets(Collection<Broker> brokers);
+
+  /** Returns some batches from {@code offset}, or none at the end. The caller releases them. */
+  ReadResult readBatches(Broker owner, long partitionId, long offset);
 
   void requestDrain(int brokerId);
 

@@ -3,13 +3,16 @@ package io.tidelog.cli.console;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import io.netty.handler.codec.http.QueryStringDecoder;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.health.Problem;
 import io.tidelog.cli.http.AccessPolicy;
+import io.tidelog.cli.http.HttpEndpoint;
 import io.tidelog.cli.http.HttpException;
-import io.tidelog.cli.http.HttpResponses;
+import io.tidelog.cli.http.WebHandler;
+import io.tidelog.cli.http.WebRequest;
+import io.tidelog.cli.http.WebResponse;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,12 +20,11 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeoutException;
 
 /** Serves the console's page and its JSON API. Thread-safe. */
-public final class ConsoleHandler implements HttpHandler {
+public final class ConsoleHandler implements WebHandler {
   private static final int MAX_BODY_SIZE_BYTES = 4096;
-  private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
   private static final Map<String, String> CONTENT_TYPE_BY_EXTENSION =
       Map.of(
           "html",
@@ -49,96 +51,111 @@ public final class ConsoleHandler implements HttpHandler {
   private final ConsoleBackend backend;
   private final OverviewSampler overviewSampler;
   private final OffsetSampler offsetSampler;
+  private final LatestRecords latestRecords;
 
   public ConsoleHandler(Settings settings, ConsoleBackend backend) {
     accessPolicy = new AccessPolicy(settings);
     this.backend = backend;
     overviewSampler = new OverviewSampler(backend, InstantSource.system());
     offsetSampler = new OffsetSampler(backend, InstantSource.system());
+    latestRecords = new LatestRecords(backend, offsetSampler);
   }
 
   @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    exchange.getResponseHeaders().set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-    String path = exchange.getRequestURI().getPath();
+  public WebResponse handleRequest(WebRequest request) throws IOException {
+    String path = request.path();
+    if (path.equals("/metrics/problems")) {
+      accessPolicy.requireReader(request);
+      return exportProblems();
+    }
+    if (!path.startsWith("/api/")) {
+      return readFile(path.equals("/") ? "index.html" : path.substring(1));
+    }
     try {
-      if (path.startsWith("/api/")) {
-        HttpResponses.sendBytes(
-            exchange,
-            200,
-            "application/json",
-            json.writeValueAsBytes(callApi(exchange, exchange.getRequestMethod() + " " + path)));
-      } else {
-        sendFile(exchange, path.equals("/") ? "index.html" : path.substring(1));
-      }
+      return new WebResponse(200, "application/json", json.writeValueAsBytes(callApi(request)));
     } catch (OperationException e) {
-      throw new HttpException(409, String.valueOf(e.getMessage()));
+      int status = e.getCause() instanceof TimeoutException ? 504 : 409;
+      return WebResponse.ofText(status, String.valueOf(e.getMessage()));
     }
   }
 
-  private Object callApi(HttpExchange exchange, String route) throws IOException {
-    if (exchange.getRequestMethod().equals("GET")) {
-      accessPolicy.requireReader(exchange);
+  private Object callApi(WebRequest request) throws IOException {
+    if (request.method().equals("GET")) {
+      accessPolicy.requireReader(request);
     } else {
-      accessPolicy.requireOperator(exchange);
+      accessPolicy.requireOperator(request);
     }
-    return switch (route) {
+    return switch (request.method() + " " + request.path()) {
       case "GET /api/overview" -> overviewSampler.getOverview();
       case "GET /api/offsets" -> offsetSampler.getSummary();
-      case "GET /api/partitions" ->
-          offsetSampler.listPartitions(
-              getParameter(exchange, "topic", ".+"),
-              Integer.parseInt(getParameter(exchange, "start", "\\d{1,9}")));
+      case "GET /api/topic" -> offsetSampler.describeTopic(request.getParameter("name", ".+"));
+      case "GET /api/group" -> offsetSampler.describeGroup(request.getParameter("name", "(?s).*"));
+      case "GET /api/records" -> {
+        accessPolicy.requireOperator(request);
+        yield latestRecords.readRecords(
+            request.getParameter("topic", ".+"),
+            Integer.parseInt(request.getParameter("partition", "\\d{1,9}")));
+      }
       case "GET /api/session" -> {
-        accessPolicy.requireToken(exchange);
+        accessPolicy.requireToken(request);
+        yield Map.of();
+      }
+      case "GET /api/operator-session" -> {
+        accessPolicy.requireOperator(request);
         yield Map.of();
       }
       case "POST /api/drain" -> {
-        DrainRequest request = readBody(exchange, DrainRequest.class);
-        backend.requestDrain(request.brokerId());
-        yield request;
+        DrainRequest drain = readBody(request, DrainRequest.class);
+        backend.requestDrain(drain.brokerId());
+        yield drain;
       }
       case "POST /api/move" -> {
-        MoveRequest request = readBody(exchange, MoveRequest.class);
-        backend.requestMove(request.topic(), request.partition(), request.brokerId());
-        yield request;
+        MoveRequest move = readBody(request, MoveRequest.class);
+        backend.requestMove(move.topic(), move.partition(), move.brokerId());
+        yield move;
       }
       default -> throw new HttpException(404, "The API has no such method and path.");
     };
   }
 
-  private static String getParameter(HttpExchange exchange, String name, String pattern) {
-    return new QueryStringDecoder(exchange.getRequestURI())
-        .parameters().getOrDefault(name, List.of()).stream()
-            .filter(value -> value.matches(pattern))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new HttpException(
-                        400, "The query parameter " + name + " is missing or invalid."));
+  /** Exports every kind, so that a series exists before its first problem. */
+  private WebResponse exportProblems() throws IOException {
+    List<Problem> problems = overviewSampler.getOverview().problems();
+    Gauge gauge =
+        Gauge.builder()
+            .name("tidelog_cluster_problems")
+            .help("The problems that `tidelog status` lists")
+            .labelNames("kind", "severity", "action")
+            .withoutExemplars()
+            .build();
+    for (Problem.Kind kind : Problem.Kind.values()) {
+      gauge
+          .labelValues(kind.name(), kind.getSeverity().toString(), kind.getAction())
+          .set((double) problems.stream().filter(problem -> problem.kind() == kind).count());
+    }
+    return HttpEndpoint.formatMetrics(MetricSnapshots.of(gauge.collect()));
   }
 
-  private <T> T readBody(HttpExchange exchange, Class<T> type) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_SIZE_BYTES + 1);
-    if (body.length > MAX_BODY_SIZE_BYTES) {
+  private <T> T readBody(WebRequest request, Class<T> type) throws IOException {
+    if (request.body().length > MAX_BODY_SIZE_BYTES) {
       throw new HttpException(413, "The body exceeds " + MAX_BODY_SIZE_BYTES + " bytes.");
     }
     try {
-      return Optional.ofNullable(json.readValue(body, type))
+      return Optional.ofNullable(json.readValue(request.body(), type))
           .orElseThrow(() -> new HttpException(400, "Invalid body: expected a JSON object."));
     } catch (JsonProcessingException e) {
       throw new HttpException(400, "Invalid body: " + e.getOriginalMessage());
     }
   }
 
-  private static void sendFile(HttpExchange exchange, String name) throws IOException {
+  private static WebResponse readFile(String name) throws IOException {
     String contentType = CONTENT_TYPE_BY_EXTENSION.get(name.replaceFirst("^[a-z]+\\.", ""));
     try (InputStream content =
         contentType == null ? null : ConsoleHandler.class.getResourceAsStream(name)) {
       if (contentType == null || content == null) {
         throw new HttpException(404, "There is no such page.");
       }
-      HttpResponses.sendBytes(exchange, 200, contentType, content.readAllBytes());
+      return new WebResponse(200, contentType, content.readAllBytes());
     }
   }
 }

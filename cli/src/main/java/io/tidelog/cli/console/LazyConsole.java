@@ -1,14 +1,15 @@
 package io.tidelog.cli.console;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
+import io.tidelog.cli.http.WebHandler;
+import io.tidelog.cli.http.WebRequest;
+import io.tidelog.cli.http.WebResponse;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the console on its first request, so that it costs a controller nothing until then. */
-public final class LazyConsole implements HttpHandler {
+public final class LazyConsole implements WebHandler {
   private final Settings settings;
 
   @GuardedBy("this")
@@ -19,8 +20,8 @@ public final class LazyConsole implements HttpHandler {
   }
 
   @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    getHandler().handle(exchange);
+  public WebResponse handleRequest(WebRequest request) throws IOException {
+    return getHandler().handleRequest(request);
   }
 
   private synchronized ConsoleHandler getHandler() {

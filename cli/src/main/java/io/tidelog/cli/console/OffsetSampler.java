@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.broker.inspection.BrokerInspection.OffsetRange;
+import io.tidelog.cli.http.HttpException;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicView;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the topics' sizes and rates, and the groups' lag, from the brokers' offsets, on request.
- * Thread-safe: every entry point holds the monitor.
+ * A figure is null if it depends on a partition whose owner did not answer. Thread-safe: every
+ * entry point holds the monitor.
  */
 final class OffsetSampler {
   private static final long MIN_INTERVAL_MS = 2000;
   private static final long MAX_RATE_INTERVAL_MS = 30_000;
-  private static final int PAGE_PARTITION_COUNT = 200;
 
   record Summary(long timeMs, List<TopicRow> topics, List<GroupRow> groups) {}
 
@@ -31,112 +33,165 @@ final class OffsetSampler {
    * {@code recordCount} counts offsets, so it includes transaction markers and compacted records.
    */
   record TopicRow(
-      String name, int partitionCount, long recordCount, @Nullable Double recordsPerSecond) {}
+      String name,
+      int partitionCount,
+      @Nullable Long recordCount,
+      @Nullable Double recordsPerSecond) {}
 
-  record GroupRow(String name, int partitionCount, long lag, long maxLag) {}
+  record GroupRow(String name, int partitionCount, @Nullable Long lag, @Nullable Long maxLag) {}
+
+  /** {@code settings} are those that the topic overrides. */
+  record TopicDetails(Map<String, String> settings, List<PartitionRow> partitions) {}
 
   record PartitionRow(
+      int index, int leaderId, @Nullable Long startOffset, @Nullable Long endOffset) {}
+
+  record LagRow(
       String topic,
       int index,
-      int leaderId,
-      @Nullable Long startOffset,
-      @Nullable Long endOffset) {}
+      @Nullable Long committedOffset,
+      @Nullable Long endOffset,
+      @Nullable Long lag) {}
 
   private final ConsoleBackend backend;
   private final InstantSource clock;
-  private Map<Long, OffsetRange> ranges = new HashMap<>();
-  private @Nullable Summary latest;
+  private final Map<String, Map<Long, Long>> committedOffsets = new TreeMap<>();
+  private Map<Long, OffsetRange> ranges = Map.of();
+  private ClusterView view = ClusterView.EMPTY;
+  private Summary summary = new Summary(0, List.of(), List.of());
 
   OffsetSampler(ConsoleBackend backend, InstantSource clock) {
     this.backend = backend;
     this.clock = clock;
   }
 
-  synchronized Summary getSummary() {
-    long nowMs = clock.millis();
-    if (latest != null && Math.abs(nowMs - latest.timeMs()) < MIN_INTERVAL_MS) {
-      return latest;
+  static TopicView requireTopic(ClusterView view, String topicName) {
+    Topic topic = view.topicsByName().get(topicName);
+    if (topic == null) {
+      throw new HttpException(404, "The topic does not exist.");
     }
-    ClusterView view = backend.fetchView();
+    return requireNonNull(view.topicsByNumber().get(topic.topicNumber()));
+  }
+
+  synchronized Summary getSummary() {
+    refreshSample();
+    return summary;
+  }
+
+  synchronized TopicDetails describeTopic(String topicName) {
+    refreshSample();
+    TopicView topic = requireTopic(view, topicName);
+    List<PartitionRow> rows = new ArrayList<>();
+    for (Partition partition : topic.partitions()) {
+      OffsetRange range = ranges.get(partition.partitionId());
+      rows.add(
+          new PartitionRow(
+              rows.size(),
+              view.getLeaderId(partition),
+              range == null ? null : range.startOffset(),
+              range == null ? null : range.endOffset()));
+    }
+    return new TopicDetails(topic.topic().configs(), rows);
+  }
+
+  synchronized List<LagRow> describeGroup(String groupId) {
+    refreshSample();
+    Map<Long, Long> offsets = committedOffsets.get(groupId);
+    if (offsets == null) {
+      throw new HttpException(
+          404, "The group has no committed offset, or its coordinator does not answer.");
+    }
+    return listLagRows(offsets);
+  }
+
+  private void refreshSample() {
+    long nowMs = clock.millis();
+    long intervalMs = nowMs - summary.timeMs();
+    if (Math.abs(intervalMs) < MIN_INTERVAL_MS) {
+      return;
+    }
+    view = backend.fetchView();
     Map<Long, OffsetRange> previousRanges = ranges;
-    // A partition that is moving, or whose owner does not answer, keeps its last known range.
-    ranges = new HashMap<>(previousRanges);
-    ranges.keySet().removeIf(partitionId -> view.findPartition(partitionId) == null);
-    Map<String, Map<Long, Long>> committedOffsets = new TreeMap<>();
+    ranges = new HashMap<>();
+    committedOffsets.clear();
     for (BrokerInspection.Offsets offsets : backend.fetchOffsets(view.brokers().values())) {
       ranges.putAll(offsets.rangeByPartitionId());
       committedOffsets.putAll(offsets.committedOffsets());
     }
-    long intervalMs = latest == null ? 0 : nowMs - latest.timeMs();
-    latest =
+    summary =
         new Summary(
             nowMs,
             view.topicsByNumber().values().stream()
                 .map(topic -> summarizeTopic(topic, previousRanges, intervalMs))
                 .toList(),
             committedOffsets.entrySet().stream()
-                .map(group -> summarizeGroup(group.getKey(), group.getValue()))
+                .map(group -> summarizeGroup(group.getKey(), listLagRows(group.getValue())))
                 .toList());
-    return latest;
-  }
-
-  /** Returns a page of a topic's partitions, which is empty if there is no such topic. */
-  synchronized List<PartitionRow> listPartitions(String topicName, int startIndex) {
-    ClusterView view = backend.fetchView();
-    Topic topic = view.topicsByName().get(topicName);
-    if (topic == null) {
-      return List.of();
-    }
-    return requireNonNull(view.topicsByNumber().get(topic.topicNumber())).partitions().stream()
-        .skip(startIndex)
-        .limit(PAGE_PARTITION_COUNT)
-        .map(
-            partition -> {
-              OffsetRange range = ranges.get(partition.partitionId());
-              return new PartitionRow(
-                  topicName,
-                  PartitionIds.getPartitionIndex(partition.partitionId()),
-                  view.getLeaderId(partition),
-                  range == null ? null : range.startOffset(),
-                  range == null ? null : range.endOffset());
-            })
-        .toList();
   }
 
   private TopicRow summarizeTopic(
-      TopicView topic, Map<Long, OffsetRange> previousRanges, long intervalMs) {
+      TopicView topicView, Map<Long, OffsetRange> previousRanges, long intervalMs) {
+    Topic topic = topicView.topic();
     long recordCount = 0;
     long appendedCount = 0;
-    for (Partition partition : topic.partitions()) {
+    for (Partition partition : topicView.partitions()) {
       OffsetRange range = ranges.get(partition.partitionId());
-      if (range != null) {
-        recordCount += range.endOffset() - range.startOffset();
-        appendedCount +=
-            Math.max(
-                0,
-                range.endOffset()
-                    - previousRanges.getOrDefault(partition.partitionId(), range).endOffset());
+      if (range == null) {
+        return new TopicRow(topic.name(), topic.partitionCount(), null, null);
       }
+      OffsetRange previousRange = previousRanges.getOrDefault(partition.partitionId(), range);
+      recordCount += range.endOffset() - range.startOffset();
+      appendedCount += Math.max(0, range.endOffset() - previousRange.endOffset());
     }
     return new TopicRow(
-        topic.topic().name(),
-        topic.topic().partitionCount(),
+        topic.name(),
+        topic.partitionCount(),
         recordCount,
         intervalMs > 0 && intervalMs <= MAX_RATE_INTERVAL_MS
             ? appendedCount * 1000.0 / intervalMs
             : null);
   }
 
-  private GroupRow summarizeGroup(String groupId, Map<Long, Long> offsetByPartitionId) {
-    var lags =
-        offsetByPartitionId.entrySet().stream()
-            .mapToLong(
-                entry -> {
-                  OffsetRange range = ranges.get(entry.getKey());
-                  return range == null ? 0 : Math.max(0, range.endOffset() - entry.getValue());
-                })
-            .summaryStatistics();
-    return new GroupRow(
-        groupId, offsetByPartitionId.size(), lags.getSum(), Math.max(0, lags.getMax()));
+  private static GroupRow summarizeGroup(String groupId, List<LagRow> rows) {
+    long lag = 0;
+    long maxLag = 0;
+    for (LagRow row : rows) {
+      if (row.lag() == null) {
+        return new GroupRow(groupId, rows.size(), null, null);
+      }
+      lag += row.lag();
+      maxLag = Math.max(maxLag, row.lag());
+    }
+    return new GroupRow(groupId, rows.size(), lag, maxLag);
+  }
+
+  /** Lists every partition of the topics in which the group has committed any offset. */
+  private List<LagRow> listLagRows(Map<Long, Long> offsetByPartitionId) {
+    List<LagRow> rows = new ArrayList<>();
+    for (int topicNumber :
+        offsetByPartitionId.keySet().stream()
+            .map(PartitionIds::getTopicNumber)
+            .distinct()
+            .toList()) {
+      TopicView topic = view.topicsByNumber().get(topicNumber);
+      if (topic != null) {
+        for (Partition partition : topic.partitions()) {
+          long partitionId = partition.partitionId();
+          rows.add(createLagRow(topic.topic(), partitionId, offsetByPartitionId.get(partitionId)));
+        }
+      }
+    }
+    return rows;
+  }
+
+  private LagRow createLagRow(Topic topic, long partitionId, @Nullable Long committedOffset) {
+    int index = PartitionIds.getPartitionIndex(partitionId);
+    OffsetRange range = ranges.get(partitionId);
+    if (range == null) {
+      return new LagRow(topic.name(), index, committedOffset, null, null);
+    }
+    long nextOffset = Math.max(range.startOffset(), committedOffset == null ? 0 : committedOffset);
+    long lag = Math.max(0, range.endOffset() - nextOffset);
+    return new LagRow(topic.name(), index, committedOffset, range.endOffset(), lag);
   }
 }

@@ -1,5 +1,8 @@
 package io.tidelog.cli.console;
 
+import io.tidelog.cli.health.HealthSample;
+import io.tidelog.cli.health.Problem;
+import io.tidelog.cli.health.ProblemFinder;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.cli.status.StatusCollector;
 import io.tidelog.cli.status.StatusReport;
@@ -27,9 +30,12 @@ final class OverviewSampler {
   private static final long HISTORY_MS = 300_000;
   private static final long COST_WINDOW_MS = 60_000;
 
+  /** {@code totals} is null, and the lists after it are empty, if no leader answered. */
   record Overview(
       long timeMs,
-      StatusReport.Totals totals,
+      List<Problem> problems,
+      List<HealthSample.ServiceStatus> services,
+      StatusReport.@Nullable Totals totals,
       List<BrokerRow> brokers,
       List<ClusterStatus.Event> events,
       List<TrafficSample> samples,
@@ -40,11 +46,11 @@ final class OverviewSampler {
       StatusReport.State state,
       String address,
       int partitionCount,
-      long bytesInPerSecond,
-      long bytesOutPerSecond,
+      @Nullable Long bytesInPerSecond,
+      @Nullable Long bytesOutPerSecond,
       @Nullable Double produceP99Ms,
       @Nullable Double walUsedFraction,
-      long unuploadedBytes) {}
+      @Nullable Long unuploadedBytes) {}
 
   private final ConsoleBackend backend;
   private final InstantSource clock;
@@ -61,10 +67,18 @@ final class OverviewSampler {
     if (latest != null && Math.abs(clock.millis() - latest.timeMs()) < MIN_INTERVAL_MS) {
       return latest;
     }
-    ClusterStatus status = backend.describeCluster();
+    HealthSample health = backend.sampleHealth();
+    List<Problem> problems = ProblemFinder.findProblems(health, true);
     long nowMs = clock.millis();
     Map<Integer, MetricSamples> rates =
-        sampleRates(status, latest == null ? 0 : nowMs - latest.timeMs());
+        sampleRates(health.metricsByBrokerId(), latest == null ? 0 : nowMs - latest.timeMs());
+    ClusterStatus status = health.cluster();
+    if (status == null) {
+      latest =
+          new Overview(
+              nowMs, problems, health.services(), null, List.of(), List.of(), List.of(), null);
+      return latest;
+    }
     if (!rates.isEmpty()) {
       samples.add(TrafficSample.of(nowMs, MetricSamples.sumAll(rates.values())));
     }
@@ -86,6 +100,8 @@ final class OverviewSampler {
     latest =
         new Overview(
             nowMs,
+            problems,
+            health.services(),
             StatusReport.Totals.of(status),
             rows,
             status.events(),
@@ -94,9 +110,8 @@ final class OverviewSampler {
     return latest;
   }
 
-  private Map<Integer, MetricSamples> sampleRates(ClusterStatus status, long intervalMs) {
-    Map<Integer, MetricSamples> metrics =
-        backend.fetchMetrics(status.brokers().stream().map(BrokerStatus::broker).toList());
+  private Map<Integer, MetricSamples> sampleRates(
+      Map<Integer, MetricSamples> metrics, long intervalMs) {
     Map<Integer, MetricSamples> rates = new HashMap<>();
     metrics.forEach(
         (brokerId, current) -> {
@@ -116,13 +131,15 @@ final class OverviewSampler {
         metrics == null ? 0 : metrics.getSum("tidelog_log_wal_capacity_bytes");
     return new BrokerRow(
         status.broker().brokerId(),
-        StatusCollector.getState(status),
+        metrics == null && status.broker().isRunning()
+            ? StatusReport.State.UNRESPONSIVE
+            : StatusCollector.getState(status),
         status.broker().kafkaAddress().toString(),
         status.partitionCount(),
-        status.bytesInPerSecond(),
-        status.bytesOutPerSecond(),
+        metrics == null ? null : status.bytesInPerSecond(),
+        metrics == null ? null : status.bytesOutPerSecond(),
         rates == null ? null : TrafficSample.getLatencyMs(rates, 0.99),
         walCapacityBytes == 0 ? null : status.walUsedBytes() / walCapacityBytes,
-        status.unuploadedBytes());
+        metrics == null ? null : status.unuploadedBytes());
   }
 }

@@ -1,38 +1,37 @@
 package io.tidelog.cli.console;
 
+import io.tidelog.broker.inspection.BatchInspection;
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.cli.admin.ClusterAdmin;
-import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.health.HealthSample;
+import io.tidelog.cli.health.HealthSampler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.rpc.RpcClient;
-import io.tidelog.rpc.RpcMethod;
-import io.tidelog.rpc.Transport;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletionException;
 
 /** Reaches the controller leader and the brokers over RPC. It lives as long as its process. */
 public final class RemoteBackend implements ConsoleBackend {
-  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(5);
-  private static final long BROKER_TIMEOUT_MS = 1000;
+  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(3);
+  private static final long READ_TIMEOUT_MS = 5000;
+
   private final ClusterAdmin admin;
-  private final RpcClient rpcClient;
+  private final HealthSampler sampler;
 
   public RemoteBackend(Settings settings) {
     admin = new ClusterAdmin(settings, CONTROLLER_TIMEOUT);
-    rpcClient = new RpcClient(Transport.createGroup("console", 1).next(), settings);
+    sampler = new HealthSampler(settings, CONTROLLER_TIMEOUT);
   }
 
   @Override
-  public ClusterStatus describeCluster() {
-    return admin.describeCluster();
+  public HealthSample sampleHealth() {
+    return sampler.takeSample();
   }
 
   @Override
@@ -41,16 +40,23 @@ public final class RemoteBackend implements ConsoleBackend {
   }
 
   @Override
-  public Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers) {
-    return callBrokers(brokers, BrokerInspection.GET_METRICS).entrySet().stream()
-        .collect(
-            Collectors.toMap(
-                Map.Entry::getKey, entry -> MetricSamples.parseSamples(entry.getValue())));
+  public Collection<BrokerInspection.Offsets> fetchOffsets(Collection<Broker> brokers) {
+    return sampler.callBrokers(brokers, BrokerInspection.GET_OFFSETS).values();
   }
 
   @Override
-  public Collection<BrokerInspection.Offsets> fetchOffsets(Collection<Broker> brokers) {
-    return callBrokers(brokers, BrokerInspection.GET_OFFSETS).values();
+  public ReadResult readBatches(Broker owner, long partitionId, long offset) {
+    var position = new BatchInspection.Position(partitionId, offset);
+    try {
+      return sampler
+          .getClient()
+          .callMethod(owner.rpcAddress(), BatchInspection.READ_BATCHES, position, READ_TIMEOUT_MS)
+          .join();
+    } catch (CompletionException e) {
+      throw new OperationException(
+          "Broker %d cannot read the records: %s."
+              .formatted(owner.brokerId(), TextFormats.formatCause(e)));
+    }
   }
 
   @Override
@@ -61,25 +67,5 @@ public final class RemoteBackend implements ConsoleBackend {
   @Override
   public void requestMove(String topicName, int partitionIndex, int brokerId) {
     admin.requestMove(topicName, partitionIndex, brokerId);
-  }
-
-  @SuppressWarnings("NullAway") // A request of type Void is null.
-  private <R> Map<Integer, R> callBrokers(Collection<Broker> brokers, RpcMethod<Void, R> method) {
-    Map<Integer, R> responses = new ConcurrentHashMap<>();
-    CompletableFuture.allOf(
-            brokers.stream()
-                .filter(
-                    broker ->
-                        broker.phase() == Broker.Phase.ACTIVE
-                            || broker.phase() == Broker.Phase.DRAINING)
-                .map(
-                    broker ->
-                        rpcClient
-                            .callMethod(broker.rpcAddress(), method, null, BROKER_TIMEOUT_MS)
-                            .thenAccept(response -> responses.put(broker.brokerId(), response)))
-                .toArray(CompletableFuture<?>[]::new))
-        .exceptionally(_ -> null)
-        .join();
-    return responses;
   }
 }

@@ -14,10 +14,12 @@ record TrafficSample(
     @Nullable Double hotHitRatio,
     @Nullable Double coldHitRatio,
     double objectWritesPerSecond,
-    double objectReadsPerSecond) {
+    double objectReadsPerSecond,
+    double objectFailuresPerSecond) {
   private static final String LATENCY = "tidelog_produce_latency_seconds";
   private static final String COLD_LOOKUPS = "tidelog_history_cache_lookups_total";
   private static final String OBJECT_REQUESTS = "tidelog_history_object_requests_total";
+  private static final String OBJECT_FAILURES = "tidelog_history_object_request_failures_total";
 
   /** {@code rates} has the increase per second of the brokers' counters. */
   static TrafficSample of(long timeMs, MetricSamples rates) {
@@ -31,9 +33,14 @@ record TrafficSample(
         computeRatio(
             Math.max(0, bytesOut - rates.getSum("tidelog_fetch_cold_bytes_total")), bytesOut),
         computeRatio(rates.getSum(COLD_LOOKUPS, "result=\"hit\""), rates.getSum(COLD_LOOKUPS)),
-        rates.getSum(OBJECT_REQUESTS, "method=\"put\"")
-            + rates.getSum(OBJECT_REQUESTS, "method=\"list\""),
-        rates.getSum(OBJECT_REQUESTS, "method=\"get\""));
+        getSuccessRate(rates, "put") + getSuccessRate(rates, "list"),
+        getSuccessRate(rates, "get"),
+        rates.getSum(OBJECT_FAILURES));
+  }
+
+  private static double getSuccessRate(MetricSamples rates, String method) {
+    String label = "method=\"" + method + "\"";
+    return Math.max(0, rates.getSum(OBJECT_REQUESTS, label) - rates.getSum(OBJECT_FAILURES, label));
   }
 
   static @Nullable Double getLatencyMs(MetricSamples rates, double quantile) {

@@ -1,6 +1,5 @@
 package io.tidelog.cli.http;
 
-import com.sun.net.httpserver.HttpExchange;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import java.net.InetSocketAddress;
@@ -34,35 +33,50 @@ public final class AccessPolicy {
     isLoopbackOnly = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
   }
 
-  public void requireReader(HttpExchange exchange) {
+  public void requireReader(WebRequest request) {
     boolean isLocal =
-        isLoopbackOnly && LOOPBACK_HOST_HEADER.matcher(getHeader(exchange, "Host")).matches();
+        isLoopbackOnly && LOOPBACK_HOST_HEADER.matcher(getHeader(request, "Host")).matches();
     if (!isLocal && !allowsAnonymousReads) {
-      requireToken(exchange);
+      requireToken(request);
     }
   }
 
-  public void requireToken(HttpExchange exchange) {
-    if (!hasToken(exchange, readToken) && !hasToken(exchange, operatorToken)) {
+  public void requireToken(WebRequest request) {
+    if (!hasToken(request, readToken) && !hasToken(request, operatorToken)) {
       throw new HttpException(
-          401, "Sign in: this needs the token of http.read.token or http.operator.token.");
+          401,
+          isAnonymous(request)
+              ? "Sign in: this needs the token of http.read.token or http.operator.token."
+              : "The token is wrong: it is neither http.read.token nor http.operator.token.");
     }
   }
 
-  public void requireOperator(HttpExchange exchange) {
-    if (!hasToken(exchange, operatorToken)) {
-      throw new HttpException(401, "This action needs the token of http.operator.token.");
+  public void requireOperator(WebRequest request) {
+    if (!hasToken(request, operatorToken)) {
+      String reason =
+          hasToken(request, readToken)
+              ? "This token can only read. "
+              : isAnonymous(request) ? "" : "The token is wrong. ";
+      throw new HttpException(
+          401,
+          operatorToken.isEmpty()
+              ? "The console is read-only, because http.operator.token is not set."
+              : reason + "This needs the token of http.operator.token.");
     }
   }
 
-  private static boolean hasToken(HttpExchange exchange, String token) {
+  private static boolean isAnonymous(WebRequest request) {
+    return getHeader(request, "Authorization").matches("(Bearer)?");
+  }
+
+  private static boolean hasToken(WebRequest request, String token) {
     return !token.isEmpty()
         && MessageDigest.isEqual(
-            getHeader(exchange, "Authorization").getBytes(StandardCharsets.UTF_8),
+            getHeader(request, "Authorization").getBytes(StandardCharsets.UTF_8),
             ("Bearer " + token).getBytes(StandardCharsets.UTF_8));
   }
 
-  private static String getHeader(HttpExchange exchange, String name) {
-    return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
+  private static String getHeader(WebRequest request, String name) {
+    return Objects.requireNonNullElse(request.headers().get(name), "");
   }
 }

@@ -1,8 +1,14 @@
 package io.tidelog.cli.http;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.tidelog.common.Address;
+import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.rpc.RpcSettings;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -11,6 +17,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 
 /** Reads the health and metrics endpoints of the node with {@code settings} at {@code address}. */
 public record NodeHttpClient(Settings settings, Address address) {
@@ -38,6 +45,21 @@ public record NodeHttpClient(Settings settings, Address address) {
     return MetricSamples.parseSamples(fetchText(HttpEndpoint.METRICS_PATH));
   }
 
+  private SSLSocketFactory createSocketFactory() {
+    try {
+      var context =
+          (JdkSslContext)
+              SslContextBuilder.forClient()
+                  .sslProvider(SslProvider.JDK)
+                  .trustManager(new File(settings.getValue(RpcSettings.TLS_TRUST_FILE)))
+                  .build();
+      return context.context().getSocketFactory();
+    } catch (IOException | IllegalArgumentException e) {
+      throw new ConfigurationException(
+          "http.tls.enabled=true needs a valid rpc.tls.trust.file: " + e.getMessage());
+    }
+  }
+
   @CanIgnoreReturnValue
   private String fetchText(String path) throws IOException {
     var connection =
@@ -46,7 +68,7 @@ public record NodeHttpClient(Settings settings, Address address) {
                 .toURL()
                 .openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection https) {
-      https.setSSLSocketFactory(HttpTls.createClientContext(settings).getSocketFactory());
+      https.setSSLSocketFactory(createSocketFactory());
     }
     connection.setRequestProperty(
         "Authorization", "Bearer " + settings.getValue(HttpSettings.READ_TOKEN));

@@ -1,10 +1,13 @@
 package io.tidelog.cli.status;
 
 import io.tidelog.broker.network.ListenerSettings;
-import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.health.HealthSample;
+import io.tidelog.cli.health.HealthSampler;
+import io.tidelog.cli.health.Problem;
+import io.tidelog.cli.health.ProblemFinder;
 import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
@@ -21,6 +24,7 @@ import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -45,39 +49,60 @@ public final class StatusCollector {
   public static StatusReport collectLocalStatus(LocalCluster cluster) {
     var collector = new StatusCollector();
     Settings settings = cluster.getClientSettings();
-    var statusFuture =
-        collector.fetchOptionalPart(
-            isAnyRunning(cluster, Role.CONTROLLER),
-            () -> collector.describeCluster(settings, LOCAL_TIMEOUT));
-    var usageFuture =
-        collector.fetchOptionalPart(
-            isAnyRunning(cluster, Role.OBJECT_SERVICE), () -> fetchUsage(settings));
-    List<CompletableFuture<NodeStatus>> nodeFutures =
-        cluster.getNodes().stream()
-            .map(
-                node ->
-                    startRequest(node::checkHealth)
-                        .thenCombine(
-                            statusFuture,
-                            (health, status) -> describeLocalNode(node, health, status)))
-            .toList();
+    var usageFuture = collector.fetchUsage(isAnyRunning(cluster, Role.OBJECT_SERVICE), settings);
+    List<LocalNode> localNodes = cluster.getNodes();
+    var healthChecks = localNodes.stream().map(node -> startRequest(node::checkHealth)).toList();
+    List<Problem> problems = new ArrayList<>();
+    Optional<ClusterStatus> status = Optional.empty();
+    if (localNodes.stream().anyMatch(LocalNode::isRunning)) {
+      HealthSample sample = takeSample(settings, LOCAL_TIMEOUT);
+      problems.addAll(ProblemFinder.findProblems(sample, true));
+      status = Optional.ofNullable(sample.cluster());
+      if (status.isEmpty()) {
+        collector.warnings.add(sample.leaderProblems().getFirst().cause());
+      }
+    }
+    List<NodeStatus> nodes = new ArrayList<>();
+    for (int index = 0; index < localNodes.size(); index++) {
+      nodes.add(describeLocalNode(localNodes.get(index), healthChecks.get(index).join(), status));
+    }
+    String unreadyNodes =
+        nodes.stream()
+            .filter(node -> node.state() != State.RUNNING)
+            .map(node -> node.role() + "-" + node.id() + " is " + node.state())
+            .collect(Collectors.joining(", "));
+    if (!unreadyNodes.isEmpty()) {
+      problems.add(Problem.of(Problem.Kind.NODE_NOT_READY, unreadyNodes));
+    }
     return new StatusReport(
         cluster.getBootstrap(),
         cluster.getConsoleUrl(),
-        nodeFutures.stream().map(CompletableFuture::join).toList(),
-        statusFuture.join().map(StatusReport.Totals::of).orElse(null),
+        nodes,
+        status.map(StatusReport.Totals::of).orElse(null),
         usageFuture.join().orElse(null),
-        List.copyOf(collector.warnings));
+        List.copyOf(collector.warnings),
+        problems);
   }
 
   /**
    * Reports the controllers and the brokers that they know. Throws if no controller leader answers.
    */
-  public static StatusReport collectRemoteStatus(Settings settings, boolean includeObjectStore) {
+  public static StatusReport collectRemoteStatus(Settings settings, boolean includeUsage) {
     var collector = new StatusCollector();
-    var usageFuture = collector.fetchOptionalPart(includeObjectStore, () -> fetchUsage(settings));
+    var usageFuture = collector.fetchUsage(includeUsage, settings);
     var controllersFuture = startRequest(() -> describeRemoteControllers(settings));
-    ClusterStatus status = collector.describeCluster(settings, REMOTE_TIMEOUT);
+    HealthSample sample = takeSample(settings, REMOTE_TIMEOUT);
+    List<Problem> problems = ProblemFinder.findProblems(sample, false);
+    ClusterStatus status = sample.cluster();
+    if (status == null) {
+      throw new OperationException(
+          problems.stream().map(Problem::formatText).collect(Collectors.joining("\n")));
+    }
+    if (status.brokers().stream().filter(broker -> broker.broker().isRunning()).count()
+        > sample.metricsByBrokerId().size()) {
+      collector.warnings.add(
+          "Some brokers do not answer this machine, so their WALs and uploads were not checked.");
+    }
     List<NodeStatus> nodes =
         status.brokers().stream()
             .map(
@@ -104,7 +129,8 @@ public final class StatusCollector {
         Stream.concat(controllersFuture.join().stream(), nodes.stream()).toList(),
         StatusReport.Totals.of(status),
         usageFuture.join().orElse(null),
-        List.copyOf(collector.warnings));
+        List.copyOf(collector.warnings),
+        problems);
   }
 
   /** Returns the state of a broker as the controller sees it. */
@@ -189,31 +215,26 @@ public final class StatusCollector {
     return cluster.getNodes(role).stream().anyMatch(LocalNode::isRunning);
   }
 
-  private ClusterStatus describeCluster(Settings settings, Duration timeout) {
-    try (var admin = new ClusterAdmin(settings, timeout)) {
-      ClusterStatus status = admin.describeCluster();
-      warnings.addAll(status.warnings());
-      return status;
+  private static HealthSample takeSample(Settings settings, Duration leaderTimeout) {
+    try (var sampler = new HealthSampler(settings, leaderTimeout)) {
+      return sampler.takeSample();
     }
   }
 
-  private static ObjectUsage fetchUsage(Settings settings) {
+  private CompletableFuture<Optional<ObjectUsage>> fetchUsage(
+      boolean condition, Settings settings) {
+    return condition
+        ? startRequest(() -> readUsage(settings))
+        : CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  private Optional<ObjectUsage> readUsage(Settings settings) {
     try (var admin = new ObjectServiceAdmin(settings)) {
-      return admin.getUsage();
+      return admin.isObjectService() ? Optional.of(admin.getUsage()) : Optional.empty();
+    } catch (UncheckedIOException e) {
+      warnings.add(String.valueOf(e.getMessage()));
+      return Optional.empty();
     }
-  }
-
-  private <T> CompletableFuture<Optional<T>> fetchOptionalPart(
-      boolean condition, Supplier<T> request) {
-    return startRequest(
-        () -> {
-          try {
-            return condition ? Optional.of(request.get()) : Optional.empty();
-          } catch (OperationException | UncheckedIOException e) {
-            warnings.add(String.valueOf(e.getMessage()));
-            return Optional.empty();
-          }
-        });
   }
 
   private static <T> CompletableFuture<T> startRequest(Supplier<T> task) {

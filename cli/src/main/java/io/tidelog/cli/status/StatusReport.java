@@ -2,6 +2,7 @@ package io.tidelog.cli.status;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.health.Problem;
 import io.tidelog.emulator.object.ObjectUsage;
 import io.tidelog.metadata.model.ClusterStatus;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster null if no controller leader answered
  * @param objectStore null if the object service did not answer
  * @param warnings the reasons for missing parts
+ * @param problems the conditions on which an operator has to act
  */
 public record StatusReport(
     String bootstrap,
@@ -23,7 +25,8 @@ public record StatusReport(
     List<NodeStatus> nodes,
     @Nullable Totals cluster,
     @Nullable ObjectUsage objectStore,
-    List<String> warnings) {
+    List<String> warnings,
+    List<Problem> problems) {
   /** What a node is doing. */
   public enum State {
     RUNNING,

@@ -1,31 +1,31 @@
 // Polls the API while the page is visible, and renders each panel.
 
-import {confirmDrain, confirmMove, initializeSession} from './actions.js';
-import {callApi} from './api.js';
+import {confirmDrain, initializeSession} from './actions.js';
 import {drawFleet, drawLineChart, drawTimeline, EVENT_LABELS} from './charts.js';
+import {setRunningBrokers, showGroup, showTopic} from './details.js';
 import {createBadge, createBar, createElement, getElement} from './dom.js';
 import * as format from './format.js';
-import {Table} from './table.js';
+import {Poller} from './poller.js';
+import {createActionColumn, createNumberColumn, Table} from './table.js';
 
 const OVERVIEW_INTERVAL_MS = 1000;
 const OFFSETS_INTERVAL_MS = 3000;
 const VISIBLE_BROKER_ROW_COUNT = 10;
 const WAL_WARNING_FRACTION = 0.75;
 
-let brokers = [];
 let offsets = {topics: [], groups: []};
-let openTopic = '';
 
-const createNumberColumn = (title, field, formatValue = format.formatInteger) =>
-  ({title, field, className: 'number', format: formatValue});
-const createButtonColumn = (label, isShown, onClick) => ({
-  title: '',
-  className: 'action',
-  format: (_, item) => (isShown(item) ? createElement('button', {onclick: () => onClick(item)}, label) : ''),
-});
-const formatBrokerId = id => (id < 0 ? '–' : String(id));
 const getLoad = broker => broker.bytesInPerSecond + broker.bytesOutPerSecond;
-const listMoveTargets = ({leaderId}) => brokers.filter(({id, state}) => state === 'running' && id !== leaderId);
+
+const serviceTable = new Table(getElement('services'), {
+  getKey: service => service.address,
+  sortField: 'name',
+  columns: [
+    {title: 'Service', field: 'name'},
+    {title: 'State', field: 'state', format: (state, {problem}) => createBadge(state, problem ? 'red' : 'green')},
+    {title: 'Address', field: 'address', className: 'muted'},
+  ],
+});
 
 const brokerTable = new Table(getElement('brokers'), {
   getKey: broker => broker.id,
@@ -43,7 +43,7 @@ const brokerTable = new Table(getElement('brokers'), {
     createNumberColumn('WAL used', 'walUsedFraction', fraction =>
       createBar(format.formatPercent(fraction), fraction, fraction > WAL_WARNING_FRACTION ? 'red' : 'green')),
     createNumberColumn('Not uploaded', 'unuploadedBytes', format.formatBytes),
-    createButtonColumn('Drain', ({state}) => state === 'running', ({id}) => confirmDrain(id)),
+    createActionColumn({label: 'Drain', isShown: ({state}) => state === 'running', onClick: ({id}) => confirmDrain(id)}),
   ],
 });
 
@@ -55,7 +55,7 @@ const eventTable = new Table(getElement('events'), {
   columns: [
     {title: 'Start', field: 'startTimeMs', format: format.formatTime},
     {title: 'Event', field: 'type', format: type => createBadge(EVENT_LABELS[type], type)},
-    createNumberColumn('From broker', 'brokerId', formatBrokerId),
+    createNumberColumn('From broker', 'brokerId', format.formatBrokerId),
     createNumberColumn('Partitions', 'partitionCount'),
     createNumberColumn('Duration', 'durationMs', format.formatDuration),
   ],
@@ -71,7 +71,7 @@ const topicTable = new Table(getElement('topics'), {
     createNumberColumn('Partitions', 'partitionCount'),
     createNumberColumn('Records', 'recordCount'),
     createNumberColumn('Rate', 'recordsPerSecond', format.formatRate),
-    createButtonColumn('Partitions', () => true, ({name}) => showPartitions(name)),
+    createActionColumn({label: 'Open', onClick: ({name}) => showTopic(name)}),
   ],
 });
 
@@ -83,54 +83,51 @@ const groupTable = new Table(getElement('groups'), {
   columns: [
     {title: 'Group', field: 'name', className: 'name'},
     createNumberColumn('Partitions', 'partitionCount'),
-    createNumberColumn('Largest lag', 'maxLag'),
     createNumberColumn('Total lag', 'lag'),
+    createNumberColumn('Largest lag', 'maxLag'),
+    createActionColumn({label: 'Open', onClick: ({name}) => showGroup(name)}),
   ],
 });
-
-const partitionTable = new Table(getElement('partitions'), {
-  getKey: partition => `${partition.topic}/${partition.index}`,
-  sortField: 'index',
-  emptyText: 'No partition.',
-  columns: [
-    {title: 'Partition', field: 'index'},
-    createNumberColumn('Broker', 'leaderId', formatBrokerId),
-    createNumberColumn('Start offset', 'startOffset'),
-    createNumberColumn('End offset', 'endOffset'),
-    createButtonColumn('Move', partition => listMoveTargets(partition).length > 0, ({topic, index}) =>
-      confirmMove(topic, index, listMoveTargets(shownPartitions.find(partition => partition.index === index)))),
-  ],
-});
-let shownPartitions = [];
 
 function renderHealth(text, className) {
   getElement('health').replaceWith(Object.assign(createBadge(text, className), {id: 'health', role: 'status'}));
 }
 
-function renderOverview(overview) {
-  const {totals} = overview;
-  const totalLoad = overview.brokers.reduce((sum, broker) => sum + getLoad(broker), 0);
-  const maxLoad = Math.max(...overview.brokers.map(getLoad));
-  brokers = overview.brokers.map(broker =>
-    ({...broker, loadShare: totalLoad ? getLoad(broker) / totalLoad : null, relativeLoad: getLoad(broker) / maxLoad}));
-  const [runningCount, unresponsiveCount] = ['running', 'unresponsive'].map(name => brokers.filter(({state}) => state === name).length);
-  if (totals.unavailablePartitionCount > 0) renderHealth(`${format.formatCount(totals.unavailablePartitionCount, 'partition')} unavailable`, 'red');
-  else if (runningCount === 0) renderHealth('no broker', 'red');
-  else if (unresponsiveCount > 0) renderHealth(`${format.formatCount(unresponsiveCount, 'broker')} unresponsive`, 'amber');
+function renderProblems({problems, services, totals}) {
+  const getColor = ({severity}) => (severity === 'critical' ? 'red' : 'amber');
+  if (problems.length > 0) renderHealth(format.formatCount(problems.length, 'problem'), getColor(problems[0]));
   else if (totals.movingPartitionCount > 0) renderHealth(`moving ${format.formatCount(totals.movingPartitionCount, 'partition')}`, 'blue');
   else renderHealth('healthy', 'green');
-  getElement('summary').textContent = [format.formatCount(runningCount, 'broker'), format.formatCount(totals.topicCount, 'topic'),
+  const list = createElement('ul', {id: 'problems', ariaLabel: 'Problems'}, ...problems.map(problem =>
+    createElement('li', {className: `banner ${getColor(problem)}`},
+      createElement('strong', {}, problem.cause), ' ', createElement('span', {}, problem.action))));
+  if (!list.isEqualNode(getElement('problems'))) getElement('problems').replaceWith(list);
+  serviceTable.setItems(services);
+  getElement('services').parentElement.classList.add('current');
+}
+
+function renderOverview(overview) {
+  const {totals} = overview;
+  renderProblems(overview);
+  if (!totals) throw Object.assign(new Error('Figures need a controller leader.'), {hasCurrentProblems: true});
+  const totalLoad = overview.brokers.reduce((sum, broker) => sum + getLoad(broker), 0);
+  const maxLoad = Math.max(...overview.brokers.map(getLoad));
+  const brokers = overview.brokers.map(broker =>
+    ({...broker, loadShare: totalLoad ? getLoad(broker) / totalLoad : null, relativeLoad: getLoad(broker) / maxLoad}));
+  const runningBrokers = brokers.filter(({state}) => state === 'running');
+  setRunningBrokers(runningBrokers);
+  getElement('summary').textContent = [format.formatCount(runningBrokers.length, 'broker'), format.formatCount(totals.topicCount, 'topic'),
     format.formatCount(totals.partitionCount, 'partition'), `cluster ${totals.clusterId}`].join(' · ');
   getElement('cost').textContent = format.formatCostPerHour(overview.costUsdPerHour);
 
   const drawChart = (id, options, ...series) => drawLineChart(getElement(id), overview,
-    series.map(([field, label], index) => ({field, label, color: ['blue', 'green'][index]})), options);
+    series.map(([field, label], index) => ({field, label, color: ['blue', 'green', 'red'][index]})), options);
   drawChart('throughput-chart', {format: format.formatByteRate, minScale: 1000}, ['bytesInPerSecond', 'in'], ['bytesOutPerSecond', 'out']);
   drawChart('latency-chart', {format: format.formatDuration}, ['produceP99Ms', 'p99'], ['produceP50Ms', 'p50']);
   drawChart('cache-chart', {format: format.formatPercent, minScale: 1}, ['hotHitRatio', 'hot'], ['coldHitRatio', 'cold']);
   // Brokers upload in bursts, so most single samples are 0.
   drawChart('object-chart', {format: format.formatRate, meanSampleCount: 60},
-    ['objectWritesPerSecond', 'PUT, LIST'], ['objectReadsPerSecond', 'GET']);
+    ['objectWritesPerSecond', 'PUT, LIST'], ['objectReadsPerSecond', 'GET'], ['objectFailuresPerSecond', 'failed']);
   drawTimeline(getElement('timeline'), overview);
   getElement('fleet').hidden = brokers.length <= VISIBLE_BROKER_ROW_COUNT;
   drawFleet(getElement('fleet'), brokers);
@@ -145,47 +142,29 @@ function renderOffsets() {
   groupTable.setItems(filterByName(offsets.groups, 'group-filter'));
 }
 
-async function refreshPartitions() {
-  const topic = openTopic;
-  const start = Math.max(0, Math.trunc(getElement('partition-start').value));
-  const partitions = await callApi(`partitions?${new URLSearchParams({topic, start})}`);
-  if (topic === openTopic) partitionTable.setItems(shownPartitions = partitions);
-}
-
-function showPartitions(topic) {
-  openTopic = topic;
-  getElement('partitions-topic').textContent = topic;
-  getElement('partition-start').value = '';
-  partitionTable.setItems([]);
-  getElement('partitions-dialog').showModal();
-  return refreshPartitions();
-}
-
-const errorByPoller = new Map();
-
-async function pollForever(intervalMs, refresh) {
-  for (;;) {
-    if (!document.hidden) {
-      await refresh().then(() => errorByPoller.delete(refresh), error => errorByPoller.set(refresh, error));
-      const [error] = errorByPoller.values();
-      getElement('connection-error').hidden = !error;
-      document.querySelector('main').classList.toggle('stale', Boolean(error));
-      if (error) {
-        getElement('connection-error').textContent = error.status ? error.message : 'This controller does not answer. Every controller serves the console.';
-        renderHealth('no data', 'red');
-      }
-    }
-    await new Promise(resolve => setTimeout(resolve, intervalMs));
-  }
-}
-
 initializeSession();
 getElement('topic-filter').oninput = renderOffsets;
 getElement('group-filter').oninput = renderOffsets;
-getElement('partition-start').oninput = refreshPartitions;
-pollForever(OVERVIEW_INTERVAL_MS, async () => renderOverview(await callApi('overview')));
-pollForever(OFFSETS_INTERVAL_MS, async () => {
-  offsets = await callApi('offsets');
-  renderOffsets();
-  if (getElement('partitions-dialog').open) await refreshPartitions();
-});
+new Poller({
+  intervalMs: OVERVIEW_INTERVAL_MS,
+  getPath: () => 'overview',
+  render: renderOverview,
+  panels: [document.querySelector('main'), getElement('summary')],
+  banner: getElement('connection-error'),
+  onStale: ({hasCurrentProblems}) => {
+    if (hasCurrentProblems) return;
+    renderHealth('no data', 'red');
+    getElement('problems').replaceChildren();
+    getElement('services').parentElement.classList.remove('current');
+  },
+}).restartPolling();
+new Poller({
+  intervalMs: OFFSETS_INTERVAL_MS,
+  getPath: () => 'offsets',
+  render: response => {
+    offsets = response;
+    renderOffsets();
+  },
+  panels: ['topics', 'groups'].map(id => getElement(id).parentElement),
+  banner: getElement('offsets-error'),
+}).restartPolling();

@@ -1,10 +1,20 @@
 import {createElement} from './dom.js';
 import {formatInteger} from './format.js';
 
-const MAX_ROW_COUNT = 250;
+const PAGE_ROW_COUNT = 250;
+
+export const createNumberColumn = (title, field, format = formatInteger) => ({title, field, className: 'number', format});
+
+/** Each action has a `label`, `onClick(item)` and optionally `isShown(item)`. */
+export const createActionColumn = (...actions) => ({
+  title: '',
+  className: 'action',
+  format: (_, item) => createElement('span', {}, ...actions.filter(({isShown}) => isShown?.(item) ?? true)
+    .map(({label, onClick}) => createElement('button', {onclick: () => onClick(item)}, label))),
+});
 
 /**
- * A sortable table. An update replaces only the cells that changed, so that buttons keep their focus.
+ * A sortable table with pages. An update replaces only the cells that changed, so that buttons keep their focus.
  *
  * A column has a `title`, and optionally a `field` of the items by which it sorts, a `className`, and
  * `format(value, item)`, which returns a string or an element.
@@ -16,6 +26,12 @@ export class Table {
   #note = createElement('p', {className: 'note'});
   #rowsByKey = new Map();
   #items = [];
+  #pageIndex = 0;
+  #noteText = createElement('span');
+  #pageButtons = [['Previous', -1], ['Next', 1]].map(([label, step]) => createElement('button', {onclick: () => {
+    this.#pageIndex += step;
+    this.setItems(this.#items);
+  }}, label));
 
   /** `options` has `columns`, `getKey(item)`, `emptyText`, `sortField` and `descending`. */
   constructor(container, options) {
@@ -24,15 +40,26 @@ export class Table {
       field ? createElement('button', {onclick: () => this.#sortBy(field)}, title) : title));
     const head = createElement('thead', {}, createElement('tr', {}, ...this.#headers));
     container.append(createElement('div', {className: 'scroller'}, createElement('table', {}, head, this.#body)), this.#note);
+    this.#note.append(this.#noteText, ...this.#pageButtons);
+    this.clearItems();
+  }
+
+  /** Shows nothing, not even the text for an empty table. */
+  clearItems() {
+    this.setItems([]);
+    this.#note.hidden = true;
   }
 
   setItems(items) {
     const {columns, getKey, sortField, descending, emptyText} = this.#options;
     const compare = (left, right) => (left < right ? -1 : Number(left > right));
     this.#items = items;
+    const lastPageIndex = Math.max(0, Math.ceil(items.length / PAGE_ROW_COUNT) - 1);
+    this.#pageIndex = Math.min(this.#pageIndex, lastPageIndex);
+    const firstIndex = this.#pageIndex * PAGE_ROW_COUNT;
     const shownItems = items
       .toSorted((left, right) => (descending ? -1 : 1) * compare(left[sortField] ?? -1, right[sortField] ?? -1))
-      .slice(0, MAX_ROW_COUNT);
+      .slice(firstIndex, firstIndex + PAGE_ROW_COUNT);
     this.#rowsByKey = new Map(shownItems.map(item => [getKey(item), this.#updateRow(item)]));
     const rows = [...this.#rowsByKey.values()];
     rows.forEach((row, index) => {
@@ -42,13 +69,17 @@ export class Table {
     columns.forEach(({field}, index) => {
       this.#headers[index].ariaSort = field === sortField ? (descending ? 'descending' : 'ascending') : null;
     });
-    const truncationText = items.length > rows.length ? `Showing ${rows.length} of ${formatInteger(items.length)}.` : '';
-    this.#note.textContent = items.length === 0 ? emptyText : truncationText;
+    this.#note.hidden = items.length > 0 && lastPageIndex === 0;
+    this.#noteText.textContent = items.length === 0 ? emptyText
+      : `Rows ${formatInteger(firstIndex + 1)} to ${formatInteger(firstIndex + rows.length)} of ${formatInteger(items.length)}`;
+    this.#pageButtons[0].hidden = this.#pageIndex === 0;
+    this.#pageButtons[1].hidden = this.#pageIndex === lastPageIndex;
   }
 
   #sortBy(field) {
     this.#options.descending = field !== this.#options.sortField || !this.#options.descending;
     this.#options.sortField = field;
+    this.#pageIndex = 0;
     this.setItems(this.#items);
   }
 

@@ -117,6 +117,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Reada
       throws IOException {
     discardBody();
     var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers);
+    headers.set("Server", ObjectServiceAdmin.SERVER_NAME);
     headers.set("Date", formatDate(System.currentTimeMillis()));
     HttpUtil.setContentLength(response, contentLength);
     HttpUtil.setKeepAlive(response, keepAlive);

@@ -1,6 +1,7 @@
 package io.tidelog.emulator.object;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.s3.S3Clients;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;
@@ -21,12 +22,30 @@ import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
  * block, and throw {@link UncheckedIOException} if a node does not answer or refuses.
  */
 public final class ObjectServiceAdmin implements AutoCloseable {
+  /** The Server header of the object service's responses. */
+  public static final String SERVER_NAME = "tidelog-object-service";
+
+  private final String bucket;
   private final S3Clients clients;
   private final SdkHttpClient httpClient;
 
   public ObjectServiceAdmin(Settings settings) {
+    bucket = settings.getValue(ObjectStoreSettings.BUCKET);
     clients = new S3Clients(settings);
     httpClient = clients.createHttpClient(clients.getEndpoints().size());
+  }
+
+  /** Returns whether the other methods apply. It sends only S3's HeadBucket request. */
+  public boolean isObjectService() {
+    URI uri = clients.getEndpoints().getFirst().resolve("/" + bucket);
+    try {
+      return executeRequest(SdkHttpMethod.HEAD, uri)
+          .httpResponse()
+          .matchingHeaders("Server")
+          .contains(SERVER_NAME);
+    } catch (IOException e) {
+      throw new UncheckedIOException("HEAD " + uri + " failed: " + e.getMessage(), e);
+    }
   }
 
   /** Returns the sum over all nodes. */
@@ -54,8 +73,7 @@ public final class ObjectServiceAdmin implements AutoCloseable {
     httpClient.close();
   }
 
-  @CanIgnoreReturnValue
-  private byte[] sendRequest(SdkHttpMethod method, URI uri) {
+  private HttpExecuteResponse executeRequest(SdkHttpMethod method, URI uri) throws IOException {
     AwsCredentials credentials = clients.getCredentials().resolveCredentials();
     SdkHttpRequest signed =
         AwsV4HttpSigner.create()
@@ -67,9 +85,13 @@ public final class ObjectServiceAdmin implements AutoCloseable {
                         .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                         .putProperty(AwsV4HttpSigner.REGION_NAME, clients.getRegion().id()))
             .request();
+    return httpClient.prepareRequest(HttpExecuteRequest.builder().request(signed).build()).call();
+  }
+
+  @CanIgnoreReturnValue
+  private byte[] sendRequest(SdkHttpMethod method, URI uri) {
     try {
-      HttpExecuteResponse response =
-          httpClient.prepareRequest(HttpExecuteRequest.builder().request(signed).build()).call();
+      HttpExecuteResponse response = executeRequest(method, uri);
       try (InputStream input =
           response
               .responseBody()

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import org.openqa.selenium.By;
@@ -34,8 +35,10 @@ final class Browser implements AutoCloseable {
                 "--disable-component-update",
                 "--disable-sync",
                 "--disable-dev-shm-usage",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 127.0.0.2",
                 "--window-size=1440,1300");
+    // Tests sign their own certificates.
+    options.setAcceptInsecureCerts(true);
     // Chromium refuses to start as root with its sandbox.
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
@@ -56,6 +59,13 @@ final class Browser implements AutoCloseable {
     driver.switchTo().window(tab);
     listErrors();
     driver.get(url);
+  }
+
+  /** Emulates a screen until the next page is opened. */
+  void setScreenSize(int width, int height) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", true));
   }
 
   String getUrl() {

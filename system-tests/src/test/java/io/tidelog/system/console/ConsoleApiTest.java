@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -41,11 +42,38 @@ class ConsoleApiTest {
   @Test
   void readsUnderAnotherHostNameNeedAToken() throws IOException {
     try (var server = new ConsoleServer(Map.of())) {
-      for (String route : List.of("GET /api/overview", "GET /api/offsets", "GET /metrics")) {
+      for (String route :
+          List.of(
+              "GET /api/overview", "GET /api/offsets", "GET /metrics", "GET /metrics/problems")) {
         assertStatus(401, sendRequest(server, route, "console.test", "", ""));
         assertStatus(200, sendRequest(server, route, "console.test", READ_TOKEN, ""));
       }
       assertStatus(200, sendRequest(server, "GET /health", "console.test", "", ""));
+    }
+  }
+
+  @Test
+  void recordsNeedTheOperatorToken() throws IOException {
+    try (var server = new ConsoleServer(Map.of())) {
+      String route = "GET /api/records?topic=telemetry-0001&partition=0";
+      assertStatus(401, sendRequest(server, route, "localhost", "", ""));
+      assertStatus(401, sendRequest(server, route, "localhost", READ_TOKEN, ""));
+      assertStatus(200, sendRequest(server, route, "localhost", OPERATOR_TOKEN, ""));
+    }
+  }
+
+  @Test
+  void idleConnectionsDoNotLockOutTheHealthCheck() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try (var server = new ConsoleServer(Map.of())) {
+      while (sockets.size() < 300) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+      }
+      assertStatus(200, sendRequest(server, "GET /health", "localhost", "", ""));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 
@@ -61,8 +89,7 @@ class ConsoleApiTest {
       assertStatus(
           413,
           sendRequest(server, "POST /api/drain", "localhost", OPERATOR_TOKEN, " ".repeat(5000)));
-      assertStatus(
-          400, sendRequest(server, "GET /api/partitions?topic=a&start=-1", "localhost", "", ""));
+      assertStatus(400, sendRequest(server, "GET /api/topic", "localhost", "", ""));
       for (String path :
           List.of("/ConsoleHandler.class", "/../faults/fault-test.properties", "/missing.js")) {
         assertStatus(404, sendRequest(server, "GET " + path, "localhost", "", ""));

@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,7 +58,7 @@ class ConsolePageTest {
     browser.openPage(server.getUrl());
     browser.waitForTexts(
         "#groups tbody tr:first-child td",
-        List.of(FakeFleet.MARKUP_GROUP, "25", "500", "12,500")::equals);
+        List.of(FakeFleet.MARKUP_GROUP, "25", "12,500", "500", "Open")::equals);
     assertEquals(List.of(), browser.getTexts("#markup, #groups img"));
   }
 
@@ -65,7 +67,7 @@ class ConsolePageTest {
     browser.openPage(server.getUrl());
     browser.typeText("#topic-filter", "TRY-1599");
     browser.waitForTexts("#topics td.name", List.of("telemetry-1599")::equals);
-    browser.clickElement("#groups th:last-child button");
+    browser.clickElement("#groups th:nth-child(3) button");
     browser.waitForTexts("#groups tbody tr:first-child td.name", List.of("group-1")::equals);
   }
 
@@ -73,6 +75,9 @@ class ConsolePageTest {
   void drainsOnlyWithTheOperatorToken() throws IOException {
     browser.openPage(server.getUrl());
     browser.clickElement("#brokers tbody tr:nth-child(3) button");
+    browser.typeText("#token", "mistyped");
+    browser.clickElement("#action-submit");
+    browser.waitForText("#action-error", "The token is wrong");
     browser.typeText("#token", ConsoleServer.READ_TOKEN);
     browser.clickElement("#action-submit");
     browser.waitForText("#action-error", "needs the token of http.operator.token");
@@ -83,6 +88,7 @@ class ConsolePageTest {
     browser.clickElement("#action-submit");
     browser.waitForText("#sign-in", "Sign out");
     assertEquals(List.of("drain 2"), server.fleet.actions);
+    browser.waitForText("#action-result", "Broker 2 is draining");
   }
 
   @Test
@@ -94,8 +100,8 @@ class ConsolePageTest {
     browser.clickElement("#topics td button");
     browser.waitForTexts(
         "#partitions tbody tr:nth-child(4) td",
-        List.of("3", "10", "0", "1,000,000", "Move")::equals);
-    browser.clickElement("#partitions tbody tr:nth-child(4) button");
+        List.of("3", "10", "0", "1,000,000", "RecordsMove")::equals);
+    browser.clickElement("#partitions tbody tr:nth-child(4) button:last-child");
     assertEquals(List.of(), browser.getTexts("#target option[value='10']"), "the current owner");
     browser.clickElement("#target option[value='42']");
     browser.saveScreenshot("move");
@@ -109,9 +115,83 @@ class ConsolePageTest {
   void namesAFailedBrokerThatIsScrolledOutOfView() throws IOException {
     server.fleet.failedBrokerId = 97;
     browser.openPage(server.getUrl());
-    browser.waitForText("#health", "1 broker unresponsive");
+    browser.waitForText("#problems", "Brokers that do not answer: 97.");
+    assertEquals(List.of("1 problem"), browser.getTexts("#health"));
     assertEquals(1, browser.getTexts("#fleet .unresponsive[title^='Broker 97:']").size());
     browser.saveScreenshot("failure");
+  }
+
+  @Test
+  void pagesThroughALongTable() {
+    browser.openPage(server.getUrl());
+    browser.waitForText("#groups .note", "Rows 1 to 250 of 500");
+    browser.clickElement("#groups .note button:last-child");
+    browser.waitForTexts("#groups tbody tr:last-child td.name", List.of("group-1")::equals);
+  }
+
+  @Test
+  void showsLatestRecordsAsTextToTheOperator() throws IOException {
+    browser.openPage(server.getUrl());
+    browser.clickElement("#topics td button");
+    browser.clickElement("#partitions td button");
+    browser.typeText("#token", ConsoleServer.OPERATOR_TOKEN);
+    browser.clickElement("#action-submit");
+    browser.waitForTexts(
+        "#records td:last-child", Collections.nCopies(20, FakeFleet.MARKUP_GROUP)::equals);
+    assertEquals("999999", browser.getTexts("#records td").getFirst());
+    assertEquals(List.of(), browser.getTexts("#markup, #records img"));
+    assertEquals(List.of(), browser.listErrors());
+    browser.saveScreenshot("records");
+  }
+
+  @Test
+  void dimsAnOpenDialogWhileTheControllerHangs() throws IOException {
+    browser.openPage(server.getUrl());
+    browser.clickElement("#groups td button");
+    browser.waitForTexts("#group-topics td", List.of("telemetry-0500", "25", "12,500")::equals);
+    server.fleet.resumption = new CompletableFuture<>();
+    try {
+      browser.waitForText("#group-dialog .banner:not([hidden])", "overdue");
+      browser.waitForText("#group-dialog .stale", "12,500");
+      browser.waitForText("#health", "no data");
+      browser.saveScreenshot("overdue");
+    } finally {
+      server.fleet.resumption.complete(null);
+    }
+    browser.waitForText("#group-dialog .figures:not(.stale)", "12,500");
+  }
+
+  @Test
+  void saysWhenAnActionsOutcomeIsUnknown() {
+    browser.openPage(server.getUrl() + "#token=" + ConsoleServer.OPERATOR_TOKEN);
+    browser.clickElement("#brokers td button");
+    server.fleet.hasLeader = false;
+    browser.clickElement("#action-submit");
+    browser.waitForText("#action-error", "may still take effect. No controller leader answered");
+    server.stopEndpoint();
+    browser.clickElement("#action-submit");
+    browser.waitForText("#action-error", "may still take effect. The controller at 127.0.0.1");
+  }
+
+  @Test
+  void keepsNamesAndActionsInViewOnAPhone() throws IOException {
+    browser.openPage(server.getUrl());
+    browser.setScreenSize(375, 2700);
+    browser.waitForText("#topics td", "telemetry");
+    browser.waitForText("#latency-chart strong", "ms");
+    for (int scrollPosition : List.of(1000, 0)) {
+      assertEquals(
+          0L,
+          browser.runScript(
+              """
+              document.querySelectorAll('.scroller').forEach(table => table.scrollLeft = arguments[0]);
+              return [...document.querySelectorAll('main, td:first-child, td button')]
+                  .map(element => element.getBoundingClientRect())
+                  .filter(box => box.left < 0 || box.right > 375).length;
+              """,
+              scrollPosition));
+    }
+    browser.saveScreenshot("phone");
   }
 
   @Test
@@ -119,8 +199,8 @@ class ConsolePageTest {
     browser.openPage(server.getUrl());
     browser.waitForText("#health", "healthy");
     server.fleet.hasLeader = false;
-    browser.waitForText("#connection-error:not([hidden])", "No controller leader answered.");
-    assertEquals(List.of("no data"), browser.getTexts("#health"));
+    browser.waitForText("#problems", "No controller leader answered.");
+    browser.waitForText("#summary.stale", "120 brokers");
     server.fleet.hasLeader = true;
     browser.waitForText("main:not(.stale)", "Brokers");
     browser.waitForText("#health", "healthy");

@@ -36,6 +36,10 @@ final class ConsoleServer implements AutoCloseable {
     return "http://127.0.0.1:" + getPort() + "/";
   }
 
+  void stopEndpoint() {
+    endpoint.close();
+  }
+
   @Override
   public void close() {
     endpoint.close();

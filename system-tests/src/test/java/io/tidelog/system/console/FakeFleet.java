@@ -1,11 +1,15 @@
 package io.tidelog.system.console;
 
+import io.netty.buffer.Unpooled;
 import io.tidelog.broker.inspection.BrokerInspection.OffsetRange;
 import io.tidelog.broker.inspection.BrokerInspection.Offsets;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.console.ConsoleBackend;
+import io.tidelog.cli.health.HealthSample;
+import io.tidelog.cli.health.Problem;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.common.Address;
+import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
@@ -18,15 +22,21 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
  * The target fleet as the console sees it. Partition i of each topic is in the WAL of broker
@@ -41,11 +51,15 @@ final class FakeFleet implements ConsoleBackend {
   /** The name of the group with the most lag. Kafka allows any text as a group id. */
   static final String MARKUP_GROUP = "<b id=\"markup\">fleet</b> &amp; <img src=\"icon.svg\"> 車両";
 
+  private static final String NO_LEADER_MESSAGE = "No controller leader answered.";
   private static final long END_OFFSET = 1_000_000;
   private static final long WAL_CAPACITY_BYTES = 4L << 30;
 
   /** The accepted actions. */
   final List<String> actions = new CopyOnWriteArrayList<>();
+
+  /** Every call blocks until this completes. */
+  volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
   volatile boolean hasLeader = true;
   volatile int failedBrokerId = Broker.NO_BROKER;
@@ -54,8 +68,36 @@ final class FakeFleet implements ConsoleBackend {
   private final ClusterView view = createView();
 
   @Override
-  public ClusterStatus describeCluster() {
-    requireLeader();
+  public HealthSample sampleHealth() {
+    resumption.join();
+    var services =
+        List.of(
+            new HealthSample.ServiceStatus(
+                "Controller 0", "controller-0:9093", hasLeader ? "leader" : "follower", null),
+            new HealthSample.ServiceStatus(
+                "Bucket tidelog", "https://object-service-0:9000", "available", null));
+    return hasLeader
+        ? new HealthSample(
+            describeCluster(), List.of(), services, fetchMetrics(view.brokers().values()))
+        : new HealthSample(
+            null,
+            List.of(Problem.of(Problem.Kind.NO_CONTROLLER_LEADER, NO_LEADER_MESSAGE)),
+            services,
+            Map.of());
+  }
+
+  /** Returns one record per call, whose value is markup. */
+  @Override
+  public ReadResult readBatches(Broker owner, long partitionId, long offset) {
+    var records =
+        MemoryRecords.withRecords(
+            offset,
+            Compression.gzip().build(),
+            new SimpleRecord(startTimeMs, MARKUP_GROUP.getBytes(StandardCharsets.UTF_8)));
+    return new ReadResult(Unpooled.wrappedBuffer(records.buffer()), offset + 1, List.of());
+  }
+
+  private ClusterStatus describeCluster() {
     return new ClusterStatus(
         view.clusterId(),
         view.version(),
@@ -104,8 +146,7 @@ final class FakeFleet implements ConsoleBackend {
   }
 
   /** Half of the requests take 0 to 2 ms and half 2 to 4 ms. A quarter of the bytes out is cold. */
-  @Override
-  public Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers) {
+  private Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers) {
     long elapsedMs = System.currentTimeMillis() - startTimeMs;
     MetricSamples samples =
         MetricSamples.parseSamples(
@@ -164,8 +205,9 @@ final class FakeFleet implements ConsoleBackend {
   }
 
   private void requireLeader() {
+    resumption.join();
     if (!hasLeader) {
-      throw new OperationException("No controller leader answered.");
+      throw new OperationException(NO_LEADER_MESSAGE, new TimeoutException());
     }
   }
 

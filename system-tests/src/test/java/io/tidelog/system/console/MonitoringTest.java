@@ -26,9 +26,12 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,7 +61,22 @@ class MonitoringTest {
       browser.openPage(
           CommandRun.runCommand(0, "console", "--dir", cluster.getDirectory()).getOutput().strip());
       createLag("lagging", 100, 60);
-      browser.waitForTexts("#groups td", List.of(FakeFleet.MARKUP_GROUP, "1", "40", "40")::equals);
+      browser.waitForTexts(
+          "#groups td", List.of(FakeFleet.MARKUP_GROUP, "1", "40", "40", "Open")::equals);
+      try (Admin admin = cluster.createKafkaAdmin();
+          var producer = KafkaClients.createProducer(cluster.getBootstrap(), Map.of())) {
+        KafkaClients.deleteRecords(admin, new TopicPartition("lagging", 0), 90);
+        KafkaClients.alterConfig(
+            admin,
+            new ConfigResource(ConfigResource.Type.TOPIC, "lagging"),
+            AlterConfigOp.OpType.SET,
+            "retention.ms",
+            "3600000");
+        admin.createPartitions(Map.of("lagging", NewPartitions.increaseTo(300))).all().get();
+        producer.send(new ProducerRecord<>("lagging", 299, "key", "uncommitted")).get();
+      }
+      browser.waitForTexts(
+          "#groups td", List.of(FakeFleet.MARKUP_GROUP, "300", "11", "10", "Open")::equals);
       try (var _ = topic.startLoad(Duration.ofMillis(1))) {
         browser.waitForText("#throughput-chart strong", "kB/s");
         browser.waitForText("#latency-chart strong", "ms");
@@ -66,6 +84,8 @@ class MonitoringTest {
 
         browser.clickElement("#brokers tbody tr:nth-child(3) button");
         browser.clickElement("#action-submit");
+        browser.waitForText("#action-result", "Broker 2 has drained");
+        browser.clickElement("#action-cancel");
         browser.waitForText("#events .badge", "drain");
         TestCluster.waitUntil("broker 2 exits", () -> !cluster.getBroker(2).isRunning());
 
@@ -73,10 +93,23 @@ class MonitoringTest {
         browser.waitForTexts("#topics td.name", List.of("lagging")::equals);
         browser.clickElement("#topics td button");
         browser.waitForText("#summary", "2 brokers");
-        browser.clickElement("#partitions td button");
+        browser.waitForTexts("#topic-settings td", List.of("retention.ms", "3600000")::equals);
+        browser.clickElement("#partitions td button:nth-child(2)");
         String target = browser.getTexts("#target option").getFirst().split(" ", -1)[1];
         browser.clickElement("#action-submit");
-        browser.waitForTexts("#partitions td", List.of("0", target, "0", "100", "Move")::equals);
+        browser.waitForText("#action-result", "The partition has moved");
+        browser.clickElement("#action-cancel");
+        browser.waitForTexts(
+            "#partitions tr:first-child td",
+            List.of("0", target, "90", "100", "RecordsMove")::equals);
+        browser.saveScreenshot("topic");
+        browser.clickElement("#partitions td button");
+        browser.waitForTexts(
+            "#records td:nth-child(3)",
+            keys -> keys.size() == 10 && keys.getFirst().equals("vehicle-99"));
+        browser.clickElement("#records-dialog form button");
+        browser.clickElement("#partitions .note button:last-child");
+        browser.waitForText("#partitions tr:last-child td:first-child", "299");
       }
       assertEquals(List.of(), browser.listErrors());
     }
@@ -104,6 +137,8 @@ class MonitoringTest {
         .results()
         .flatMap(match -> Pattern.compile("\\|").splitAsStream(match.group(1)))
         .forEach(event -> missingNames.add("tidelog_log_events_total{event=\"" + event + "\"}"));
+    // HealthTest reads this metric from its own path.
+    assertTrue(missingNames.remove("tidelog_cluster_problems"));
     assertTrue(missingNames.size() > 25, missingNames::toString);
     Polling.pollUntil(
         TestCluster.TIMEOUT,

@@ -13,7 +13,6 @@ import io.tidelog.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -127,7 +126,7 @@ class UpgradeTest {
         "--set",
         "flush.interval.ms=200",
         "--set",
-        "transactional.id.expiration.ms=" + Duration.ofDays(24).toMillis());
+        "transactional.id.expiration.ms=36500d");
     try (var workload = new UpgradeWorkload(cluster.getBootstrap());
         var admin = cluster.createClusterAdmin()) {
       waitUntilAvailable();

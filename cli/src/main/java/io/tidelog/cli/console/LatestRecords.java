@@ -1,0 +1,45 @@
+package io.tidelog.cli.console;
+
+import io.netty.buffer.ByteBufUtil;
+import io.tidelog.cli.console.OffsetSampler.PartitionRow;
+import io.tidelog.cli.console.RecordPreviews.RecordRow;
+import io.tidelog.cli.http.HttpException;
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.PartitionIds;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the end of a partition. One read runs at a time, which bounds the memory for batches. */
+record LatestRecords(ConsoleBackend backend, OffsetSampler offsets) {
+  private static final int OFFSET_COUNT = 20;
+
+  synchronized List<RecordRow> readRecords(String topicName, int index) throws IOException {
+    List<PartitionRow> partitions = offsets.describeTopic(topicName).partitions();
+    if (index >= partitions.size()) {
+      throw new HttpException(
+          404, "The topic has partitions 0 to " + (partitions.size() - 1) + ".");
+    }
+    ClusterView view = backend.fetchView();
+    long partitionId =
+        PartitionIds.of(OffsetSampler.requireTopic(view, topicName).topic().topicNumber(), index);
+    Broker owner = view.brokers().get(partitions.get(index).leaderId());
+    Long endOffset = partitions.get(index).endOffset();
+    if (owner == null || endOffset == null) {
+      throw new HttpException(503, "The partition's broker does not answer.");
+    }
+    List<RecordRow> rows = new ArrayList<>();
+    long offset = endOffset - OFFSET_COUNT;
+    while (offset < endOffset) {
+      ReadResult result = backend.readBatches(owner, partitionId, offset);
+      byte[] batches = ByteBufUtil.getBytes(result.batches());
+      result.batches().release();
+      rows.addAll(RecordPreviews.decodeRecords(ByteBuffer.wrap(batches), offset, endOffset));
+      offset = result.nextOffset() > offset ? result.nextOffset() : endOffset;
+    }
+    return rows;
+  }
+}

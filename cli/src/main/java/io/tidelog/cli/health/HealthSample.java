@@ -1,0 +1,29 @@
+package io.tidelog.cli.health;
+
+import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.metadata.model.ClusterStatus;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the nodes and the storage of a cluster answered at one time.
+ *
+ * @param cluster null if no controller leader answered
+ * @param leaderProblems what the leader reported, or why none answered
+ * @param metricsByBrokerId of the brokers that answered
+ */
+public record HealthSample(
+    @Nullable ClusterStatus cluster,
+    List<Problem> leaderProblems,
+    List<ServiceStatus> services,
+    Map<Integer, MetricSamples> metricsByBrokerId) {
+
+  /**
+   * A controller, a volume service or the object store.
+   *
+   * @param state a short description, such as "leader"
+   */
+  public record ServiceStatus(
+      String name, String address, String state, @Nullable Problem problem) {}
+}

@@ -1,0 +1,96 @@
+package io.tidelog.cli.health;
+
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.broker.inspection.BrokerInspection;
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.health.Problem.Kind;
+import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.protocol.ClockQuery;
+import io.tidelog.metadata.protocol.HistoryQuery;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcMethod;
+import io.tidelog.rpc.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Asks every node and the storage for a {@link HealthSample}. Thread-safe; calls block. */
+public final class HealthSampler implements AutoCloseable {
+  private static final long BROKER_TIMEOUT_MS = 2000;
+
+  private final EventLoopGroup group = Transport.createGroup("health", 1);
+  private final ClusterAdmin admin;
+  private final RpcClient client;
+  private final ServiceProbes probes;
+
+  /** {@code leaderTimeout} limits the wait for a controller leader. */
+  public HealthSampler(Settings settings, Duration leaderTimeout) {
+    admin = new ClusterAdmin(settings, leaderTimeout);
+    client = new RpcClient(group.next(), settings);
+    probes = new ServiceProbes(settings, client);
+  }
+
+  public RpcClient getClient() {
+    return client;
+  }
+
+  public HealthSample takeSample() {
+    var services = probes.startProbes();
+    List<Problem> problems = new ArrayList<>();
+    Map<Integer, MetricSamples> metrics = new HashMap<>();
+    ClusterStatus cluster = null;
+    try {
+      cluster = admin.describeCluster();
+      for (String cause : admin.runQuery(new ClockQuery.ListClockProblems()).problems()) {
+        problems.add(Problem.of(Kind.CLOCK_SKEW, cause));
+      }
+
+      for (String cause : admin.runQuery(new HistoryQuery.ListJobProblems()).problems()) {
+        problems.add(Problem.of(Kind.MAINTENANCE_FAILING, cause));
+      }
+      List<Broker> brokers =
+          cluster.brokers().stream().map(ClusterStatus.BrokerStatus::broker).toList();
+      callBrokers(brokers, BrokerInspection.GET_METRICS)
+          .forEach((brokerId, text) -> metrics.put(brokerId, MetricSamples.parseSamples(text)));
+    } catch (OperationException e) {
+      problems.add(Problem.of(Kind.NO_CONTROLLER_LEADER, String.valueOf(e.getMessage())));
+    }
+    return new HealthSample(
+        cluster, problems, services.stream().map(CompletableFuture::join).toList(), metrics);
+  }
+
+  /** Returns the responses of the running {@code brokers} that answer in time, by broker id. */
+  @SuppressWarnings("NullAway") // A request of type Void is null.
+  public <R> Map<Integer, R> callBrokers(Collection<Broker> brokers, RpcMethod<Void, R> method) {
+    Map<Integer, R> responses = new ConcurrentHashMap<>();
+    CompletableFuture.allOf(
+            brokers.stream()
+                .filter(Broker::isRunning)
+                .map(
+                    broker ->
+                        client
+                            .callMethod(broker.rpcAddress(), method, null, BROKER_TIMEOUT_MS)
+                            .thenAccept(response -> responses.put(broker.brokerId(), response)))
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null)
+        .join();
+    return responses;
+  }
+
+  @Override
+  public void close() {
+    probes.close();
+    admin.close();
+    client.close();
+    Transport.closeGroup(group);
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidelog.cli.health;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/**
+ * A condition on which an operator has to act. Component names are JSON field names.
+ *
+ * @param cause what is wrong, in sentences
+ * @param action what to do, in sentences
+ */
+public record Problem(Kind kind, Severity severity, String cause, String action) {
+  /** CRITICAL means that clients are affected, or will be without any further failure. */
+  public enum Severity {
+    CRITICAL,
+    WARNING;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** The kinds of problem, causes before their consequences. */
+  public enum Kind {
+    OBJECT_STORE_UNAVAILABLE(
+        Severity.CRITICAL,
+        "Producers block once the WALs are full. Check the store, object.bucket and the credentials."),
+    VOLUME_SERVICE_UNAVAILABLE(
+        Severity.CRITICAL, "Writes to its volumes wait. Start it, or repair the network to it."),
+    NO_CONTROLLER_LEADER(
+        Severity.CRITICAL,
+        "Nothing is taken over or uploaded. Start a majority of the controllers; `tidelog quorum status` shows each."),
+    NO_BROKER(Severity.CRITICAL, "Start a broker, and read its log if it gets no WAL."),
+    WAL_CORRUPT(
+        Severity.CRITICAL,
+        "The broker's log names the WAL. Run `tidelog inspect-wal EPOCH --verify`; see docs/failover.md."),
+    PARTITIONS_UNAVAILABLE(
+        Severity.CRITICAL,
+        "A takeover ends within seconds. If this lasts, check the volumes and read the controller leader's log."),
+    UPLOADS_FAILING(
+        Severity.CRITICAL,
+        "Their WALs are filling. Their logs have the error; check their access to the object store."),
+    WAL_NEARLY_FULL(
+        Severity.CRITICAL,
+        "Producers block on a full WAL. Check the object store and the controllers, which uploads need."),
+    CONTROLLER_UNAVAILABLE(
+        Severity.WARNING, "Start it or read its log, and stop no other controller meanwhile."),
+    BROKER_UNRESPONSIVE(
+        Severity.WARNING, "Read their logs, and start them again or repair their network."),
+    NODE_NOT_READY(
+        Severity.WARNING,
+        "`tidelog up --detach` starts stopped nodes. Read node.log of any other."),
+    FLEET_DEGRADED(Severity.WARNING, "See docs/failover.md and docs/scaling.md."),
+    CLOCK_SKEW(Severity.WARNING, "Check the time synchronization of the hosts."),
+    MAINTENANCE_FAILING(Severity.WARNING, "The brokers' logs have the error; see docs/history.md.");
+
+    private final Severity severity;
+    private final String action;
+
+    Kind(Severity severity, String action) {
+      this.severity = severity;
+      this.action = action;
+    }
+
+    public Severity getSeverity() {
+      return severity;
+    }
+
+    public String getAction() {
+      return action;
+    }
+  }
+
+  public String formatText() {
+    return severity.name() + ": " + cause + "\n  " + action;
+  }
+
+  public static Problem of(Kind kind, String cause) {
+    return new Problem(kind, kind.severity, cause.endsWith(".") ? cause : cause + ".", kind.action);
+  }
+}

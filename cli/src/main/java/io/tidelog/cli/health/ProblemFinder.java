@@ -1,0 +1,117 @@
+package io.tidelog.cli.health;
+
+import io.tidelog.cli.health.Problem.Kind;
+import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Derives the one list of problems that the status command, the console and the alerts show. */
+public final class ProblemFinder {
+  private static final double WAL_WARNING_FRACTION = 0.75;
+
+  /** A healthy object store fails single requests. */
+  private static final int MIN_CONSECUTIVE_PUT_FAILURE_COUNT = 3;
+
+  private final HealthSample sample;
+  private final boolean expectsBrokerAnswers;
+  private final List<Problem> problems;
+
+  private ProblemFinder(HealthSample sample, boolean expectsBrokerAnswers) {
+    this.sample = sample;
+    this.expectsBrokerAnswers = expectsBrokerAnswers;
+    problems = new ArrayList<>(sample.leaderProblems());
+  }
+
+  /**
+   * Returns the problems in the order of their kinds.
+   *
+   * @param expectsBrokerAnswers false on an operator's machine, which may reach only controllers
+   */
+  public static List<Problem> findProblems(HealthSample sample, boolean expectsBrokerAnswers) {
+    var finder = new ProblemFinder(sample, expectsBrokerAnswers);
+    sample.services().stream()
+        .flatMap(service -> Stream.ofNullable(service.problem()))
+        .forEach(finder.problems::add);
+    if (sample.cluster() != null) {
+      finder.checkAvailability(sample.cluster());
+      finder.checkWals(sample.cluster());
+    }
+    return finder.problems.stream().sorted(Comparator.comparing(Problem::kind)).toList();
+  }
+
+  private void checkAvailability(ClusterStatus cluster) {
+    if (cluster.brokers().stream()
+        .noneMatch(broker -> broker.hasOpenWal() && !isUnresponsive(broker))) {
+      problems.add(Problem.of(Kind.NO_BROKER, "No broker accepts writes"));
+    }
+    if (cluster.unavailablePartitionCount() > 0) {
+      problems.add(
+          Problem.of(
+              Kind.PARTITIONS_UNAVAILABLE,
+              "%d of %d partitions are unavailable"
+                  .formatted(cluster.unavailablePartitionCount(), cluster.partitionCount())));
+    }
+    checkBrokers(
+        cluster, Kind.BROKER_UNRESPONSIVE, "Brokers that do not answer", this::isUnresponsive);
+    cluster.warnings().forEach(warning -> problems.add(Problem.of(Kind.FLEET_DEGRADED, warning)));
+  }
+
+  private void checkWals(ClusterStatus cluster) {
+    checkBrokers(
+        cluster,
+        Kind.WAL_CORRUPT,
+        "Brokers that found a corrupt WAL",
+        broker ->
+            cluster.unavailablePartitionCount() > 0
+                && getMetric(broker, "tidelog_log_events_total", "event=\"wal_corrupt\"") > 0);
+    checkBrokers(
+        cluster,
+        Kind.UPLOADS_FAILING,
+        "Brokers whose uploads keep failing",
+        broker ->
+            broker.unuploadedBytes() > 0
+                && getMetric(broker, "tidelog_history_consecutive_put_failures")
+                    >= MIN_CONSECUTIVE_PUT_FAILURE_COUNT);
+    checkBrokers(
+        cluster,
+        Kind.WAL_NEARLY_FULL,
+        "Brokers whose WAL is more than " + Math.round(100 * WAL_WARNING_FRACTION) + "% full",
+        broker -> {
+          double capacityBytes = getMetric(broker, "tidelog_log_wal_capacity_bytes");
+          return capacityBytes > 0
+              && getMetric(broker, "tidelog_log_wal_used_bytes")
+                  > WAL_WARNING_FRACTION * capacityBytes;
+        });
+  }
+
+  private void checkBrokers(
+      ClusterStatus cluster, Kind kind, String description, Predicate<BrokerStatus> isAffected) {
+    List<String> brokerIds =
+        cluster.brokers().stream()
+            .filter(isAffected)
+            .map(status -> String.valueOf(status.broker().brokerId()))
+            .toList();
+    if (!brokerIds.isEmpty()) {
+      problems.add(Problem.of(kind, description + ": " + String.join(", ", brokerIds)));
+    }
+  }
+
+  private boolean isUnresponsive(BrokerStatus status) {
+    Broker broker = status.broker();
+    return broker.phase() == Broker.Phase.FENCED
+        || (expectsBrokerAnswers
+            && broker.isRunning()
+            && !sample.metricsByBrokerId().containsKey(broker.brokerId()));
+  }
+
+  private double getMetric(BrokerStatus status, String name, String... labels) {
+    MetricSamples metrics = sample.metricsByBrokerId().get(status.broker().brokerId());
+    return metrics == null ? 0 : metrics.getSum(name, labels);
+  }
+}

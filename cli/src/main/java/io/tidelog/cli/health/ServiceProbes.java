@@ -1,0 +1,147 @@
+package io.tidelog.cli.health;
+
+import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.health.HealthSample.ServiceStatus;
+import io.tidelog.cli.health.Problem.Kind;
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.ObjectStoreSettings;
+import io.tidelog.cloud.s3.S3ObjectStore;
+import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerClientSettings;
+import io.tidelog.controller.raft.RaftProtocol;
+import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcServer;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Probes each controller, volume service and object endpoint that the settings name. */
+final class ServiceProbes implements AutoCloseable {
+  private static final long TIMEOUT_MS = 3000;
+  private static final Duration NODE_INTERVAL = Duration.ofMillis(500);
+
+  /** S3 charges for each listing. */
+  private static final Duration OBJECT_STORE_INTERVAL = Duration.ofSeconds(10);
+
+  /** No key has this prefix. */
+  private static final String PROBE_PREFIX = "health-probe/";
+
+  private final List<CachedProbe<ServiceStatus>> probes = new ArrayList<>();
+  private final List<ObjectStore> stores = new ArrayList<>();
+  private final RpcClient client;
+
+  ServiceProbes(Settings settings, RpcClient client) {
+    this.client = client;
+    List<Address> controllers = settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES);
+    for (int id = 0; id < controllers.size(); id++) {
+      addControllerProbe("Controller " + id, controllers.get(id));
+    }
+    if (settings.hasValue(VolumeSettings.SERVICE_ADDRESSES)) {
+      List<Address> volumeServices = settings.getValue(VolumeSettings.SERVICE_ADDRESSES);
+      for (int id = 0; id < volumeServices.size(); id++) {
+        addVolumeServiceProbe("Volume service " + id, volumeServices.get(id));
+      }
+    }
+    if (settings.hasValue(ObjectStoreSettings.ENDPOINTS)) {
+      for (URI endpoint : settings.getValue(ObjectStoreSettings.ENDPOINTS)) {
+        addObjectStoreProbe(settings, endpoint);
+      }
+    }
+  }
+
+  List<CompletableFuture<ServiceStatus>> startProbes() {
+    return probes.stream().map(CachedProbe::getResult).toList();
+  }
+
+  @Override
+  public void close() {
+    stores.forEach(ObjectStore::close);
+  }
+
+  private void addControllerProbe(String name, Address address) {
+    addProbe(
+        name,
+        address,
+        Kind.CONTROLLER_UNAVAILABLE,
+        NODE_INTERVAL,
+        () ->
+            client
+                .callMethod(address, RaftProtocol.DESCRIBE_MEMBER, false, TIMEOUT_MS)
+                .thenApply(ServiceProbes::describeRole));
+  }
+
+  /** Throws if the controller does not count towards a majority. */
+  private static String describeRole(MemberStatus status) {
+    if (!status.awaitedPeerIds().isEmpty()) {
+      throw new IllegalStateException("it waits for controllers " + status.awaitedPeerIds());
+    }
+    if (!status.caughtUp()) {
+      throw new IllegalStateException("it has not caught up with a leader");
+    }
+    return status.leader() ? "leader" : "follower";
+  }
+
+  @SuppressWarnings("NullAway") // A request of type Void is null.
+  private void addVolumeServiceProbe(String name, Address address) {
+    addProbe(
+        name,
+        address,
+        Kind.VOLUME_SERVICE_UNAVAILABLE,
+        NODE_INTERVAL,
+        () ->
+            client
+                .callMethod(address, RpcServer.GET_SUPPORTED_FEATURE_LEVEL, null, TIMEOUT_MS)
+                .thenApply(_ -> "available"));
+  }
+
+  private void addObjectStoreProbe(Settings settings, URI endpoint) {
+    var store =
+        new S3ObjectStore(
+            settings
+                .withValue(ObjectStoreSettings.ENDPOINTS, endpoint.toString())
+                .withValue(ObjectStoreSettings.TIMEOUT_MS, String.valueOf(TIMEOUT_MS)),
+            "probe",
+            1);
+    stores.add(store);
+    addProbe(
+        "Bucket " + settings.getValue(ObjectStoreSettings.BUCKET),
+        endpoint,
+        Kind.OBJECT_STORE_UNAVAILABLE,
+        OBJECT_STORE_INTERVAL,
+        () ->
+            store
+                .listObjects(PROBE_PREFIX, null)
+                // A healthy store fails single requests.
+                .exceptionallyCompose(_ -> store.listObjects(PROBE_PREFIX, null))
+                .thenApply(_ -> "available"));
+  }
+
+  private void addProbe(
+      String name,
+      Object address,
+      Kind failureKind,
+      Duration interval,
+      Supplier<CompletableFuture<String>> requestState) {
+    probes.add(
+        new CachedProbe<>(
+            interval,
+            () ->
+                requestState
+                    .get()
+                    .thenApply(state -> new ServiceStatus(name, address.toString(), state, null))
+                    .exceptionally(error -> describeFailure(name, address, failureKind, error))));
+  }
+
+  private static ServiceStatus describeFailure(
+      String name, Object address, Kind kind, Throwable error) {
+    String cause =
+        "%s at %s is unavailable: %s".formatted(name, address, TextFormats.formatCause(error));
+    return new ServiceStatus(name, address.toString(), "unavailable", Problem.of(kind, cause));
+  }
+}

@@ -1,0 +1,109 @@
+package io.tidelog.cli.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one request, and then closes the connection. Confined to its event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // The timer closes the connection in every case.
+final class WebConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final int REQUEST_TIMEOUT_SECONDS = 10;
+  private static final int RESPONSE_TIMEOUT_SECONDS = 60;
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+  private final Function<WebRequest, CompletableFuture<WebResponse>> dispatcher;
+  private @Nullable Future<?> timer;
+  private boolean requestReceived;
+
+  WebConnection(Function<WebRequest, CompletableFuture<WebResponse>> dispatcher) {
+    this.dispatcher = dispatcher;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    restartTimer(context, REQUEST_TIMEOUT_SECONDS);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    cancelTimer();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
+    if (requestReceived) {
+      return;
+    }
+    requestReceived = true;
+    restartTimer(context, RESPONSE_TIMEOUT_SECONDS);
+    try {
+      dispatcher
+          .apply(parseRequest(message))
+          .thenAccept(response -> sendResponse(context, response));
+    } catch (IllegalArgumentException e) {
+      sendResponse(context, WebResponse.ofText(400, "The request is malformed or too large."));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    context.close();
+  }
+
+  private static WebRequest parseRequest(FullHttpRequest message) {
+    if (message.decoderResult().isFailure()) {
+      throw new IllegalArgumentException(message.decoderResult().cause());
+    }
+    var uri = new QueryStringDecoder(message.uri());
+    return new WebRequest(
+        message.method().name(),
+        uri.path(),
+        uri.parameters(),
+        message.headers(),
+        ByteBufUtil.getBytes(message.content()));
+  }
+
+  private static void sendResponse(ChannelHandlerContext context, WebResponse response) {
+    var message =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            Unpooled.wrappedBuffer(response.body()));
+    message
+        .headers()
+        .set("Content-Type", response.contentType())
+        .set("Content-Length", response.body().length)
+        .set("Connection", "close")
+        .set("Cache-Control", "no-store")
+        .set("X-Content-Type-Options", "nosniff")
+        .set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    if (response.status() == 401) {
+      message.headers().set("WWW-Authenticate", "Bearer");
+    }
+    context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void restartTimer(ChannelHandlerContext context, int timeoutSeconds) {
+    cancelTimer();
+    timer = context.executor().schedule(() -> context.close(), timeoutSeconds, TimeUnit.SECONDS);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+}
