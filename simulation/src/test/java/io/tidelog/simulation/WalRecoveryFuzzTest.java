@@ -2,15 +2,21 @@ package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.wal.Frames;
+import io.tidelog.wal.WalLayout;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -21,6 +27,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 /**
  * Damages the volume of a dead broker before its takeover. The recoverer must keep running, and
  * either serve exactly the acknowledged records or report the corruption.
+ *
+ * <p>A commit is acknowledged after one write. Until a later write records its confirmation, damage
+ * to it leaves the same bytes as a torn write, so such a frame is not damaged here. After an idle
+ * period, none may exist.
  */
 class WalRecoveryFuzzTest {
   enum Damage {
@@ -70,11 +80,17 @@ class WalRecoveryFuzzTest {
         new Scenario(
             2, 2, 512 << 10, Map.of("flush.interval.ms", random.nextBoolean() ? "200" : "60000"));
     SimulatedCluster cluster = scenario.cluster;
-    String volumeId = scenario.getOwningWal().volumeId();
+    Wal wal = cluster.getBroker(0).getView().wals().get(scenario.getPartition().walEpoch());
     fillWal(scenario, random);
+    // An idle broker rotates its snapshots too, and then writes no further state frame.
+    boolean busy = random.nextBoolean();
+    cluster.getScheduler().runFor(busy ? 0 : 1_500);
     cluster.getBroker(0).killProcess(true);
     cluster.getScheduler().runFor(10);
-    damageBlock(cluster.getVolumes().getStorage().getBlocks(volumeId), damage, random);
+    Map<Long, byte[]> blocks = cluster.getVolumes().getStorage().getBlocks(wal.volumeId());
+    List<byte[]> unrecordedBlocks = listUnrecordedBlocks(blocks, WalLayout.of(wal));
+    assertTrue(busy || unrecordedBlocks.isEmpty());
+    damageBlock(blocks, unrecordedBlocks, damage, random);
 
     cluster.getTrace().tolerateCorruption();
     cluster.getObjects().setUnavailable(false);
@@ -108,14 +124,47 @@ class WalRecoveryFuzzTest {
             Map.of(cluster.getReferences().getLast().getPartitionId(), random.nextInt(2))));
     cluster.getScheduler().runFor(random.nextInt(20, 300));
     workload.stopLoad();
-    // An idle broker rotates its snapshots too, and then writes no further state frame.
-    cluster.getScheduler().runFor(random.nextBoolean() ? 0 : 1_500);
   }
 
-  private static void damageBlock(Map<Long, byte[]> blocks, Damage damage, RandomGenerator random) {
+  /** Returns the blocks of the data frames that no frame or marker states to be confirmed. */
+  private static List<byte[]> listUnrecordedBlocks(Map<Long, byte[]> blocks, WalLayout layout) {
+    Map<Long, StoredFrame> dataFrames = new TreeMap<>();
+    long recordedPosition = 0;
+    for (Map.Entry<Long, byte[]> block : blocks.entrySet()) {
+      var frame = new StoredFrame(block.getValue());
+      if (frame.getChecksumSeed() == layout.dataRing().checksumSeed()) {
+        dataFrames.put(block.getKey(), frame);
+        recordedPosition = Math.max(recordedPosition, frame.getConfirmedPosition());
+      } else if (frame.getChecksumSeed() == layout.markers().checksumSeed()) {
+        recordedPosition =
+            Math.max(
+                recordedPosition, ByteBuffer.wrap(frame.block()).getLong(Frames.HEADER_SIZE_BYTES));
+      }
+    }
+    List<byte[]> unrecordedBlocks = new ArrayList<>();
+    for (Map.Entry<Long, StoredFrame> frame : dataFrames.entrySet()) {
+      if (frame.getValue().getPosition() >= recordedPosition) {
+        for (int offset = 0;
+            offset < frame.getValue().getFrameSizeBytes();
+            offset += BlockVolume.BLOCK_SIZE_BYTES) {
+          unrecordedBlocks.add(blocks.get(frame.getKey() + offset));
+        }
+      }
+    }
+    return unrecordedBlocks;
+  }
+
+  private static void damageBlock(
+      Map<Long, byte[]> blocks,
+      List<byte[]> unrecordedBlocks,
+      Damage damage,
+      RandomGenerator random) {
     List<byte[]> all = List.copyOf(blocks.values());
     // The markers and the state ring come first, and recovery reads much more of them.
     byte[] block = all.get(random.nextInt(random.nextBoolean() ? all.size() : 1 + all.size() / 4));
+    if (unrecordedBlocks.contains(block)) {
+      return;
+    }
     var frame = new StoredFrame(block);
     int usedBytes = frame.getUsedBytes();
     switch (damage) {
