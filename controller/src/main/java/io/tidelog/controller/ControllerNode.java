@@ -4,16 +4,18 @@ import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.tidelog.cloud.s3.S3ObjectStore;
-import io.tidelog.cloud.service.RemoteVolumeManager;
+import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Node;
 import io.tidelog.common.ResourceStack;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.backup.BackupWriter;
 import io.tidelog.controller.client.BrokerProbes;
 import io.tidelog.controller.client.ControllerProtocol;
+import io.tidelog.controller.mirror.MirrorContext;
 import io.tidelog.controller.raft.RaftMember;
+import io.tidelog.controller.raft.RaftOptions;
 import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.controller.supervisor.BrokerProber;
 import io.tidelog.controller.supervisor.Provisioner;
@@ -22,6 +24,7 @@ import io.tidelog.controller.supervisor.SupervisorMetrics;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
+import java.io.Closeable;
 import java.util.function.ToLongFunction;
 
 /** A controller process: a member of the Raft group that supervises the fleet while it leads. */
@@ -32,21 +35,35 @@ public final class ControllerNode implements Node {
   private final RaftMember member;
 
   public static ControllerNode startNode(Settings settings, PrometheusRegistry registry) {
-    return new ControllerNode(settings, registry);
+    var storage =
+        new ControllerStorage(settings, "controller-" + settings.getValue(NodeSettings.NODE_ID));
+    return new ControllerNode(settings, registry, storage.getContext(), storage::close);
   }
 
-  private ControllerNode(Settings settings, PrometheusRegistry registry) {
+  /** The node closes {@code storage}, which provides {@code context}. */
+  ControllerNode(
+      Settings settings, PrometheusRegistry registry, MirrorContext context, Closeable storage) {
+    resources.addResource(storage);
     try {
-      EventLoopGroup networkGroup = createGroup("controller-network");
-      EventLoopGroup stateGroup = createGroup("controller-state");
+      EventLoopGroup networkGroup = Transport.createGroup("controller-network", 1);
+      resources.addResource(() -> Transport.closeGroup(networkGroup));
       var server = new RpcServer(networkGroup, settings);
       var client = new RpcClient(networkGroup.next(), settings);
       var service =
           new ControllerService(
-              stateGroup.next(), createLeadershipFactory(settings, client, registry));
+              context, createLeadershipFactory(settings, context, client, registry));
+      var options =
+          new RaftOptions(
+              settings.getValue(ControllerSettings.ELECTION_TIMEOUT_MS),
+              settings.getValue(ControllerSettings.SNAPSHOT_INTERVAL_ENTRIES));
       member =
           new RaftMember(
-              settings, networkGroup.next(), server, service, service::onLeaderTermChanged);
+              settings,
+              options,
+              networkGroup.next(),
+              server,
+              service,
+              service::onLeaderTermChanged);
       resources.addResource(member::close);
       resources.addResource(server::close);
       resources.addResource(service::close);
@@ -72,6 +89,11 @@ public final class ControllerNode implements Node {
         "awaited_peers",
         "The controllers for which the recovery gate waits",
         status -> status.awaitedPeerIds().size());
+    registerGauge(
+        registry,
+        "mirror_reachable",
+        "1 while a volume of the mirror answers this controller",
+        status -> status.mirror().reachable() ? 1 : 0);
   }
 
   /** Returns whether this controller has caught up with a leader, so that another may stop. */
@@ -80,20 +102,19 @@ public final class ControllerNode implements Node {
     return member.getStatus().caughtUp();
   }
 
+  MemberStatus getStatus() {
+    return member.getStatus();
+  }
+
   @Override
   public void close() {
     resources.close();
   }
 
-  private EventLoopGroup createGroup(String name) {
-    EventLoopGroup group = Transport.createGroup(name, 1);
-    resources.addResource(() -> Transport.closeGroup(group));
-    return group;
-  }
-
-  private ControllerService.LeadershipFactory createLeadershipFactory(
-      Settings settings, RpcClient client, PrometheusRegistry registry) {
-    var volumes = new RemoteVolumeManager(settings, client);
+  private static ControllerService.LeadershipFactory createLeadershipFactory(
+      Settings settings, MirrorContext context, RpcClient client, PrometheusRegistry registry) {
+    Scheduler scheduler = context.scheduler();
+    VolumeManager volumes = context.volumeManager();
     var provisioner = Provisioner.fromSettings(settings);
     var metrics = new SupervisorMetrics(registry);
     BrokerProber prober =
@@ -101,34 +122,25 @@ public final class ControllerNode implements Node {
             client.callMethod(
                 standby.rpcAddress(), ControllerProtocol.PROBE, suspect, PROBE_TIMEOUT_MS);
     int backupIntervalMs = settings.getValue(ControllerSettings.BACKUP_INTERVAL_MS);
-    BackupStore backupStore = backupIntervalMs == 0 ? null : createBackupStore(settings);
     Gauge backupTime =
         Gauge.builder()
             .name("tidelog_controller_backup_timestamp_seconds")
             .help("The last time at which this controller led and its backup equalled its state")
             .withoutExemplars()
             .register(registry);
-    return (scheduler, state, submit) ->
+    return (state, submit, backupSource) ->
         new Leadership(
             scheduler,
             state,
             new Supervisor(
                 settings, scheduler, state, submit, volumes, prober, provisioner, metrics),
-            backupStore == null
-                ? null
-                : new BackupWriter(
-                    scheduler,
-                    state,
-                    backupStore,
-                    backupIntervalMs,
-                    timeMs -> backupTime.set(timeMs / 1000.0)));
-  }
-
-  private BackupStore createBackupStore(Settings settings) {
-    var objects = new S3ObjectStore(settings, "backup", 1);
-    resources.addResource(objects::close);
-    return new BackupStore(
-        objects, task -> Thread.ofPlatform().name("backup-compression").daemon().start(task));
+            new BackupWriter(
+                scheduler,
+                state,
+                backupSource,
+                context.backups(),
+                backupIntervalMs,
+                timeMs -> backupTime.set(timeMs / 1000.0)));
   }
 
   private void registerGauge(

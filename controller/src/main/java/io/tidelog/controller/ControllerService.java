@@ -1,69 +1,91 @@
 package io.tidelog.controller;
 
 import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
+import static java.util.Objects.requireNonNull;
 
-import io.netty.channel.EventLoop;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.controller.backup.BackupSource;
 import io.tidelog.controller.client.ControllerProtocol;
 import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
+import io.tidelog.controller.client.ControllerProtocol.LeaderTerm;
 import io.tidelog.controller.client.ControllerProtocol.QueryRequest;
 import io.tidelog.controller.client.ControllerProtocol.QueryResponse;
+import io.tidelog.controller.mirror.MirrorContext;
+import io.tidelog.controller.mirror.MirrorLeader;
+import io.tidelog.controller.mirror.MirrorStatus;
+import io.tidelog.controller.mirror.MirroredLog;
 import io.tidelog.controller.raft.RaftMember;
+import io.tidelog.controller.raft.RaftProtocol;
 import io.tidelog.controller.raft.ReplicatedState;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
-import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcConnection;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The cluster's state and the RPC endpoints that serve it. One lock guards the state: tasks of the
- * state's scheduler hold it, and so does Ratis's thread while it applies a command. The network's
- * event loop never takes it, so a snapshot or a large update delays no Raft heartbeat.
+ * The cluster's state and the RPC endpoints that serve it. Confined to the state's scheduler, to
+ * which Ratis's threads and the network's event loop hand their work. A snapshot or a large update
+ * therefore delays no Raft heartbeat, and an unexpected exception halts the process.
  */
-final class ControllerService implements ReplicatedState, AutoCloseable {
+final class ControllerService implements ReplicatedState, MirrorLeader.Listener, AutoCloseable {
   /** Starts the work of one term as the leader. */
   interface LeadershipFactory {
     Leadership createLeadership(
-        Scheduler scheduler,
         ClusterState state,
-        Function<Command, CompletableFuture<CommandResult>> submit);
+        Function<Command, CompletableFuture<CommandResult>> submit,
+        BackupSource backupSource);
   }
 
   private record BrokerConnection(RpcConnection connection, long brokerEpoch) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ControllerService.class);
 
-  private final Object lock = new Object();
-  private final ClusterState state = new ClusterState();
+  private final MirroredLog log;
   private final LeaderTermPolls leaderTermPolls = new LeaderTermPolls();
   private final Map<Integer, BrokerConnection> connectionsByBrokerId = new HashMap<>();
   private final Scheduler scheduler;
   private final LeadershipFactory leadershipFactory;
   private @Nullable RaftMember member;
   private @Nullable Leadership leadership;
+  private @Nullable Function<Command, CompletableFuture<CommandResult>> submit;
 
-  ControllerService(EventLoop stateLoop, LeadershipFactory leadershipFactory) {
-    scheduler = new EventLoopScheduler(stateLoop, lock);
+  /** The term in which Raft has elected this controller, which may not serve yet. */
+  private long electedTerm = NOT_LEADER;
+
+  ControllerService(MirrorContext context, LeadershipFactory leadershipFactory) {
+    scheduler = context.scheduler();
+    log = new MirroredLog(context);
     this.leadershipFactory = leadershipFactory;
   }
 
   /** Adds the handlers of {@link ControllerProtocol}. */
   void startService(RaftMember raftMember, RpcServer server) {
     server.addHandler(ControllerProtocol.AWAIT_LEADER_TERM, leaderTermPolls::awaitChange);
-    server.addHandler(ControllerProtocol.SUBMIT, raftMember::submitCommand);
+    server.addHandler(
+        ControllerProtocol.SUBMIT,
+        command -> callLeadership(_ -> requireNonNull(submit).apply(command)));
+    server.addHandler(
+        RaftProtocol.DESCRIBE_MEMBER,
+        override -> {
+          if (override) {
+            raftMember.overrideGate();
+            scheduler.execute(log::replaceMissingMirror);
+          }
+          return CompletableFuture.completedFuture(raftMember.getStatus());
+        });
     server.addHandler(ControllerProtocol.QUERY, request -> answerQuery(raftMember, request));
     server.addHandler(
         ControllerProtocol.POLL_UPDATE, poll -> callLeadership(leader -> leader.pollUpdate(poll)));
@@ -74,6 +96,7 @@ final class ControllerService implements ReplicatedState, AutoCloseable {
     scheduler.execute(
         () -> {
           member = raftMember;
+          log.startMonitoring();
           updateLeadership();
         });
   }
@@ -84,37 +107,70 @@ final class ControllerService implements ReplicatedState, AutoCloseable {
   }
 
   @Override
-  public CommandResult applyCommand(long index, Command command) {
-    synchronized (lock) {
-      CommandResult result = state.applyCommand(index, command);
-      if (leadership != null) {
-        leadership.onCommandApplied(command, result);
-      }
-      return result;
-    }
+  public void addCommittedEntry(long term, long index, byte[] entry) {
+    awaitTask(() -> log.addCommittedEntry(term, index, entry));
   }
 
   @Override
   public byte[] encodeSnapshot() {
-    synchronized (lock) {
-      return state.encodeSnapshot();
+    return runTask(log::encodeSnapshot).join();
+  }
+
+  @Override
+  public void loadSnapshot(byte[] snapshot) throws IOException {
+    Optional<IOException> failure =
+        runTask(
+                () -> {
+                  try {
+                    log.loadSnapshot(snapshot);
+                    return Optional.<IOException>empty();
+                  } catch (IOException e) {
+                    return Optional.of(e);
+                  }
+                })
+            .join();
+    if (failure.isPresent()) {
+      throw failure.get();
     }
   }
 
   @Override
-  public void loadSnapshot(InputStream snapshot) throws IOException {
-    synchronized (lock) {
-      endLeadership();
-      state.loadSnapshot(snapshot);
-    }
+  public MirrorStatus getMirrorStatus() {
+    return log.getStatus();
+  }
+
+  @Override
+  public void onServingStarted(
+      Function<Command, CompletableFuture<CommandResult>> termSubmit, BackupSource backupSource) {
+    LOG.info("This controller is the leader in term={}", electedTerm);
+    submit = termSubmit;
+    leadership =
+        leadershipFactory.createLeadership(log.getClusterState(), termSubmit, backupSource);
+    leaderTermPolls.setLeaderTerm(
+        new LeaderTerm(electedTerm, log.getClusterState().getFleet().getClusterId()));
+  }
+
+  @Override
+  public void onCommandApplied(Command command, CommandResult result) {
+    requireNonNull(leadership).onCommandApplied(command, result);
+  }
+
+  @Override
+  public void onServingStopped() {
+    LOG.info("This controller is no longer the leader of term={}", electedTerm);
+    requireNonNull(leadership).close();
+    leadership = null;
+    connectionsByBrokerId.clear();
+    leaderTermPolls.setLeaderTerm(LeaderTerm.NONE);
   }
 
   @Override
   public void close() {
-    synchronized (lock) {
-      member = null;
-      endLeadership();
-    }
+    awaitTask(
+        () -> {
+          member = null;
+          log.close();
+        });
   }
 
   private void updateLeadership() {
@@ -122,29 +178,32 @@ final class ControllerService implements ReplicatedState, AutoCloseable {
       return;
     }
     long term = member.getLeaderTerm();
-    if (term == leaderTermPolls.getLeaderTerm()) {
-      return;
-    }
-    endLeadership();
-    if (term != NOT_LEADER) {
-      LOG.info("This controller is the leader in term={}", term);
-      leadership = leadershipFactory.createLeadership(scheduler, state, member::submitCommand);
-      leaderTermPolls.setLeaderTerm(term);
+    if (term != electedTerm) {
+      log.endTerm();
+      electedTerm = term;
+      if (term != NOT_LEADER) {
+        log.startTerm(term, member, this);
+      }
     }
   }
 
-  private void endLeadership() {
-    if (leadership != null) {
-      LOG.info(
-          "This controller is no longer the leader of term={}", leaderTermPolls.getLeaderTerm());
-      leadership.close();
-      leadership = null;
-      connectionsByBrokerId.clear();
-      leaderTermPolls.setLeaderTerm(NOT_LEADER);
-    }
+  /** An exception from {@code task} halts the process, like any other of the scheduler. */
+  private <R> CompletableFuture<R> runTask(Supplier<R> task) {
+    var result = new CompletableFuture<R>();
+    scheduler.execute(() -> result.complete(task.get()));
+    return result;
   }
 
-  /** An exception from {@code action} stops the process, like any other of the scheduler. */
+  private void awaitTask(Runnable task) {
+    var finished = new CompletableFuture<Void>();
+    scheduler.execute(
+        () -> {
+          task.run();
+          finished.complete(null);
+        });
+    finished.join();
+  }
+
   private <R> CompletableFuture<R> callLeadership(
       Function<Leadership, CompletableFuture<R>> action) {
     var started = new CompletableFuture<CompletableFuture<R>>();

@@ -9,19 +9,26 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cloud.object.FakeObjectStore;
+import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.common.Address;
+import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.controller.client.RpcControllerClient;
+import io.tidelog.controller.mirror.MirrorContext;
+import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.controller.raft.RaftDirectory;
+import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.TopicCommand;
-import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,24 +37,56 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Execution(ExecutionMode.CONCURRENT)
 class ControllerNodeTest {
   @TempDir Path directory;
   private final EventLoopGroup group = Transport.createGroup("test-client", 1);
   private final Map<Integer, ControllerNode> nodes = new HashMap<>();
+  private final EventLoopGroup stateGroup = Transport.createGroup("test-state", 1);
+
+  /** Runs the fakes and every node's state, since the fake volume service is not thread-safe. */
+  private final Scheduler scheduler = new EventLoopScheduler(stateGroup.next(), new Object());
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final FakeVolumeService volumes =
+      new FakeVolumeService(
+          scheduler,
+          random,
+          Map.of(
+              "volume.create.ms",
+              "1",
+              "volume.attach.min.ms",
+              "1",
+              "volume.attach.max.ms",
+              "1",
+              "volume.attach.hangs.per.thousand",
+              "0",
+              "volume.api.calls.per.second",
+              "1000"));
+  private final BackupStore backups =
+      new BackupStore(new FakeObjectStore(scheduler, random), scheduler);
+  private final Map<String, FakeVolumeService.FakeHost> hostsById = new HashMap<>();
   private List<Address> addresses;
 
   @AfterEach
   void stopNodes() {
     nodes.values().forEach(ControllerNode::close);
     Transport.closeGroup(group);
+    Transport.closeGroup(stateGroup);
   }
 
   /** The state passes through snapshots, since they are taken every 16 entries. */
@@ -121,18 +160,22 @@ class ControllerNodeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void continuesFromASnapshotInOneControllersDirectory(int controllerCount) throws IOException {
-    var state = new ClusterState();
-    state.applyCommand(1L << 40, new BrokerCommand.AllocateProducerIds(1_000));
-
-    int restoredId = controllerCount - 1;
-    RaftDirectory.createFromSnapshot(
-        directory.resolve("controller-" + restoredId), state.getVersion(), state.encodeSnapshot());
-
+  void continuesFromARestoreIntoOneControllersDirectory(int controllerCount) throws IOException {
     addresses = QuorumFixtures.createAddresses(controllerCount);
     IntStream.range(0, controllerCount).forEach(this::startNode);
+    long lostProducerId = allocateProducerId();
+    stopAllNodes();
+    int restoredId = controllerCount - 1;
+    // With three controllers, controller 0 keeps its disk of the earlier generation.
+    for (int nodeId = controllerCount / 2; nodeId < controllerCount; nodeId++) {
+      removeDisk(nodeId);
+    }
+
+    restoreDisk(restoredId);
+    IntStream.range(0, controllerCount).forEach(this::startNode);
+
     long producerId = allocateProducerId();
-    assertTrue(producerId >= 1_000, "producerId=" + producerId);
+    assertTrue(producerId > lostProducerId, "producerId=" + producerId);
     waitUntil(() -> nodes.values().stream().allMatch(ControllerNode::isReady));
     nodes.remove(restoredId).close();
     if (controllerCount == 1) {
@@ -142,6 +185,96 @@ class ControllerNodeTest {
     nodes.values().forEach(ControllerNode::close);
     IntStream.range(0, controllerCount).forEach(this::startNode);
     assertTrue(allocateProducerId() > producerId + 1);
+  }
+
+  @Test
+  void aLeaderThatCannotReachTheMirrorStepsDown() {
+    addresses = QuorumFixtures.createAddresses(3);
+    IntStream.range(0, 3).forEach(this::startNode);
+    long producerId = allocateProducerId();
+
+    FakeVolumeService.FakeHost leaderHost = hostsById.get("controller-" + findLeaderId());
+    scheduler.execute(() -> leaderHost.setPartitioned(true));
+
+    assertTrue(allocateProducerId() > producerId);
+  }
+
+  @Test
+  void anOrdinaryElectionNeedsOnlyOneMirrorVolume() {
+    addresses = QuorumFixtures.createAddresses(3);
+    IntStream.range(0, 3).forEach(this::startNode);
+    long producerId = allocateProducerId();
+    waitUntil(() -> nodes.values().stream().allMatch(ControllerNode::isReady));
+
+    scheduler.execute(
+        () ->
+            volumes
+                .getFaults()
+                .setProbability(
+                    VolumeFault.UNAVAILABLE, volumes.getVolumes().getFirst().volumeId(), 1));
+    nodes.remove(findLeaderId()).close();
+
+    assertTrue(allocateProducerId() > producerId);
+  }
+
+  /** Each case inverts one bit of a file, in a copy that was taken without a clean stop. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log_inprogress_.*",
+        "log_0-.*",
+        "snapshot[0-9._]*",
+        "snapshot.*md5",
+        "raft-meta",
+        "raft-meta.conf"
+      })
+  void aLoneControllerWithADamagedFileLosesNothing(String fileNamePattern) throws IOException {
+    addresses = QuorumFixtures.createAddresses(1);
+    long producerId = 0;
+    for (int startCount = 0; startCount < 2; startCount++) {
+      stopAllNodes();
+      startNode(0);
+      for (int count = 0; count < 8; count++) {
+        producerId = allocateProducerId();
+      }
+    }
+    Path disk = directory.resolve("controller-0");
+    Path copy = directory.resolve("copy");
+    QuorumFixtures.copyTree(disk, copy);
+    stopAllNodes();
+    removeDisk(0);
+    Files.move(copy, disk);
+    try (Stream<Path> files = Files.walk(disk)) {
+      Path file =
+          files
+              .filter(path -> path.getFileName().toString().matches(fileNamePattern))
+              .findAny()
+              .orElseThrow();
+      byte[] content = Files.readAllBytes(file);
+      content[Math.min(200, content.length * 3 / 4)] ^= 1;
+      Files.write(file, content);
+    }
+
+    String problem;
+    try {
+      startNode(0);
+      waitUntil(
+          () ->
+              nodes.get(0).isReady()
+                  || nodes.get(0).getStatus().mirror().problem().contains("damaged"));
+      problem = nodes.get(0).isReady() ? "" : nodes.get(0).getStatus().mirror().problem();
+    } catch (ConfigurationException e) {
+      problem = e.getMessage();
+    }
+    if (!problem.isEmpty()) {
+      assertTrue(problem.contains("tidelog quorum restore"), problem);
+      stopAllNodes();
+      removeDisk(0);
+      restoreDisk(0);
+      startNode(0);
+    }
+
+    assertEquals(producerId + 1, allocateProducerId());
   }
 
   @Test
@@ -163,11 +296,7 @@ class ControllerNodeTest {
   void namesTheSettingForANodeIdOutsideTheQuorum() {
     addresses = QuorumFixtures.createAddresses(1);
     var error =
-        assertThrows(
-            ConfigurationException.class,
-            () ->
-                ControllerNode.startNode(
-                    createSettings(0, Map.of("node.id", "1")), new PrometheusRegistry()));
+        assertThrows(ConfigurationException.class, () -> createNode(0, Map.of("node.id", "1")));
     assertTrue(error.getMessage().contains("node.id=1"), error.getMessage());
   }
 
@@ -178,17 +307,60 @@ class ControllerNodeTest {
   }
 
   private void startNode(int nodeId) {
-    nodes.put(
-        nodeId,
-        ControllerNode.startNode(createSettings(nodeId, Map.of()), new PrometheusRegistry()));
+    nodes.put(nodeId, createNode(nodeId, Map.of()));
+  }
+
+  private ControllerNode createNode(int nodeId, Map<String, String> overrides) {
+    return new ControllerNode(
+        createSettings(nodeId, overrides),
+        new PrometheusRegistry(),
+        createContext("controller-" + nodeId),
+        () -> {});
+  }
+
+  private MirrorContext createContext(String hostId) {
+    return new MirrorContext(
+        scheduler,
+        random,
+        volumes,
+        hostsById.computeIfAbsent(hostId, volumes::createHost),
+        backups,
+        64 << 20);
+  }
+
+  private void stopAllNodes() {
+    nodes.values().forEach(ControllerNode::close);
+    nodes.clear();
+  }
+
+  private void removeDisk(int nodeId) throws IOException {
+    Files.move(
+        directory.resolve("controller-" + nodeId), directory.resolve(UUID.randomUUID().toString()));
+  }
+
+  private void restoreDisk(int nodeId) throws IOException {
+    var restore = new MirrorRestore(createContext("restore"), null);
+    MirrorRestore.RestoredSnapshot restored =
+        awaitResult(
+            CompletableFuture.completedFuture(false)
+                .thenComposeAsync(restore::restoreState, scheduler));
+    RaftDirectory.createFromSnapshot(
+        directory.resolve("controller-" + nodeId),
+        restored.term(),
+        restored.index(),
+        restored.snapshot());
+  }
+
+  private int findLeaderId() {
+    return nodes.keySet().stream()
+        .filter(nodeId -> nodes.get(nodeId).getStatus().leader())
+        .findAny()
+        .orElseThrow();
   }
 
   private Settings createSettings(int nodeId, Map<String, String> overrides) {
     Map<String, String> settings =
         QuorumFixtures.createSettings(addresses, nodeId, directory.resolve("controller-" + nodeId));
-    // No broker registers, so no volume is needed; the controller refuses the audit's calls.
-    settings.put("volume.service.addresses", addresses.getFirst().toString());
-    settings.put("controller.backup.interval.ms", "0");
     settings.putAll(overrides);
     return new Settings(settings);
   }

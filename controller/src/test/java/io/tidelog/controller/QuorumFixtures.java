@@ -3,6 +3,8 @@ package io.tidelog.controller;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.Address;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Addresses, settings and polling for tests that run controllers in this process. */
 public final class QuorumFixtures {
@@ -42,6 +45,15 @@ public final class QuorumFixtures {
             "controller.snapshot.interval.entries", "16",
             "cluster.secret", "secret of the test quorum",
             "data.directory", dataDirectory.toString()));
+  }
+
+  /** Copies a directory, possibly to another file system. */
+  public static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file).toString()));
+      }
+    }
   }
 
   public static void waitUntil(BooleanSupplier condition) {

@@ -41,6 +41,7 @@ final class FaultSchedule {
     OBJECT_FAULT,
     LEADER_CHANGE,
     CONTROLLER_PAUSE,
+    CONTROLLER_LOSS,
     MOVE,
     DRAIN,
     DELETE_RECORDS,
@@ -181,6 +182,7 @@ final class FaultSchedule {
         cluster.getController().deposeLeader(random.nextBoolean() ? 0 : drawDurationMs());
         scheduleRepair(drawDurationMs(), cluster.getController()::electLeader);
       }
+      case CONTROLLER_LOSS -> ControllerLoss.injectLoss(cluster);
       case MOVE -> movePartition();
       case DRAIN ->
           cluster.submitCommand(new OperatorCommand.DrainBrokers(List.of(broker.getBrokerId())));

@@ -4,6 +4,7 @@ import static io.tidelog.simulation.Violation.checkInvariant;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.controller.mirror.MirroredLog;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.inspect.BucketVerifier;
 import io.tidelog.metadata.model.Broker;
@@ -68,15 +69,17 @@ final class FinalChecks {
     checkInvariant(report.problemCount() == 0, "bucket", "%s", report);
   }
 
-  /** Returns the state that a restore from the bucket would start from. */
+  /** Returns the state that a restore without the mirror would start from. */
   static ClusterState restoreBackup(SimulatedCluster cluster) {
     var store = new BackupStore(cluster.getObjects(), Runnable::run);
     BackupStore.Entry latest = cluster.getScheduler().awaitResult(store.listBackups()).getLast();
-    var state = new ClusterState();
+    var log =
+        new MirroredLog(SimulatedLeader.createContext(cluster, cluster.getClientProcess(), null));
+    ClusterState state = log.getClusterState();
     try {
-      state.loadBackup(
-          new ByteArrayInputStream(
-              cluster.getScheduler().awaitResult(store.readBackup(latest)).snapshot()));
+      log.loadSnapshot(
+          cluster.getScheduler().awaitResult(store.readBackup(latest.getObject())).snapshot());
+      state.loadBackup(new ByteArrayInputStream(state.encodeSnapshot()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,17 +1,12 @@
 package io.tidelog.simulation;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.codec.RecordCodec;
-import io.tidelog.controller.ControllerSettings;
 import io.tidelog.controller.Leadership;
-import io.tidelog.controller.backup.BackupStore;
-import io.tidelog.controller.backup.BackupWriter;
-import io.tidelog.controller.supervisor.Provisioner;
-import io.tidelog.controller.supervisor.Supervisor;
+import io.tidelog.controller.mirror.MirrorRestore;
+import io.tidelog.controller.mirror.MirroredLog;
 import io.tidelog.controller.supervisor.SupervisorMetrics;
-import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.state.ClusterState;
@@ -20,42 +15,70 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * The real state machine and supervisor on an ideal consensus log. A leader change commits a random
- * prefix of the pending commands, and the old leader may keep acting on its stale state.
+ * The controllers, as a series of {@link SimulatedLeader}s on an ideal consensus log. A leader
+ * change commits a random prefix of the pending entries, and the old leader may keep acting on its
+ * stale state. A reference state applies each command once any leader has revealed it, and every
+ * later leader must start from that state, also after the loss of all disks.
  */
 final class SimulatedController {
-  private record PendingCommand(Command command, CompletableFuture<CommandResult> result) {}
+  /** {@code command} is null if the entry has none. */
+  private record PendingEntry(byte[] data, Command command) {}
+
+  /** A copy of the controllers' disks. */
+  record Disks(byte[] snapshot, long lastIndex) {}
 
   static final String NODE_NAME = "controller";
-
   private static final long MAX_COMMIT_DELAY_NS = 3_000_000;
-  private static final long PROBE_TIMEOUT_MS = 800;
 
+  final SupervisorMetrics metrics = new SupervisorMetrics(new PrometheusRegistry());
   private final SimulatedCluster cluster;
-  private final SupervisorMetrics metrics = new SupervisorMetrics(new PrometheusRegistry());
-  private final ArrayDeque<PendingCommand> pendingCommands = new ArrayDeque<>();
+  private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
+  private final TreeMap<Long, Command> unrevealedCommandsByIndex = new TreeMap<>();
   private final List<Consumer<Command>> commandListeners = new ArrayList<>();
-  private ClusterState state = new ClusterState();
-  private SimulatedProcess process;
-  private Leadership leadership;
+  private final List<SimulatedLeader> processes = new ArrayList<>();
+  private final ClusterState state = new ClusterState();
+
+  /** What a follower has; null after the loss of all disks. It performs no I/O. */
+  private MirroredLog followerLog;
+
+  private SimulatedLeader lastLeader;
+  private boolean termActive;
+  private boolean logVerified;
+  private boolean anyLeaderServed;
+  private long term;
+  private long lastIndex;
 
   SimulatedController(SimulatedCluster cluster) {
     this.cluster = cluster;
+    followerLog = createFollowerLog();
   }
 
+  /** Returns the state after every command that has taken effect on any controller. */
   ClusterState getState() {
     return state;
   }
 
+  SimulatedLeader getLastLeader() {
+    return lastLeader;
+  }
+
   /** Returns the process of the last leader. */
   SimulatedProcess getProcess() {
-    return process;
+    return lastLeader.process;
+  }
+
+  boolean isServing() {
+    return termActive && lastLeader.getLeadership() != null;
   }
 
   /** The listener runs after each successful command. */
@@ -63,90 +86,155 @@ final class SimulatedController {
     commandListeners.add(listener);
   }
 
+  /** Does nothing while there is a leader, or while the disks are lost. */
   void electLeader() {
-    if (leadership != null) {
+    if (termActive || followerLog == null) {
       return;
     }
-    SimulatedProcess leader = cluster.createProcess(NODE_NAME);
-    process = leader;
-    var supervisor =
-        new Supervisor(
-            cluster.getSettings(),
-            leader,
-            state,
-            command -> isLeader(leader) ? submitCommand(command) : new CompletableFuture<>(),
-            leader.bindService(VolumeManager.class, cluster.getVolumes()),
-            (standby, suspect) -> probeBroker(leader, standby, suspect),
-            Provisioner.NONE,
-            metrics);
-    leadership =
-        new Leadership(
-            leader,
-            state,
-            supervisor,
-            new BackupWriter(
-                leader,
-                state,
-                new BackupStore(
-                    leader.bindService(ObjectStore.class, cluster.getObjects()), leader),
-                cluster.getSettings().getValue(ControllerSettings.BACKUP_INTERVAL_MS),
-                _ -> {}));
+    termActive = true;
+    lastLeader = new SimulatedLeader(cluster, this, findFreeHostId());
+    processes.add(lastLeader);
+    loadSnapshot(lastLeader.log, followerLog.encodeSnapshot());
+    lastLeader.log.startMonitoring();
+    lastLeader.log.startTerm(++term, lastLeader, lastLeader);
   }
 
-  /**
-   * Ends the term. If {@code staleDurationMs} is positive, the old supervisor runs for that long,
-   * and the next leader starts from a snapshot.
-   */
+  /** Ends the term. The old leader's process runs for another {@code staleDurationMs}. */
   void deposeLeader(long staleDurationMs) {
-    if (leadership == null) {
+    if (!termActive) {
       return;
     }
-    leadership = null;
-    SimulatedProcess deposed = process;
-    deposed.resetConnections();
+    termActive = false;
+    SimulatedLeader deposed = lastLeader;
+    deposed.process.resetConnections();
     if (staleDurationMs > 0) {
-      state = copyState(state);
-      cluster.getScheduler().scheduleMs(staleDurationMs, () -> deposed.killProcess(false));
+      cluster.getScheduler().scheduleMs(staleDurationMs, deposed::killProcess);
     } else {
-      deposed.killProcess(false);
+      deposed.killProcess();
     }
-    for (int count = cluster.getRandom().nextInt(pendingCommands.size() + 1); count > 0; count--) {
-      applyCommand(pendingCommands.removeFirst().command());
+    for (int count = cluster.getRandom().nextInt(pendingEntries.size() + 1); count > 0; count--) {
+      commitNextEntry();
     }
-    pendingCommands.clear();
+    pendingEntries.clear();
+  }
+
+  boolean hasDisks() {
+    return followerLog != null;
+  }
+
+  Disks copyDisks() {
+    return new Disks(followerLog.encodeSnapshot(), lastIndex);
+  }
+
+  /** Like {@link #deposeLeader}, but no leader is elected until {@link #replaceDisks}. */
+  void loseDisks(long staleDurationMs) {
+    deposeLeader(staleDurationMs);
+    followerLog = null;
+    logVerified = false;
+  }
+
+  /** Gives all controllers {@code disks}, or empty disks if that is null. */
+  void replaceDisks(Disks disks) {
+    loseDisks(0);
+    followerLog = createFollowerLog();
+    lastIndex = disks == null ? 0 : disks.lastIndex();
+    if (disks != null) {
+      loadSnapshot(followerLog, disks.snapshot());
+    }
+  }
+
+  /** Runs `quorum restore` in {@code process}, and gives the result to the controllers. */
+  CompletableFuture<Void> restoreDisks(SimulatedProcess process, VolumeHost volumeHost) {
+    return new MirrorRestore(SimulatedLeader.createContext(cluster, process, volumeHost), null)
+        .restoreState(false)
+        .thenAccept(
+            restored -> {
+              unrevealedCommandsByIndex
+                  .tailMap(restored.replay().clusterState().getVersion(), false)
+                  .clear();
+              replaceDisks(new Disks(restored.snapshot(), restored.index()));
+            });
   }
 
   /** Runs {@code action} if {@code server} still leads. */
   <T> CompletableFuture<T> callLeadership(
       SimulatedProcess server, Function<Leadership, CompletableFuture<T>> action) {
-    return isLeader(server)
-        ? action.apply(leadership)
+    return isServing() && server == getProcess()
+        ? action.apply(lastLeader.getLeadership())
         : CompletableFuture.failedFuture(new IOException("This controller is not the leader"));
   }
 
   CompletableFuture<CommandResult> submitCommand(Command command) {
-    var pending = new PendingCommand(copyValue(Command.class, command), new CompletableFuture<>());
-    pendingCommands.add(pending);
-    SimulatedProcess leader = process;
-    leader.scheduleNs(
-        cluster.getRandom().nextLong(MAX_COMMIT_DELAY_NS),
-        () -> {
-          if (isLeader(leader)) {
-            PendingCommand first = pendingCommands.removeFirst();
-            first.result().complete(applyCommand(first.command()));
-          }
-        });
-    return pending.result();
+    return lastLeader.submitCommand(command);
   }
 
   void reportClosedConnection(int brokerId, long brokerEpoch) {
-    SimulatedProcess leader = process;
-    leader.execute(
+    SimulatedLeader leader = lastLeader;
+    leader.process.execute(
         () -> {
-          if (isLeader(leader)) {
-            leadership.onConnectionClosed(brokerId, brokerEpoch);
+          if (isLeader(leader) && isServing()) {
+            leader.getLeadership().onConnectionClosed(brokerId, brokerEpoch);
           }
         });
+  }
+
+  CompletableFuture<Void> appendEntry(SimulatedLeader leader, byte[] data, Command command) {
+    var committed = new CompletableFuture<Void>();
+    if (isLeader(leader)) {
+      pendingEntries.add(
+          new PendingEntry(data, command == null ? null : copyValue(Command.class, command)));
+      leader.process.scheduleNs(
+          cluster.getRandom().nextLong(MAX_COMMIT_DELAY_NS),
+          () -> {
+            if (isLeader(leader)) {
+              commitNextEntry();
+              committed.complete(null);
+            }
+          });
+    }
+    return committed;
+  }
+
+  void markLogVerified(SimulatedLeader leader) {
+    logVerified |= isLeader(leader);
+  }
+
+  boolean isLogVerified() {
+    return logVerified;
+  }
+
+  /** Checks that a leader that starts to serve has exactly the commands that were revealed. */
+  void checkServingLeader(SimulatedLeader leader) {
+    ClusterState leaderState = leader.log.getClusterState();
+    if (!anyLeaderServed) {
+      anyLeaderServed = true;
+      loadReferenceState(leaderState);
+    }
+    revealCommands(leaderState.getVersion());
+    Violation.checkInvariant(
+        !isLeader(leader) || Arrays.equals(leaderState.encodeSnapshot(), state.encodeSnapshot()),
+        "mirror",
+        "The state of a leader at version=%d differs from the revealed one at version=%d",
+        leaderState.getVersion(),
+        state.getVersion());
+  }
+
+  /** Starts from what another simulation has stored. No leader may have served yet. */
+  void loadStoredSnapshot(byte[] snapshot) {
+    replaceDisks(new Disks(snapshot, Integer.MAX_VALUE));
+    loadReferenceState(followerLog.getClusterState());
+  }
+
+  void revealCommands(long version) {
+    while (!unrevealedCommandsByIndex.headMap(version, true).isEmpty()) {
+      Map.Entry<Long, Command> next = unrevealedCommandsByIndex.pollFirstEntry();
+      applyCommand(next.getKey(), next.getValue());
+    }
+    Violation.checkInvariant(
+        state.getVersion() >= version,
+        "mirror",
+        "A controller applied version=%d, which a restore has discarded",
+        version);
   }
 
   /** Returns the value as its receiver decodes it. */
@@ -155,42 +243,63 @@ final class SimulatedController {
     return codec.decodeValue(codec.encodeValue(value));
   }
 
-  private boolean isLeader(SimulatedProcess candidate) {
-    return leadership != null && candidate == process;
+  private boolean isLeader(SimulatedLeader candidate) {
+    return termActive && candidate == lastLeader;
   }
 
-  private CommandResult applyCommand(Command command) {
-    CommandResult result = state.applyCommand(state.getVersion() + 1, command);
+  private String findFreeHostId() {
+    processes.removeIf(leader -> leader.process.isKilled());
+    return IntStream.rangeClosed(0, processes.size())
+        .mapToObj(index -> "controller-" + index)
+        .filter(
+            hostId ->
+                processes.stream()
+                    .noneMatch(leader -> leader.volumeHost.getHostId().equals(hostId)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void commitNextEntry() {
+    PendingEntry entry = pendingEntries.removeFirst();
+    lastIndex++;
+    if (entry.command() != null) {
+      unrevealedCommandsByIndex.put(lastIndex, entry.command());
+    }
+    followerLog.addCommittedEntry(term, lastIndex, entry.data());
+    if (termActive) {
+      lastLeader.log.addCommittedEntry(term, lastIndex, entry.data());
+    }
+  }
+
+  private void applyCommand(long version, Command command) {
+    CommandResult result = state.applyCommand(version, command);
     if (Trace.isPrinted()) {
       cluster.getTrace().printMessage(command + " -> " + result);
     }
     cluster
         .getTrace()
         .countPath("command." + command.getClass().getSimpleName() + "." + result.status());
-    if (leadership != null) {
-      leadership.onCommandApplied(command, result);
-    }
     if (result.status() == CommandResult.Status.OK) {
       commandListeners.forEach(listener -> listener.accept(command));
     }
-    return result;
   }
 
-  private CompletableFuture<Boolean> probeBroker(
-      SimulatedProcess leader, Broker standby, Broker suspect) {
-    SimulatedBroker prober = cluster.getBroker(standby.brokerId());
-    return cluster
-        .getNetwork()
-        .callProcess(
-            leader, prober.getProcess(), PROBE_TIMEOUT_MS, () -> prober.pingBroker(suspect));
+  private MirroredLog createFollowerLog() {
+    return new MirroredLog(
+        SimulatedLeader.createContext(cluster, cluster.getClientProcess(), null));
   }
 
-  private static ClusterState copyState(ClusterState original) {
+  private void loadReferenceState(ClusterState source) {
     try {
+      state.loadSnapshot(new ByteArrayInputStream(source.encodeSnapshot()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-      var copy = new ClusterState();
-      copy.loadSnapshot(new ByteArrayInputStream(original.encodeSnapshot()));
-      return copy;
+  private static void loadSnapshot(MirroredLog log, byte[] snapshot) {
+    try {
+      log.loadSnapshot(snapshot);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

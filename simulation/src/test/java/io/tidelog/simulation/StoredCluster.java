@@ -5,7 +5,6 @@ import io.tidelog.cloud.service.MemoryVolumeStorage;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Version1Migration;
 import io.tidelog.emulator.volume.model.VolumeState;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -60,7 +59,7 @@ record StoredCluster(
         cluster.getScheduler().getTimeNs() / 1_000_000,
         cluster.getConfiguration().walCapacityBytes(),
         commandsByVersion,
-        cluster.getState().encodeSnapshot(),
+        cluster.getController().copyDisks().snapshot(),
         storage.getStates(),
         blocks,
         objects);
@@ -95,7 +94,7 @@ record StoredCluster(
           var _ = cluster.getObjects().putObject(key, new ByteArrayBody(content));
         });
     cluster.getScheduler().runFor(durationMs);
-    cluster.getState().loadSnapshot(new ByteArrayInputStream(snapshot));
+    cluster.getController().loadStoredSnapshot(snapshot);
     cluster.getVolumes().restartService(volumes);
     blocksByVolumeId.forEach(
         (volumeId, blocks) -> cluster.getVolumes().getStorage().getBlocks(volumeId).putAll(blocks));

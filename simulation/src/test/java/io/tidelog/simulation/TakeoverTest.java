@@ -146,7 +146,7 @@ class TakeoverTest {
     cluster
         .getVolumes()
         .getFaults()
-        .setProbability(VolumeFault.READ_ERROR, FaultInjector.ALL_VOLUMES, 1);
+        .setProbability(VolumeFault.READ_ERROR, scenario.getOwningWal().volumeId(), 1);
     BooleanSupplier hasLogObject =
         () -> cluster.getObjects().getKeys().stream().anyMatch(key -> key.contains("/log/"));
     scenario.runUntil(hasLogObject);

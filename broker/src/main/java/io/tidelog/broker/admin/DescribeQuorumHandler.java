@@ -60,6 +60,7 @@ public final class DescribeQuorumHandler implements ApiHandler {
   private CompletableFuture<Long> queryLeaderTerm(Address address) {
     return rpcClient
         .callMethod(address, ControllerProtocol.AWAIT_LEADER_TERM, UNKNOWN_TERM, TIMEOUT_MS)
+        .thenApply(ControllerProtocol.LeaderTerm::term)
         .exceptionally(_ -> ControllerProtocol.NOT_LEADER);
   }
 

@@ -3,6 +3,7 @@ package io.tidelog.cli.command;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
 import io.tidelog.common.settings.ConfigurationException;
 import java.time.Duration;
@@ -45,9 +46,7 @@ public final class RestartCommand implements Runnable {
     LocalCluster cluster = target.findLocalCluster();
     if (cluster != null) {
       target.requireNoSettings();
-      restartNodes(
-          all ? cluster.getNodes(role).stream().map(node -> node.getId().id()).toList() : ids,
-          id -> cluster.restartNode(role, id, timeout));
+      restartLocalNodes(cluster, timeout);
     } else if (role == Role.BROKER) {
       try (var admin = new ClusterAdmin(target.loadSettings())) {
         restartNodes(
@@ -58,6 +57,24 @@ public final class RestartCommand implements Runnable {
       throw new ConfigurationException(
           "A remote " + role + " can be restarted only by its process manager, with SIGTERM.");
     }
+  }
+
+  /** Stopped controllers start together and first, since each may need the others to get ready. */
+  private void restartLocalNodes(LocalCluster cluster, Duration timeout) {
+    List<LocalNode> nodes =
+        all ? cluster.getNodes(role) : ids.stream().map(id -> cluster.getNode(role, id)).toList();
+    List<Integer> stoppedIds = new ArrayList<>();
+    List<Integer> otherIds = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      if (role == Role.CONTROLLER && !node.isRunning()) {
+        node.startProcess();
+        stoppedIds.add(node.getId().id());
+      } else {
+        otherIds.add(node.getId().id());
+      }
+    }
+    restartNodes(stoppedIds, id -> cluster.getNode(role, id).waitUntilReady(timeout));
+    restartNodes(otherIds, id -> cluster.restartNode(role, id, timeout));
   }
 
   private void restartNodes(List<Integer> nodeIds, IntConsumer restartNode) {

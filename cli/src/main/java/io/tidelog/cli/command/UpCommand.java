@@ -42,7 +42,7 @@ public final class UpCommand implements Runnable {
   @Option(
       names = "--controllers",
       paramLabel = "N",
-      description = "The number of controllers of a new cluster, 1 or 3. Default: 3")
+      description = "The number of controllers of a new cluster: 1, 3 or 5. Default: 3")
   private @Nullable Integer controllerCount;
 
   @Option(

@@ -104,9 +104,9 @@ public record ClusterDefinition(
    * role}.
    */
   public static void validateNodeCount(Role role, int count) {
-    if (role == Role.CONTROLLER && count != 1 && count != 3) {
+    if (role == Role.CONTROLLER && !ControllerClientSettings.CONTROLLER_COUNTS.contains(count)) {
       throw new ConfigurationException(
-          "Invalid number of controllers " + count + ": expected 1 or 3.");
+          "Invalid number of controllers " + count + ": expected 1, 3 or 5.");
     }
     int maxCount = PortLayout.getMaxNodeCount(role);
     if (count < 1 || count > maxCount) {

@@ -106,9 +106,13 @@ public final class LocalNode {
 
   /** Waits for the health endpoint. If the process exits, throws with the end of its log. */
   public void waitUntilReady() {
+    waitUntilReady(READY_TIMEOUT);
+  }
+
+  public void waitUntilReady(Duration timeout) {
     Polling.waitUntil(
         id + " is ready (log: " + getLogFile() + ")",
-        READY_TIMEOUT,
+        timeout,
         () -> {
           requireRunning();
           return isReady();

@@ -25,7 +25,7 @@ public record PortLayout(int basePort) {
   /** Returns how many nodes of {@code role} a local cluster can have. */
   public static int getMaxNodeCount(Role role) {
     return switch (role) {
-      case CONTROLLER -> 3;
+      case CONTROLLER -> 5;
       case VOLUME_SERVICE, OBJECT_SERVICE -> 8;
       case BROKER -> 225;
     };

@@ -10,11 +10,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Lets two controllers form a quorum although one has restarted while the third is down. */
+/**
+ * Declares the disks of restarted controllers current, where a peer or the mirror cannot confirm
+ * it.
+ */
 @Command(
     name = "open-gate",
     description = {
-      "Lets restarted controllers vote without the report of one that is down.",
+      "Lets restarted controllers continue without a controller that is down, or without a lost mirror volume.",
       "Safe only if their disks are neither replaced nor rolled back."
     })
 final class OpenGateCommand implements Runnable {
@@ -26,17 +29,21 @@ final class OpenGateCommand implements Runnable {
   @Override
   public void run() {
     try (var client = new QuorumClient(target.loadSettings())) {
+      List<Member> members = client.describeMembers();
       List<MemberStatus> running =
-          client.describeMembers().stream().map(Member::status).filter(Objects::nonNull).toList();
+          members.stream().map(Member::status).filter(Objects::nonNull).toList();
+      int majorityCount = members.size() / 2 + 1;
+      if (running.size() < majorityCount) {
+        throw new OperationException(
+            "A quorum needs %d running controllers, but %d answered."
+                .formatted(majorityCount, running.size()));
+      }
       List<Integer> waitingIds =
           running.stream()
-              .filter(status -> !status.awaitedPeerIds().isEmpty())
+              .filter(
+                  status -> !status.awaitedPeerIds().isEmpty() || status.mirror().volumeMissing())
               .map(MemberStatus::nodeId)
               .toList();
-      if (running.size() < 2) {
-        throw new OperationException(
-            "A quorum needs 2 running controllers, but %d answered.".formatted(running.size()));
-      }
       if (waitingIds.isEmpty()) {
         System.out.println("No recovery gate is closed.");
       } else if (confirmed) {

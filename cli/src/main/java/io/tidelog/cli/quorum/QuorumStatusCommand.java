@@ -46,7 +46,8 @@ final class QuorumStatusCommand implements Runnable {
   private static boolean isHealthy(List<Member> members) {
     return members.stream()
         .map(Member::status)
-        .allMatch(status -> status != null && status.caughtUp());
+        .allMatch(
+            status -> status != null && status.caughtUp() && status.mirror().problem().isEmpty());
   }
 
   private static String formatState(Member member) {
@@ -56,6 +57,9 @@ final class QuorumStatusCommand implements Runnable {
     }
     if (!status.awaitedPeerIds().isEmpty()) {
       return "its recovery gate waits for controllers " + status.awaitedPeerIds();
+    }
+    if (!status.mirror().problem().isEmpty()) {
+      return "elected, but cannot serve. " + status.mirror().problem();
     }
     return "%s, term %d, applied index %d"
         .formatted(

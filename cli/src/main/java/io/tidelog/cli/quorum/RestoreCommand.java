@@ -2,10 +2,11 @@ package io.tidelog.cli.quorum;
 
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.command.TargetOptions;
-import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.controller.ControllerStorage;
+import io.tidelog.controller.mirror.MirrorContext;
+import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.controller.raft.RaftDirectory;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
@@ -14,32 +15,30 @@ import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.ClusterState;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Rebuilds a controller's data directory from the backup in the bucket. */
+/** Rebuilds a controller's data directory from the backup in the bucket and the mirror. */
 @Command(
     name = "restore",
     description = {
-      "Restores the latest backup after every controller has lost its disk.",
-      "Without --into it only lists the offsets that a restore recovers."
+      "Rebuilds the cluster's state after every controller has lost its disk.",
+      "Without --into it only reports what a restore recovers."
     })
 final class RestoreCommand implements Runnable {
   @Option(
       names = "--into",
       paramLabel = "DATA_DIRECTORY",
-      description =
-          "The empty data.directory of one controller. The others must start empty. Once started, the cluster discards every WAL and every later object.")
+      description = "The empty data.directory of one controller. The others must start empty.")
   private @Nullable Path dataDirectory;
 
   @Option(
@@ -47,6 +46,12 @@ final class RestoreCommand implements Runnable {
       paramLabel = "ID",
       description = "Selects the cluster if the bucket has backups of several.")
   private @Nullable String clusterId;
+
+  @Option(
+      names = "--accept-data-loss",
+      description =
+          "If a mirror volume is lost, discards every WAL and restores only the records that are in objects.")
+  private boolean acceptsDataLoss;
 
   @Mixin private TargetOptions target = new TargetOptions();
 
@@ -56,26 +61,41 @@ final class RestoreCommand implements Runnable {
     if (dataDirectory != null) {
       requireStoppedControllers(settings);
     }
-    try (var objects = new S3ObjectStore(settings, "restore", 1)) {
-      var store = new BackupStore(objects, Runnable::run);
-      BackupStore.Entry entry = selectBackup(store.listBackups().join());
-      BackupStore.Backup backup = store.readBackup(entry).join();
-      var state = new ClusterState();
-      state.loadBackup(new ByteArrayInputStream(backup.snapshot()));
-      System.out.printf(
-          "The backup of cluster %s was taken at %s.%n",
-          entry.clusterId(), Instant.ofEpochMilli(backup.timeMs()));
-      state.getUpdate(Broker.NO_BROKER, 0).topics().forEach(topic -> printTopic(state, topic));
+    try (var storage = new ControllerStorage(settings, "restore")) {
+      MirrorContext context = storage.getContext();
+      var restore = new MirrorRestore(context, clusterId);
       if (dataDirectory == null) {
-        System.out.println("Nothing was changed. Add --into DATA_DIRECTORY to restore it.");
-      } else {
-        writeDirectory(dataDirectory, state);
+        MirrorRestore.Replay replay = awaitResult(context, restore::inspectMirror);
+        printReplay(replay);
+        if (replay.inUse()) {
+          System.out.println(
+              "A controller of this cluster is running, so a restore would be refused.");
+        }
+        System.out.printf(
+            "Nothing was changed. Add --into DATA_DIRECTORY%s to restore it.%n",
+            replay.lossless() ? "" : " --accept-data-loss");
+        return;
       }
-    } catch (CompletionException | IOException e) {
-
-      throw new OperationException(
-          "Cannot read the backup: " + Completions.unwrapFailure(e).getMessage());
+      RaftDirectory.requireEmptyDirectory(dataDirectory);
+      MirrorRestore.RestoredSnapshot restored =
+          awaitResult(context, () -> restore.restoreState(acceptsDataLoss));
+      printReplay(restored.replay());
+      RaftDirectory.createFromSnapshot(
+          dataDirectory, restored.term(), restored.index(), restored.snapshot());
+      System.out.println(
+          "Restored into " + dataDirectory + ". Start all controllers, then the brokers.");
+    } catch (CompletionException e) {
+      throw new OperationException("Cannot restore: " + Completions.unwrapFailure(e).getMessage());
+    } catch (IOException e) {
+      throw new OperationException("Cannot restore into " + dataDirectory + ": " + e.getMessage());
     }
+  }
+
+  private static <T> T awaitResult(
+      MirrorContext context, Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(operation)
+        .thenComposeAsync(Supplier::get, context.scheduler())
+        .join();
   }
 
   private static void requireStoppedControllers(Settings settings) {
@@ -90,21 +110,21 @@ final class RestoreCommand implements Runnable {
     }
   }
 
-  private BackupStore.Entry selectBackup(List<BackupStore.Entry> entries) {
-    Map<String, BackupStore.Entry> latestByClusterId = new TreeMap<>();
-    entries.forEach(entry -> latestByClusterId.put(entry.clusterId(), entry));
-    if (entries.isEmpty()) {
-      throw new OperationException("The bucket has no controller backup.");
+  private static void printReplay(MirrorRestore.Replay replay) {
+    ClusterState state = replay.clusterState();
+    List<Topic> topics = state.getUpdate(Broker.NO_BROKER, 0).topics();
+    System.out.printf(
+        "The backup of cluster %s was taken at %s.%n",
+        state.getFleet().getClusterId(), Instant.ofEpochMilli(replay.backupTimeMs()));
+    if (replay.lossless()) {
+      System.out.printf(
+          "The mirror has every later decision, so no acknowledged record is lost. Topics: %d. WALs: %d.%n",
+          topics.size(), state.getFleet().getWals().size());
+    } else {
+      System.out.println(
+          "The mirror is incomplete, so only the records in objects can be recovered.");
+      topics.forEach(topic -> printTopic(state, topic));
     }
-    BackupStore.Entry selected =
-        clusterId != null
-            ? latestByClusterId.get(clusterId)
-            : latestByClusterId.size() == 1 ? entries.getLast() : null;
-    if (selected == null) {
-      throw new OperationException(
-          "--cluster-id must be one of " + latestByClusterId.keySet() + ".");
-    }
-    return selected;
   }
 
   private static void printTopic(ClusterState state, Topic topic) {
@@ -130,15 +150,5 @@ final class RestoreCommand implements Runnable {
           recovered.isEmpty() ? "no record" : "offsets" + recovered,
           partition.tails().getLast().startOffset() + Wal.LOST_OFFSET_COUNT);
     }
-  }
-
-  private static void writeDirectory(Path directory, ClusterState state) {
-    try {
-
-      RaftDirectory.createFromSnapshot(directory, state.getVersion(), state.encodeSnapshot());
-    } catch (IOException e) {
-      throw new OperationException("Cannot restore into " + directory + ": " + e.getMessage());
-    }
-    System.out.println("Restored into " + directory + ". Start all controllers, then the brokers.");
   }
 }

@@ -20,8 +20,8 @@ public final class ControllerProtocol {
   public static final long LEADER_TERM_POLL_MS = 5000;
 
   /** Returns the term in which the controller leads, once that differs from the given one. */
-  public static final RpcMethod<Long, Long> AWAIT_LEADER_TERM =
-      new RpcMethod<>("controller.awaitLeaderTerm.v1", Long.class, Long.class);
+  public static final RpcMethod<Long, LeaderTerm> AWAIT_LEADER_TERM =
+      new RpcMethod<>("controller.awaitLeaderTerm.v1", Long.class, LeaderTerm.class);
 
   public static final RpcMethod<Command, CommandResult> SUBMIT =
       new RpcMethod<>("controller.submit.v1", Command.class, CommandResult.class);
@@ -39,6 +39,11 @@ public final class ControllerProtocol {
   /** Served by brokers: returns the brokerEpoch of the current registration. */
   static final RpcMethod<Void, Long> PING =
       new RpcMethod<>("broker.ping.v1", Void.class, Long.class);
+
+  /** The term in which a controller leads the cluster with {@code clusterId}. */
+  public record LeaderTerm(long term, String clusterId) {
+    public static final LeaderTerm NONE = new LeaderTerm(NOT_LEADER, "");
+  }
 
   /** An encoded {@link Query}. */
   public record QueryRequest(byte[] query) {}

@@ -39,6 +39,8 @@ import org.slf4j.LoggerFactory;
  * <p>The client keeps a long poll open to every controller, which answers when it gains or loses
  * the leadership. A new leader therefore gets all unanswered calls at once, even if the old one is
  * frozen, and a slow command is not repeated because of a short timeout.
+ *
+ * <p>The first leader determines the client's cluster. A leader of another cluster gets no call.
  */
 public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RpcControllerClient.class);
@@ -53,6 +55,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
   private @Nullable Address leader;
   private long leaderTerm = NOT_LEADER;
+  private String clusterId = "";
   private volatile @Nullable String lastError;
 
   /** When a leader was last known, or its absence last logged. */
@@ -70,7 +73,10 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     scheduler = new EventLoopScheduler(eventLoop, new Object());
     lastWarningResetNs = scheduler.getTimeNs();
     leaderTerms = new long[addresses.size()];
-    scheduler.execute(() -> IntStream.range(0, addresses.size()).forEach(this::pollLeaderTerm));
+    scheduler.execute(
+        () ->
+            IntStream.range(0, addresses.size())
+                .forEach(index -> pollLeaderTerm(index, NOT_LEADER)));
   }
 
   @Override
@@ -137,7 +143,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     return call.result;
   }
 
-  private void pollLeaderTerm(int index) {
+  private void pollLeaderTerm(int index, long knownTerm) {
     if (closed) {
       return;
     }
@@ -145,17 +151,32 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
         rpcClient.callMethod(
             addresses.get(index),
             ControllerProtocol.AWAIT_LEADER_TERM,
-            leaderTerms[index],
+            knownTerm,
             2 * ControllerProtocol.LEADER_TERM_POLL_MS),
-        term -> {
-          updateLeaderTerm(index, term);
-          pollLeaderTerm(index);
+        response -> {
+          updateLeaderTerm(index, verifyClusterId(index, response) ? response.term() : NOT_LEADER);
+          pollLeaderTerm(index, response.term());
         },
         error -> {
           recordError(error);
           updateLeaderTerm(index, NOT_LEADER);
-          scheduler.scheduleMs(RETRY_DELAY_MS, () -> pollLeaderTerm(index));
+          scheduler.scheduleMs(RETRY_DELAY_MS, () -> pollLeaderTerm(index, NOT_LEADER));
         });
+  }
+
+  /** Returns whether the controller at {@code index} may be used as the leader. */
+  private boolean verifyClusterId(int index, ControllerProtocol.LeaderTerm response) {
+    if (clusterId.isEmpty()) {
+      clusterId = response.clusterId();
+    }
+    if (response.term() == NOT_LEADER || clusterId.equals(response.clusterId())) {
+      return true;
+    }
+    lastError =
+        "Refused the controller at %s: it has clusterId=%s, expected %s. Check controller.addresses"
+            .formatted(addresses.get(index), response.clusterId(), clusterId);
+    LOG.error("{}", lastError);
+    return false;
   }
 
   private void recordError(Throwable error) {

@@ -4,10 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerProtocol.LeaderTerm;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -27,7 +29,7 @@ import org.junit.jupiter.api.Timeout;
 class RpcControllerClientTest {
   /** Leads once {@code leaderTerm} completes, and answers commands once {@code result} does. */
   private final class FakeController {
-    final CompletableFuture<Long> leaderTerm = new CompletableFuture<>();
+    final CompletableFuture<LeaderTerm> leaderTerm = new CompletableFuture<>();
     final CompletableFuture<CommandResult> result = new CompletableFuture<>();
     final CompletableFuture<Command> received = new CompletableFuture<>();
     final AtomicInteger remainingFailureCount = new AtomicInteger();
@@ -70,19 +72,37 @@ class RpcControllerClientTest {
   @Test
   void resendsToANewLeaderWhileTheOldOneIsSilent() throws Exception {
     CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
-    first.leaderTerm.complete(1L);
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
     assertEquals(COMMAND, first.received.get());
     second.result.complete(RESULT);
-    second.leaderTerm.complete(2L);
+    second.leaderTerm.complete(new LeaderTerm(2, "cluster"));
     assertEquals(RESULT, result.get());
     assertNull(client.getLastError());
+  }
+
+  @Test
+  void sendsNothingToALeaderOfAnotherCluster() throws Exception {
+    CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
+    first.received.get();
+
+    second.leaderTerm.complete(new LeaderTerm(2, "other"));
+    while (client.getLastError() == null) {
+      Thread.sleep(10);
+    }
+    first.result.complete(RESULT);
+
+    assertEquals(RESULT, result.get());
+    assertEquals(RESULT, client.submitCommand(COMMAND).get());
+    assertFalse(second.received.isDone());
+    assertTrue(client.getLastError().contains("clusterId=other, expected cluster"));
   }
 
   @Test
   void retriesAFailedCall() throws Exception {
     first.remainingFailureCount.set(2);
     first.result.complete(RESULT);
-    first.leaderTerm.complete(1L);
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
     assertEquals(RESULT, client.submitCommand(COMMAND).get());
     assertFalse(second.received.isDone());
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufInputStream;
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.ObjectStore.ObjectSummary;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -12,23 +13,32 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * The controller's snapshots in the bucket, as {@code controller-backups/CLUSTER/VERSION}. An
- * object is a gzip stream, which has a checksum, of an 8-byte wall time and the snapshot.
- * Thread-safe.
+ * The controller's snapshots in the bucket, as {@code controller-backups/CLUSTER/VERSION}, and the
+ * first snapshot of each generation as {@code controller-generations/NUMBER}, which is never
+ * deleted. An object is a gzip stream, which has a checksum, of an 8-byte wall time and the
+ * snapshot. Thread-safe.
  */
 public final class BackupStore {
   /** A stored backup. */
   public record Entry(String clusterId, long version, long sizeBytes) {
     public String getKey() {
       return PREFIX + clusterId + "/" + HexFormat.of().toHexDigits(version);
+    }
+
+    public ObjectSummary getObject() {
+      return new ObjectSummary(getKey(), sizeBytes);
     }
   }
 
@@ -37,6 +47,11 @@ public final class BackupStore {
 
   private static final String PREFIX = "controller-backups/";
   private static final Pattern KEY = Pattern.compile(PREFIX + "([\\w-]+)/([0-7][0-9a-f]{15})");
+
+  private static final String GENERATION_PREFIX = "controller-generations/";
+  private static final Pattern GENERATION_KEY =
+      Pattern.compile(GENERATION_PREFIX + "(0|[1-9][0-9]{0,8})");
+  private static final Pattern LOG_OBJECT_KEY = Pattern.compile("[\\w-]{22}/log/[0-9a-f]{2,}/.+");
 
   private final ObjectStore store;
   private final Executor executor;
@@ -47,7 +62,7 @@ public final class BackupStore {
     this.executor = executor;
   }
 
-  /** Stores a backup, and then deletes the cluster's earlier ones. */
+  /** Stores a backup, and then deletes the cluster's earlier backups, but no other key. */
   CompletableFuture<Void> replaceBackup(String clusterId, long version, Backup backup) {
     String key = new Entry(clusterId, version, 0).getKey();
     return CompletableFuture.supplyAsync(() -> compressBackup(backup), executor)
@@ -57,8 +72,8 @@ public final class BackupStore {
             page -> {
               List<String> earlierKeys =
                   page.objects().stream()
-                      .map(ObjectStore.ObjectSummary::key)
-                      .filter(other -> other.compareTo(key) < 0)
+                      .map(ObjectSummary::key)
+                      .filter(other -> KEY.matcher(other).matches() && other.compareTo(key) < 0)
                       .toList();
               return earlierKeys.isEmpty()
                   ? CompletableFuture.completedFuture(null)
@@ -83,18 +98,75 @@ public final class BackupStore {
         .thenApply(_ -> entries);
   }
 
-  /** Fails with UncheckedIOException if the object is damaged. */
-  public CompletableFuture<Backup> readBackup(Entry entry) {
+  /** Returns the first snapshot of each generation by its number. */
+  public CompletableFuture<NavigableMap<Long, ObjectSummary>> listGenerations() {
+    NavigableMap<Long, ObjectSummary> objectsByNumber = new TreeMap<>();
+    return ObjectListings.visitObjects(
+            store,
+            GENERATION_PREFIX,
+            Runnable::run,
+            object -> {
+              Matcher key = GENERATION_KEY.matcher(object.key());
+              if (key.matches()) {
+                objectsByNumber.put(Long.parseLong(key.group(1)), object);
+              }
+            })
+        .thenApply(_ -> objectsByNumber);
+  }
+
+  /**
+   * Stores the first snapshot of a generation unless one exists, and returns the stored one. Fails
+   * if another put wins meanwhile; a repetition then returns the winner's snapshot.
+   */
+  public CompletableFuture<Backup> putGenerationIfAbsent(long number, Backup backup) {
+    return listGenerations()
+        .thenCompose(
+            objectsByNumber -> {
+              ObjectSummary existing = objectsByNumber.get(number);
+              return existing != null
+                  ? readBackup(existing)
+                  : CompletableFuture.supplyAsync(() -> compressBackup(backup), executor)
+                      .thenCompose(
+                          content ->
+                              store.putObjectIfAbsent(
+                                  GENERATION_PREFIX + number, new ByteArrayBody(content)))
+                      .thenApply(_ -> backup);
+            });
+  }
+
+  /**
+   * Returns a key with any cluster's records, if the first page of the bucket's listing has one.
+   */
+  public CompletableFuture<Optional<String>> findLogObjectKey() {
     return store
-        .readRange(entry.getKey(), 0, Math.toIntExact(entry.sizeBytes()))
+        .listObjects("", null)
+        .thenApply(
+            page ->
+                page.objects().stream()
+                    .map(ObjectSummary::key)
+                    .filter(LOG_OBJECT_KEY.asMatchPredicate())
+                    .findFirst());
+  }
+
+  /**
+   * Fails with UncheckedIOException if the object is damaged. Its message identifies the bytes that
+   * were read.
+   */
+  public CompletableFuture<Backup> readBackup(ObjectSummary object) {
+    return store
+        .readRange(object.key(), 0, Math.toIntExact(object.sizeBytes()))
         .thenApplyAsync(
             content -> {
+              var checksum = new CRC32C();
+              checksum.update(content.nioBuffer());
               try (var stored = new ByteBufInputStream(content, true);
                   var input = new DataInputStream(new GZIPInputStream(stored))) {
                 return new Backup(input.readLong(), input.readAllBytes());
               } catch (IOException e) {
                 throw new UncheckedIOException(
-                    "The backup " + entry.getKey() + " is damaged: " + e.getMessage(), e);
+                    "The backup %s with crc32c=%08x is damaged: %s"
+                        .formatted(object.key(), checksum.getValue(), e.getMessage()),
+                    e);
               }
             },
             executor);

@@ -25,6 +25,7 @@ public final class BackupWriter implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final ClusterState state;
+  private final BackupSource source;
   private final BackupStore store;
   private final long intervalMs;
   private final LongConsumer onBackupCurrent;
@@ -38,11 +39,13 @@ public final class BackupWriter implements AutoCloseable {
   public BackupWriter(
       Scheduler scheduler,
       ClusterState state,
+      BackupSource source,
       BackupStore store,
       long intervalMs,
       LongConsumer onBackupCurrent) {
     this.scheduler = scheduler;
     this.state = state;
+    this.source = source;
     this.store = store;
     this.intervalMs = intervalMs;
     this.onBackupCurrent = onBackupCurrent;
@@ -81,25 +84,27 @@ public final class BackupWriter implements AutoCloseable {
     if (closed) {
       return;
     }
-    long version = state.getVersion();
+    long version = source.getAppliedIndex();
     long timeMs = scheduler.getWallTimeMs();
     String clusterId = state.getFleet().getClusterId();
-    boolean current = version == storedVersion || clusterId.isEmpty();
+    boolean current = version == storedVersion;
     if (current) {
       onBackupCurrent.accept(timeMs);
     }
-    if (current || (!deletionWithheld && scheduler.getTimeNs() - dueTimeNs < 0)) {
+    boolean intervalElapsed = intervalMs > 0 && scheduler.getTimeNs() - dueTimeNs >= 0;
+    if (current || !(intervalElapsed || deletionWithheld || source.isBackupRequired())) {
       scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
       return;
     }
     Set<ObjectId> deadObjectIds = state.getDeadObjectIds();
     scheduler.onCompletion(
         store.replaceBackup(
-            clusterId, version, new BackupStore.Backup(timeMs, state.encodeSnapshot())),
+            clusterId, version, new BackupStore.Backup(timeMs, source.encodeBackup())),
         _ -> {
           deletableObjectIds = deadObjectIds;
           deletionWithheld = false;
           storedVersion = version;
+          source.onBackupStored(version);
           dueTimeNs = scheduler.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
           onBackupCurrent.accept(timeMs);
           scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);

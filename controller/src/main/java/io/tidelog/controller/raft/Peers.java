@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.ratis.protocol.RaftPeerId;
 
@@ -23,12 +25,12 @@ record Peers(int localId, List<Address> addresses, RpcClient client) {
   static Peers fromSettings(Settings settings, EventLoop eventLoop) {
     List<Address> addresses = settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES);
     int nodeId = settings.getValue(NodeSettings.NODE_ID);
-    if ((addresses.size() != 1 && addresses.size() != 3)
+    if (!ControllerClientSettings.CONTROLLER_COUNTS.contains(addresses.size())
         || Set.copyOf(addresses).size() != addresses.size()) {
       throw new ConfigurationException(
           "Invalid setting controller.addresses="
               + addresses
-              + ": expected 1 or 3 different addresses");
+              + ": expected 1, 3 or 5 different addresses");
     }
     if (nodeId >= addresses.size()) {
       throw new ConfigurationException(
@@ -50,6 +52,10 @@ record Peers(int localId, List<Address> addresses, RpcClient client) {
     return IntStream.range(0, addresses.size()).boxed().toList();
   }
 
+  int getMajorityCount() {
+    return addresses.size() / 2 + 1;
+  }
+
   List<Integer> getRemoteIds() {
     return getMemberIds().stream().filter(id -> id != localId).toList();
   }
@@ -59,30 +65,33 @@ record Peers(int localId, List<Address> addresses, RpcClient client) {
     return client.callMethod(addresses.get(nodeId), method, request, timeoutMs);
   }
 
-  /** Completes once a majority, this member included, has seen no term above {@code leaderTerm}. */
-  CompletableFuture<Void> confirmTerm(long leaderTerm) {
-    if (getRemoteIds().isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
+  /** Completes once enough peers have answered true to form a majority with {@code localAnswer}. */
+  CompletableFuture<Void> askMajority(
+      RpcMethod<Long, Boolean> method, long leaderTerm, boolean localAnswer) {
+    var missingCount = new AtomicInteger(getMajorityCount());
     var confirmation = new CompletableFuture<Void>();
+    Consumer<Boolean> countAnswer =
+        confirmed -> {
+          if (confirmed && missingCount.decrementAndGet() == 0) {
+            confirmation.complete(null);
+          }
+        };
+    countAnswer.accept(localAnswer);
     List<CompletableFuture<Void>> answers =
         getRemoteIds().stream()
             .map(
                 id ->
-                    callPeer(id, RaftProtocol.CONFIRM_TERM, leaderTerm, CONFIRMATION_TIMEOUT_MS)
-                        .thenAccept(
-                            confirmed -> {
-                              if (confirmed) {
-                                confirmation.complete(null);
-                              }
-                            }))
+                    callPeer(id, method, leaderTerm, CONFIRMATION_TIMEOUT_MS)
+                        .thenAccept(countAnswer))
             .toList();
     var _ =
         Completions.awaitAll(answers)
             .whenComplete(
                 (_, _) ->
                     confirmation.completeExceptionally(
-                        new IOException("No peer confirmed leaderTerm=" + leaderTerm)));
+                        new IOException(
+                            "No majority confirmed %s for leaderTerm=%d"
+                                .formatted(method.name(), leaderTerm))));
     return confirmation;
   }
 }

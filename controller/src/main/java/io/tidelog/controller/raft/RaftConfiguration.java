@@ -1,8 +1,6 @@
 package io.tidelog.controller.raft;
 
-import io.tidelog.common.settings.Settings;
-import io.tidelog.controller.ControllerSettings;
-import io.tidelog.controller.client.ControllerProtocol;
+import io.tidelog.controller.mirror.ConsensusLog;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -21,26 +19,18 @@ import org.apache.ratis.util.TimeDuration;
 /** Ratis's settings and directory layout. journal/controller-consensus.md explains the choices. */
 final class RaftConfiguration {
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
-  static final int MAX_ENTRY_SIZE_BYTES = ControllerProtocol.MAX_COMMAND_SIZE_BYTES + 1024;
+  static final int MAX_ENTRY_SIZE_BYTES = ConsensusLog.MAX_ENTRY_SIZE_BYTES + 1024;
   static final long HEARTBEAT_INTERVAL_MS = 100;
 
   private RaftConfiguration() {}
 
-  static Path getGroupDirectory(Path dataDirectory) {
-    return dataDirectory.resolve(GROUP_ID.getUuid().toString());
-  }
-
-  static Path getLogDirectory(Path dataDirectory) {
-    return getGroupDirectory(dataDirectory).resolve("current");
-  }
-
-  static RaftProperties createProperties(Path dataDirectory, Settings settings) {
+  static RaftProperties createProperties(Path dataDirectory, RaftOptions options) {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new RaftRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(dataDirectory.toFile()));
-    configureElections(properties, settings.getValue(ControllerSettings.ELECTION_TIMEOUT_MS));
+    configureElections(properties, options.electionTimeoutMs());
     configureLog(properties);
-    configureSnapshots(properties, settings.getValue(ControllerSettings.SNAPSHOT_INTERVAL_ENTRIES));
+    configureSnapshots(properties, options.snapshotIntervalEntries());
     return properties;
   }
 
@@ -53,7 +43,9 @@ final class RaftConfiguration {
   }
 
   private static void configureLog(RaftProperties properties) {
-    // A torn last entry was never acknowledged, and the recovery gate covers any other lost suffix.
+    // Ratis truncates the log at a damaged entry. A torn last entry was never acknowledged. Any
+    // other
+    // lost suffix comes back from a peer through the recovery gate, or fails the mirror's check.
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     // Commit index entries would double the fsyncs. They only guard against an empty voter, as the
     // recovery gate does.

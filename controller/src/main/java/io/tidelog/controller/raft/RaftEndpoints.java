@@ -10,12 +10,13 @@ import java.util.concurrent.Executor;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.function.CheckedFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the peers' requests through the recovery gate to Ratis, one at a time on the given
@@ -24,14 +25,20 @@ import org.apache.ratis.util.function.CheckedFunction;
 final class RaftEndpoints {
   private final RaftServer.Division division;
   private final RecoveryGate gate;
+  private final RaftMonitor monitor;
   private final StorageSync storageSync;
   private final Executor executor;
 
-  /** The index of the last snapshot that was received, or -1. Confined to the executor. */
-  private long receivedSnapshotIndex = -1;
+  /** The last vote that this process has granted. Confined to the executor. */
+  private VoteConfirmer.@Nullable Vote lastVote;
 
   RaftEndpoints(
-      RaftServer.Division division, RecoveryGate gate, StorageSync storageSync, Executor executor) {
+      RaftServer.Division division,
+      RecoveryGate gate,
+      RaftMonitor monitor,
+      StorageSync storageSync,
+      Executor executor) {
+    this.monitor = monitor;
     this.division = division;
     this.gate = gate;
     this.storageSync = storageSync;
@@ -43,6 +50,10 @@ final class RaftEndpoints {
     addBlockingHandler(server, RaftProtocol.APPEND_ENTRIES, this::handleAppendRequest);
     addBlockingHandler(server, RaftProtocol.INSTALL_SNAPSHOT, this::handleSnapshotRequest);
     addBlockingHandler(server, RaftProtocol.REPORT_STATE, this::reportState);
+    addBlockingHandler(server, RaftProtocol.CONFIRM_VOTE, vote -> vote.equals(lastVote));
+    server.addHandler(
+        RaftProtocol.CONFIRM_VERIFIED_LOG,
+        _ -> CompletableFuture.completedFuture(monitor.isLogVerified()));
     server.addHandler(
         RaftProtocol.CONFIRM_TERM,
         term ->
@@ -73,6 +84,11 @@ final class RaftEndpoints {
     var reply = division.getRaftServer().requestVote(request);
     if (!request.getPreVote()) {
       storageSync.syncVote();
+      if (reply.getServerReply().getSuccess()) {
+        int candidateId =
+            Peers.toNodeId(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
+        lastVote = new VoteConfirmer.Vote(request.getCandidateTerm(), candidateId);
+      }
     }
     return reply.toByteArray();
   }
@@ -96,17 +112,11 @@ final class RaftEndpoints {
   private byte[] handleSnapshotRequest(byte[] bytes) throws IOException {
     var request = InstallSnapshotRequestProto.parseFrom(bytes);
     verifyLeader(request.getServerRequest(), request.getLeaderTerm());
-    // Ratis never loads a snapshot that arrives while it is loading another one.
-    if (receivedSnapshotIndex >= 0
-        && !((RaftStateMachine) division.getStateMachine())
-            .hasFinishedLoading(receivedSnapshotIndex)) {
-      throw new IOException("The snapshot at index=" + receivedSnapshotIndex + " is still loading");
+    if (RatisInternals.isLoadingSnapshot(division)) {
+      throw new IOException("The previous snapshot is still loading");
     }
     var reply = division.getRaftServer().installSnapshot(request);
     if (request.getSnapshotChunk().getDone()) {
-      if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
-        receivedSnapshotIndex = request.getSnapshotChunk().getTermIndex().getIndex();
-      }
       StorageSync.syncTree(division.getRaftStorage().getStorageDir().getRoot().toPath());
     }
     return reply.toByteArray();
@@ -114,13 +124,18 @@ final class RaftEndpoints {
 
   private PeerReport reportState(int expectedNodeId) throws IOException {
     verifyNodeId(Integer.toString(expectedNodeId));
+    long leaderTerm = monitor.getLeaderTerm();
     // The log is read first: a purge follows the snapshot that replaces the entries.
     LogPosition lastEntry = LogPosition.of(division.getRaftLog().getLastEntryTermIndex());
     SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
     LogPosition snapshotEnd = LogPosition.of(snapshot == null ? null : snapshot.getTermIndex());
+    long term = division.getInfo().getCurrentTerm();
     return new PeerReport(
-        division.getInfo().getCurrentTerm(),
-        lastEntry.isBelow(snapshotEnd) ? snapshotEnd : lastEntry);
+        term,
+        lastEntry.isBelow(snapshotEnd) ? snapshotEnd : lastEntry,
+        leaderTerm,
+        gate.getMinLeaderTerm(term),
+        monitor.getVerifiedLeaderTerm());
   }
 
   private void verifyLeader(RaftRpcRequestProto header, long leaderTerm) throws IOException {

@@ -6,10 +6,8 @@ import io.netty.channel.EventLoop;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.controller.client.ControllerProtocol;
+import io.tidelog.controller.mirror.ConsensusLog;
 import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
-import io.tidelog.metadata.protocol.Command;
-import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
@@ -18,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.ratis.conf.Parameters;
@@ -28,18 +25,28 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This controller's member of the Raft group. Thread-safe. Ratis runs on its own threads; calls
  * into it that may block go through two executors, so the event loop never waits for the disk.
  */
-public final class RaftMember implements AutoCloseable {
+public final class RaftMember implements ConsensusLog, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+  private static final long STEP_DOWN_TIMEOUT_MS = 1000;
+  private static final long SUSPENDED_ELECTION_TIMEOUT_COUNT = 5;
 
+  private final ReplicatedState state;
+
+  private final RaftOptions options;
+  private final RaftTransport transport;
   private final Peers peers;
   private final RecoveryGate gate;
   private final RaftStateMachine stateMachine;
@@ -58,36 +65,38 @@ public final class RaftMember implements AutoCloseable {
    */
   public RaftMember(
       Settings settings,
+      RaftOptions options,
       EventLoop eventLoop,
       RpcServer rpcServer,
       ReplicatedState state,
       Runnable leaderTermListener) {
+    this.state = state;
+    this.options = options;
     peers = Peers.fromSettings(settings, eventLoop);
     gate = new RecoveryGate(peers.getRemoteIds());
     Path dataDirectory = Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY)).toAbsolutePath();
-    var storageSync = new StorageSync(RaftConfiguration.getLogDirectory(dataDirectory));
+    var storageSync = new StorageSync(RatisInternals.getLogDirectory(dataDirectory));
+    transport = new RaftTransport(peers, gate, storageSync);
     monitor =
         new RaftMonitor(
             new EventLoopScheduler(eventLoop, new Object()), peers, gate, leaderTermListener);
     stateMachine = new RaftStateMachine(state, dataDirectory, storageSync, monitor::requestCheck);
     try {
       Files.createDirectories(dataDirectory);
-      RaftDirectory.repairMetadata(dataDirectory);
-      server = createServer(settings, dataDirectory, storageSync);
+      RatisInternals.repairMetadata(dataDirectory);
+      server = createServer(dataDirectory);
       division = startServer();
-    } catch (IOException | CompletionException e) {
+    } catch (IOException | RuntimeException e) {
+      peers.client().close();
+      String repair =
+          peers.getRemoteIds().isEmpty()
+              ? "run `tidelog quorum restore --into " + dataDirectory + "`"
+              : "start this controller again, which copies the log from the others";
       throw new ConfigurationException(
-          "Cannot load data.directory=%s: %s".formatted(dataDirectory, e.getMessage()));
+          "Cannot load data.directory=%s: %s. If its files are damaged, move them elsewhere and %s."
+              .formatted(dataDirectory, e.getMessage(), repair));
     }
-    new RaftEndpoints(division, gate, storageSync, peerExecutor).addHandlers(rpcServer);
-    rpcServer.addHandler(
-        RaftProtocol.DESCRIBE_MEMBER,
-        override -> {
-          if (override) {
-            monitor.overrideGate();
-          }
-          return CompletableFuture.completedFuture(getStatus());
-        });
+    new RaftEndpoints(division, gate, monitor, storageSync, peerExecutor).addHandlers(rpcServer);
     monitor.startMonitoring(division, stateMachine);
   }
 
@@ -95,13 +104,9 @@ public final class RaftMember implements AutoCloseable {
     return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
   }
 
-  private RaftServer createServer(Settings settings, Path dataDirectory, StorageSync storageSync)
-      throws IOException {
+  private RaftServer createServer(Path dataDirectory) throws IOException {
     var parameters = new Parameters();
-    parameters.put(
-        RaftRpcType.TRANSPORT_PARAMETER,
-        new RaftTransport(peers, gate, storageSync),
-        RaftTransport.class);
+    parameters.put(RaftRpcType.TRANSPORT_PARAMETER, transport, RaftTransport.class);
     List<RaftPeer> members =
         peers.getMemberIds().stream()
             .map(id -> RaftPeer.newBuilder().setId(Peers.toRaftPeerId(id)).build())
@@ -110,7 +115,7 @@ public final class RaftMember implements AutoCloseable {
         .setServerId(Peers.toRaftPeerId(peers.localId()))
         .setGroup(RaftGroup.valueOf(RaftConfiguration.GROUP_ID, members))
         .setOption(RaftStorage.StartupOption.RECOVER)
-        .setProperties(RaftConfiguration.createProperties(dataDirectory, settings))
+        .setProperties(RaftConfiguration.createProperties(dataDirectory, options))
         .setParameters(parameters)
         .setStateMachine(stateMachine)
         .build();
@@ -127,7 +132,7 @@ public final class RaftMember implements AutoCloseable {
                 .formatted(storedCount, peers.addresses().size()));
       }
       return started;
-    } catch (IOException | CompletionException e) {
+    } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
     }
@@ -143,35 +148,83 @@ public final class RaftMember implements AutoCloseable {
     var applied = LogPosition.of(stateMachine.getLastAppliedTermIndex());
     long term = info.getCurrentTerm();
     boolean caughtUp =
-        info.getLeaderId() != null && applied.term() == term && gate.reachesFloor(applied);
+        info.getLeaderId() != null && applied.term() == term && monitor.isLogVerified();
     return new MemberStatus(
         peers.localId(),
         getLeaderTerm() != NOT_LEADER,
         term,
         applied.index(),
         gate.getAwaitedPeerIds(),
-        caughtUp);
+        caughtUp,
+        state.getMirrorStatus());
   }
 
-  /** Commits and applies a command. After a failure it may or may not have been applied. */
-  public CompletableFuture<CommandResult> submitCommand(Command command) {
-    ByteString entry = LogEntryCodec.encodeCommand(command);
-    if (entry.size() > ControllerProtocol.MAX_COMMAND_SIZE_BYTES) {
-      String message =
-          "A %s of sizeBytes=%d exceeds the limit of %d"
-              .formatted(
-                  command.getClass().getSimpleName(),
-                  entry.size(),
-                  ControllerProtocol.MAX_COMMAND_SIZE_BYTES);
-      return CompletableFuture.completedFuture(
-          new CommandResult(CommandResult.Status.INVALID, message, 0, 0, List.of()));
+  /** Lets this member vote without the reports of the peers that are down. */
+  public void overrideGate() {
+    monitor.overrideGate();
+  }
+
+  @Override
+  public CompletableFuture<Void> appendEntry(byte[] entry) {
+    return CompletableFuture.completedFuture(ByteString.copyFrom(entry))
+        .thenComposeAsync(this::submitWrite, commandExecutor)
+        .thenCompose(
+            reply ->
+                reply.isSuccess()
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(reply.getException()));
+  }
+
+  @Override
+  public void markLogVerified(long leaderTerm) {
+    monitor.markLogVerified(leaderTerm);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmVerifiedMajority() {
+    return peers.askMajority(
+        RaftProtocol.CONFIRM_VERIFIED_LOG, getLeaderTerm(), monitor.isLogVerified());
+  }
+
+  @Override
+  public void requestStepDown() {
+    for (int peerId : peers.getRemoteIds()) {
+      var _ =
+          peers
+              .callPeer(peerId, RaftProtocol.DESCRIBE_MEMBER, false, STEP_DOWN_TIMEOUT_MS)
+              .thenAcceptAsync(
+                  status -> {
+                    if (status.caughtUp()
+                        && status.mirror().reachable()
+                        && !state.getMirrorStatus().reachable()) {
+                      stepDown(peerId);
+                    }
+                  },
+                  commandExecutor);
     }
-    return CompletableFuture.completedFuture(entry)
-        .thenComposeAsync(this::appendEntry, commandExecutor)
-        .thenApply(RaftMember::getResult);
   }
 
-  private CompletableFuture<RaftClientReply> appendEntry(ByteString entry) {
+  private void stepDown(int peerId) {
+    LOG.warn(
+        "Stepping down, because controller {} reaches the mirror and this one does not", peerId);
+    // A former leader's election timer expires before its followers', so it would win again.
+    transport.suspendCandidacy(SUSPENDED_ELECTION_TIMEOUT_COUNT * options.electionTimeoutMs());
+    try {
+      var _ =
+          server.transferLeadershipAsync(
+              new TransferLeadershipRequest(
+                  clientId,
+                  server.getId(),
+                  RaftConfiguration.GROUP_ID,
+                  CallId.getAndIncrement(),
+                  null,
+                  STEP_DOWN_TIMEOUT_MS));
+    } catch (IOException e) {
+      LOG.warn("Cannot step down: {}", e.toString());
+    }
+  }
+
+  private CompletableFuture<RaftClientReply> submitWrite(ByteString entry) {
     try {
       return server.submitClientRequestAsync(
           RaftClientRequest.newBuilder()
@@ -187,13 +240,6 @@ public final class RaftMember implements AutoCloseable {
     }
   }
 
-  private static CommandResult getResult(RaftClientReply reply) {
-    if (reply.getMessage() instanceof RaftStateMachine.ResultMessage(CommandResult result)) {
-      return result;
-    }
-    throw new CompletionException(reply.getException());
-  }
-
   /**
    * Completes if this member had the latest leader term when this method was called, and fails
    * otherwise. Only leaders reveal state, so the local state then has everything that any client
@@ -205,7 +251,7 @@ public final class RaftMember implements AutoCloseable {
     if (leaderTerm == NOT_LEADER) {
       return CompletableFuture.failedFuture(new IOException("This controller is not the leader"));
     }
-    return peers.confirmTerm(leaderTerm);
+    return peers.askMajority(RaftProtocol.CONFIRM_TERM, leaderTerm, true);
   }
 
   @Override

@@ -28,6 +28,8 @@ final class RaftMonitor implements AutoCloseable {
   private final RecoveryGate gate;
   private final Runnable leaderTermListener;
   private volatile @Nullable Member member;
+  private volatile long verifiedLeaderTerm = NOT_LEADER;
+  private volatile boolean logVerified;
   private long reportedLeaderTerm = NOT_LEADER;
   private long failedReportCount;
 
@@ -60,6 +62,25 @@ final class RaftMonitor implements AutoCloseable {
     if (!awaitedPeerIds.isEmpty() && gate.getAwaitedPeerIds().isEmpty()) {
       LOG.warn("An operator opened the recovery gate without controllers {}", awaitedPeerIds);
     }
+  }
+
+  /** Thread-safe. */
+  void markLogVerified(long leaderTerm) {
+    verifiedLeaderTerm = leaderTerm;
+    logVerified = true;
+  }
+
+  /** Thread-safe. */
+  long getVerifiedLeaderTerm() {
+    return verifiedLeaderTerm;
+  }
+
+  /**
+   * Returns whether this process has led, or caught up with a leader, whose log had every entry of
+   * the mirror. Thread-safe.
+   */
+  boolean isLogVerified() {
+    return logVerified;
   }
 
   /** Thread-safe. Takes no lock of Ratis, which holds them during disk writes. */
@@ -104,11 +125,12 @@ final class RaftMonitor implements AutoCloseable {
     }
   }
 
-  /** Repeats until this member has applied the floor, since a later report may lower that. */
+  /**
+   * Repeats until the log is verified, since a later report may open the gate or lower its floor.
+   */
   private void requestReport(int peerId) {
     Member current = member;
-    if (current == null
-        || gate.reachesFloor(LogPosition.of(current.stateMachine().getLastAppliedTermIndex()))) {
+    if (current == null || logVerified) {
       return;
     }
     Runnable repeat = () -> scheduler.scheduleMs(REPORT_INTERVAL_MS, () -> requestReport(peerId));
@@ -116,6 +138,12 @@ final class RaftMonitor implements AutoCloseable {
         peers.callPeer(peerId, RaftProtocol.REPORT_STATE, peerId, REPORT_TIMEOUT_MS),
         report -> {
           gate.recordReport(peerId, report);
+          var applied = LogPosition.of(current.stateMachine().getLastAppliedTermIndex());
+          if (report.verifiedLeaderTerm() != NOT_LEADER
+              && report.verifiedLeaderTerm() == applied.term()
+              && gate.reachesFloor(applied)) {
+            logVerified = true;
+          }
           repeat.run();
         },
         error -> {

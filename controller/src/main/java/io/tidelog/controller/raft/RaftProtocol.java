@@ -1,5 +1,6 @@
 package io.tidelog.controller.raft;
 
+import io.tidelog.controller.mirror.MirrorStatus;
 import io.tidelog.controller.raft.RecoveryGate.PeerReport;
 import io.tidelog.rpc.RpcMethod;
 import java.util.List;
@@ -23,7 +24,20 @@ public final class RaftProtocol {
   static final RpcMethod<Long, Boolean> CONFIRM_TERM =
       new RpcMethod<>("raft.confirmTerm.v1", Long.class, Boolean.class);
 
-  /** For operators: returns the status, after overriding the recovery gate if given true. */
+  /** Returns whether this is the last vote that the process has granted. */
+  static final RpcMethod<VoteConfirmer.Vote, Boolean> CONFIRM_VOTE =
+      new RpcMethod<>("raft.confirmVote.v1", VoteConfirmer.Vote.class, Boolean.class);
+
+  /**
+   * Given the caller's term, returns whether the process has had a verified log since its start.
+   */
+  static final RpcMethod<Long, Boolean> CONFIRM_VERIFIED_LOG =
+      new RpcMethod<>("raft.confirmVerifiedLog.v1", Long.class, Boolean.class);
+
+  /**
+   * Returns the status. If given true, it first overrides the recovery gate, and replaces a mirror
+   * whose missing volume stops the leader.
+   */
   public static final RpcMethod<Boolean, MemberStatus> DESCRIBE_MEMBER =
       new RpcMethod<>("raft.describeMember.v1", Boolean.class, MemberStatus.class);
 
@@ -31,7 +45,7 @@ public final class RaftProtocol {
    * One controller's part in the quorum.
    *
    * @param awaitedPeerIds the controllers for which its recovery gate waits
-   * @param caughtUp whether it has applied the log up to the term of a current leader
+   * @param caughtUp whether it has applied the log up to the term of a current leader that serves
    */
   public record MemberStatus(
       int nodeId,
@@ -39,7 +53,8 @@ public final class RaftProtocol {
       long term,
       long appliedIndex,
       List<Integer> awaitedPeerIds,
-      boolean caughtUp) {}
+      boolean caughtUp,
+      MirrorStatus mirror) {}
 
   private RaftProtocol() {}
 }

@@ -1,10 +1,7 @@
 package io.tidelog.controller.raft;
 
-import io.tidelog.metadata.protocol.CommandResult;
-import java.io.BufferedInputStream;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +19,6 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
@@ -33,14 +29,6 @@ import org.jspecify.annotations.Nullable;
  * updater thread applies entries and loads snapshots; other threads read the volatile fields.
  */
 final class RaftStateMachine extends BaseStateMachine {
-  /** The reply to a command. It never leaves the process, so it has no content. */
-  record ResultMessage(CommandResult result) implements Message {
-    @Override
-    public ByteString getContent() {
-      return ByteString.EMPTY;
-    }
-  }
-
   private final ReplicatedState state;
   private final Path dataDirectory;
   private final StorageSync storageSync;
@@ -48,7 +36,6 @@ final class RaftStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
   private volatile @Nullable Throwable logFailure;
-  private volatile @Nullable Thread loadingThread;
 
   /** {@code onTermApplied} runs once the first entry of a term has been applied. */
   RaftStateMachine(
@@ -81,19 +68,6 @@ final class RaftStateMachine extends BaseStateMachine {
     return logFailure;
   }
 
-  /**
-   * Returns whether Ratis has finished with the received snapshot at {@code index}. It reports no
-   * such event, but its thread then either applies a later entry or waits for one.
-   */
-  boolean hasFinishedLoading(long index) {
-    long appliedIndex = getLastAppliedTermIndex().getIndex();
-    Thread thread = loadingThread;
-    return appliedIndex > index
-        || (appliedIndex == index
-            && thread != null
-            && thread.getState() == Thread.State.TIMED_WAITING);
-  }
-
   @Override
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
       throws IOException {
@@ -117,7 +91,6 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public void reinitialize() throws IOException {
     lifeCycleState = LifeCycle.State.RUNNING;
-    loadingThread = Thread.currentThread();
     SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
     if (snapshot == null) {
       return;
@@ -126,9 +99,7 @@ final class RaftStateMachine extends BaseStateMachine {
     if (!MD5FileUtil.computeMd5ForFile(file.toFile()).equals(snapshot.getFile().getFileDigest())) {
       throw new IOException("The snapshot " + file + " does not match its checksum");
     }
-    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
-      state.loadSnapshot(input);
-    }
+    state.loadSnapshot(Files.readAllBytes(file));
     setLastAppliedTermIndex(snapshot.getTermIndex());
   }
 
@@ -138,12 +109,12 @@ final class RaftStateMachine extends BaseStateMachine {
     if (transaction.getClientRequest() != null) {
       syncLeaderLog(entry.getTerm());
     }
-    CommandResult result =
-        state.applyCommand(
-            entry.getIndex(),
-            LogEntryCodec.decodeCommand(entry.getStateMachineLogEntry().getLogData()));
+    state.addCommittedEntry(
+        entry.getTerm(),
+        entry.getIndex(),
+        entry.getStateMachineLogEntry().getLogData().toByteArray());
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-    return CompletableFuture.completedFuture(new ResultMessage(result));
+    return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
   /** The leader's own copy counts toward the commit, so its segment must have a durable name. */

@@ -2,13 +2,16 @@ package io.tidelog.controller.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Address;
 import io.tidelog.rpc.RpcMethod;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -38,11 +41,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private final Peers peers;
   private final RecoveryGate gate;
   private final StorageSync storageSync;
+  private final VoteConfirmer voteConfirmer;
+  private volatile long nextCandidacyTimeNs = System.nanoTime();
 
   RaftTransport(Peers peers, RecoveryGate gate, StorageSync storageSync) {
     this.peers = peers;
     this.gate = gate;
     this.storageSync = storageSync;
+    voteConfirmer = new VoteConfirmer(peers);
   }
 
   /** Throws unless the recovery gate permits {@code request}. */
@@ -58,17 +64,28 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
+  /** Requests no vote for {@code durationMs}. */
+  void suspendCandidacy(long durationMs) {
+    nextCandidacyTimeNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMs);
+  }
+
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (System.nanoTime() - nextCandidacyTimeNs < 0) {
+      throw new IOException("This controller has just stepped down");
+    }
     verifyVoteRequest(gate, request);
     if (!request.getPreVote()) {
       storageSync.syncVote();
     }
-    byte[] reply =
-        callPeer(request.getServerRequest(), RaftProtocol.REQUEST_VOTE, request.toByteArray());
-    // Ratis ignores the vote of an empty log, which would block an election after an override of
-    // the gate. The voter's gate has already compared this log with the floor.
-    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
+    RaftRpcRequestProto header = request.getServerRequest();
+    var reply =
+        RequestVoteReplyProto.parseFrom(
+            callPeer(header, RaftProtocol.REQUEST_VOTE, request.toByteArray()));
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      awaitResponse(voteConfirmer.confirmVote(request.getCandidateTerm(), getRecipientId(header)));
+    }
+    return RatisInternals.removeLastEntry(reply);
   }
 
   @Override
@@ -94,19 +111,23 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private byte[] callPeer(
       RaftRpcRequestProto header, RpcMethod<byte[], byte[]> method, byte[] request)
       throws IOException {
+    return awaitResponse(
+        peers.callPeer(getRecipientId(header), method, request, REQUEST_TIMEOUT_MS));
+  }
+
+  private static int getRecipientId(RaftRpcRequestProto header) {
+    return Peers.toNodeId(RaftPeerId.valueOf(header.getReplyId()));
+  }
+
+  @CanIgnoreReturnValue
+  private static <T> T awaitResponse(CompletableFuture<T> response) throws IOException {
     try {
-      return peers
-          .callPeer(
-              Peers.toNodeId(RaftPeerId.valueOf(header.getReplyId())),
-              method,
-              request,
-              REQUEST_TIMEOUT_MS)
-          .get();
+      return response.get();
     } catch (ExecutionException e) {
       throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted during a call of " + method.name());
+      throw new InterruptedIOException("Interrupted during a call to another controller");
     }
   }
 

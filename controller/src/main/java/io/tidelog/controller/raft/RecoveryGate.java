@@ -1,28 +1,54 @@
 package io.tidelog.controller.raft;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.tidelog.controller.client.ControllerProtocol;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps a controller whose disk may be empty or old from contradicting what it did before. A
- * restart cannot be told from a rollback, so the gate applies to every start. Thread-safe.
- *
- * <p>Every vote and acknowledgement that this controller has forgotten is known to one of its
- * peers. The gate is closed until all of them have reported their term and last entry; the maxima
- * are the floor. It then refuses candidates, this controller included, whose log is below the
- * floor, votes up to the floor's term, and leaders of earlier terms.
- */
+/// Keeps a controller whose disk may be empty or old from contradicting what it did before. A
+/// restart cannot be told from a rollback, so the gate applies to every start. Thread-safe.
+///
+/// Every vote and acknowledgement that this controller has forgotten is known to one of its peers.
+/// The gate is closed until their reports give a lower bound, the floor, for its term and its log:
+///
+/// - Once all peers have reported, the floor is their highest term and entry.
+/// - Once a leader has reported, and a majority with open gates is in its term, the floor is that
+///   leader's term and entry.
+///
+/// It then refuses candidates, this controller included, whose log is below the floor, votes up to
+/// the floor's term, and leaders of earlier terms. The second row relies on [VoteConfirmer].
 final class RecoveryGate {
-  /** A peer's state at some time after this process started. */
-  record PeerReport(long term, LogPosition lastEntry) {}
+  /**
+   * A peer's state at some time after this process started.
+   *
+   * @param leaderTerm the term in which the peer leads, or 0
+   * @param minLeaderTerm the lowest term whose leader it accepts, or 0 while its gate is closed
+   * @param verifiedLeaderTerm the last term in which it led with a verified log, or 0
+   */
+  record PeerReport(
+      long term,
+      LogPosition lastEntry,
+      long leaderTerm,
+      long minLeaderTerm,
+      long verifiedLeaderTerm) {}
 
   private final List<Integer> peerIds;
+  private final int majorityCount;
 
   @GuardedBy("this")
-  private final Map<Integer, LogPosition> lastEntryByPeerId = new HashMap<>();
+  private final Map<Integer, LogPosition> lowestEntryByPeerId = new HashMap<>();
+
+  @GuardedBy("this")
+  private final Map<Integer, PeerReport> lastReportByPeerId = new HashMap<>();
+
+  /** The last entry of the leader through which the gate opened. */
+  @GuardedBy("this")
+  private @Nullable LogPosition leaderEntry;
 
   @GuardedBy("this")
   private long floorTerm;
@@ -32,38 +58,55 @@ final class RecoveryGate {
 
   RecoveryGate(List<Integer> peerIds) {
     this.peerIds = peerIds;
+    majorityCount = peerIds.size() / 2 + 1;
     open = peerIds.isEmpty();
   }
 
   /**
-   * Any one report per peer is sufficient, so the lowest is kept. A higher one may name an entry
-   * that its peer lost before writing it, which no candidate would ever have.
+   * Any one report per peer is sufficient, so the lowest entry is kept. A higher one may be an
+   * entry that its peer lost before writing it, which no candidate would ever have.
    */
   synchronized void recordReport(int peerId, PeerReport report) {
-    LogPosition previous = lastEntryByPeerId.get(peerId);
-    if (previous == null && !open) {
+    lowestEntryByPeerId.merge(
+        peerId, report.lastEntry(), BinaryOperator.minBy(Comparator.naturalOrder()));
+    if (open) {
+      return;
+    }
+    if (lastReportByPeerId.put(peerId, report) == null) {
       floorTerm = Math.max(floorTerm, report.term());
-      lastEntryByPeerId.put(peerId, report.lastEntry());
-      open = lastEntryByPeerId.size() == peerIds.size();
-    } else if (previous != null && report.lastEntry().isBelow(previous)) {
-      lastEntryByPeerId.put(peerId, report.lastEntry());
+    }
+    open = hasAllReports();
+    for (PeerReport candidate : lastReportByPeerId.values()) {
+      if (!open && isLeaderOfMajority(candidate)) {
+        open = true;
+        floorTerm = Math.max(floorTerm, candidate.leaderTerm());
+        leaderEntry = candidate.lastEntry();
+      }
     }
   }
 
-  /** Opens the gate without the peers that have not reported, unless none has. */
+  /** Opens the gate without the other peers, if those that have reported can form a majority. */
   synchronized void applyOverride() {
-    open |= !lastEntryByPeerId.isEmpty();
+    open |= lowestEntryByPeerId.size() + 1 >= majorityCount;
   }
 
   /** Returns the peers for whose report the gate waits. */
   synchronized List<Integer> getAwaitedPeerIds() {
-    Set<Integer> reportedIds = lastEntryByPeerId.keySet();
+    Set<Integer> reportedIds = lowestEntryByPeerId.keySet();
     return open ? List.of() : peerIds.stream().filter(id -> !reportedIds.contains(id)).toList();
+  }
+
+  /** Returns the {@code minLeaderTerm} of this controller's report. */
+  synchronized long getMinLeaderTerm(long currentTerm) {
+    return open ? Math.max(currentTerm, floorTerm) : 0;
   }
 
   /** Returns whether the gate is open and {@code lastEntry} is not below the floor. */
   synchronized boolean reachesFloor(LogPosition lastEntry) {
-    return open && lastEntryByPeerId.values().stream().noneMatch(lastEntry::isBelow);
+    if (leaderEntry != null && !hasAllReports()) {
+      return !lastEntry.isBelow(leaderEntry);
+    }
+    return open && lowestEntryByPeerId.values().stream().noneMatch(lastEntry::isBelow);
   }
 
   /** Applies to requests in both directions. A pre-vote does not yet have the election's term. */
@@ -73,5 +116,20 @@ final class RecoveryGate {
 
   synchronized boolean permitsLeader(long leaderTerm) {
     return open && leaderTerm >= floorTerm;
+  }
+
+  @GuardedBy("this")
+  private boolean hasAllReports() {
+    return lowestEntryByPeerId.size() == peerIds.size();
+  }
+
+  @GuardedBy("this")
+  private boolean isLeaderOfMajority(PeerReport report) {
+    return report.leaderTerm() != ControllerProtocol.NOT_LEADER
+        && report.leaderTerm() == report.minLeaderTerm()
+        && lastReportByPeerId.values().stream()
+                .filter(other -> other.minLeaderTerm() == report.leaderTerm())
+                .count()
+            >= majorityCount;
   }
 }

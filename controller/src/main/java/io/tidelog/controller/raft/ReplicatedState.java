@@ -1,17 +1,18 @@
 package io.tidelog.controller.raft;
 
-import io.tidelog.metadata.protocol.Command;
-import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.controller.mirror.MirrorStatus;
 import java.io.IOException;
-import java.io.InputStream;
 
 /** The state that the Raft log builds. Called on Ratis's threads, one call at a time. */
 public interface ReplicatedState {
-  CommandResult applyCommand(long index, Command command);
+  void addCommittedEntry(long term, long index, byte[] entry);
 
-  /** Returns the state after the last applied command. */
+  /** Returns the state after the last added entry. */
   byte[] encodeSnapshot();
 
   /** Replaces the state. */
-  void loadSnapshot(InputStream snapshot) throws IOException;
+  void loadSnapshot(byte[] snapshot) throws IOException;
+
+  /** Thread-safe, and does not block. */
+  MirrorStatus getMirrorStatus();
 }

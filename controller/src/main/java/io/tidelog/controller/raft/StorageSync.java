@@ -57,8 +57,7 @@ final class StorageSync {
         syncDescendants(child);
       }
     }
-    // Closing any descriptor of the lock file would release this process's lock on it.
-    if (!path.endsWith("in_use.lock")) {
+    if (!path.endsWith(RatisInternals.LOCK_FILE_NAME)) {
       try {
         syncPath(path);
       } catch (NoSuchFileException _) {

@@ -2,9 +2,7 @@ package io.tidelog.controller.raft;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.settings.Settings;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.TimeDuration;
@@ -16,7 +14,7 @@ class RaftConfigurationTest {
   void keepsTheServerOpenAfterAPauseOfAYear() {
     TimeDuration threshold =
         RaftServerConfigKeys.closeThreshold(
-            RaftConfiguration.createProperties(Path.of("unused"), new Settings(Map.of())));
+            RaftConfiguration.createProperties(Path.of("unused"), TestQuorum.OPTIONS));
 
     assertTrue(threshold.toLong(TimeUnit.DAYS) > 365, "closeThreshold=" + threshold);
   }

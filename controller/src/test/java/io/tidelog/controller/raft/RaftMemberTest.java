@@ -1,16 +1,12 @@
 package io.tidelog.controller.raft;
 
-import static io.tidelog.controller.QuorumFixtures.awaitResult;
 import static io.tidelog.controller.QuorumFixtures.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.Address;
 import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.controller.client.ControllerProtocol;
-import io.tidelog.metadata.protocol.CommandResult;
-import io.tidelog.rpc.RpcClient;
+import io.tidelog.controller.mirror.ConsensusLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -115,7 +111,7 @@ class RaftMemberTest {
     // A copy of a running member has no snapshot from a clean stop, like a disk after power loss.
     Path disk = quorum.copyDisk(followerId);
     quorum.stopMembers(followerId);
-    try (Stream<Path> files = Files.list(RaftConfiguration.getLogDirectory(disk))) {
+    try (Stream<Path> files = Files.list(RatisInternals.getLogDirectory(disk))) {
       Path segment =
           files.filter(file -> file.toString().contains("log_inprogress")).findAny().orElseThrow();
       byte[] content = Files.readAllBytes(segment);
@@ -134,15 +130,15 @@ class RaftMemberTest {
     quorum.close();
     quorum.replaceDisk(1, null);
     quorum.startMembers(0, 1);
-    try (var client = new RpcClient(quorum.getMember(0).group.next(), quorum.getSettings(0))) {
-      for (Address address : quorum.addresses.subList(0, 2)) {
-        waitUntil(
-            () ->
-                awaitResult(client.callMethod(address, RaftProtocol.DESCRIBE_MEMBER, true, 10_000))
-                    .awaitedPeerIds()
-                    .isEmpty());
-      }
+    for (int nodeId : List.of(0, 1)) {
+      RaftMember member = quorum.getMember(nodeId).raft;
+      waitUntil(
+          () -> {
+            member.overrideGate();
+            return member.getStatus().awaitedPeerIds().isEmpty();
+          });
     }
+
     quorum.commitKey("second", 0);
     quorum.awaitKey("first");
   }
@@ -165,14 +161,9 @@ class RaftMemberTest {
   }
 
   @Test
-  void commitsTheLargestCommandAndRefusesALargerOne() {
-    int limitBytes = ControllerProtocol.MAX_COMMAND_SIZE_BYTES;
-    quorum.commitKey("large", limitBytes - 32);
+  void commitsTheLargestEntry() {
+    quorum.commitKey("large", ConsensusLog.MAX_ENTRY_SIZE_BYTES);
     quorum.awaitKey("large");
-    CommandResult result =
-        awaitResult(
-            quorum.getMember(0).raft.submitCommand(TestQuorum.createCommand("larger", limitBytes)));
-    assertEquals(CommandResult.Status.INVALID, result.status());
   }
 
   /** A full disk leaves these files empty. */
@@ -189,7 +180,7 @@ class RaftMemberTest {
         Path disk = other.copyDisk(0);
         other.stopMembers(nodeIds);
         for (String name : List.of("raft-meta", "raft-meta.conf")) {
-          Files.write(RaftConfiguration.getLogDirectory(disk).resolve(name), new byte[0]);
+          Files.write(RatisInternals.getLogDirectory(disk).resolve(name), new byte[0]);
         }
         other.replaceDisk(0, disk);
         other.startMembers(nodeIds);

@@ -16,7 +16,7 @@ class RecoveryGateTest {
 
   @BeforeEach
   void recordFirstReport() {
-    gate.recordReport(1, new PeerReport(5, new LogPosition(3, 30)));
+    gate.recordReport(1, createReport(5, new LogPosition(3, 30)));
   }
 
   @Test
@@ -28,7 +28,7 @@ class RecoveryGateTest {
 
   @Test
   void refusesLogsAndTermsBelowTheFloor() {
-    gate.recordReport(2, new PeerReport(4, FLOOR));
+    gate.recordReport(2, createReport(4, FLOOR));
     assertTrue(gate.permitsVote(6, FLOOR, false));
     assertFalse(gate.permitsVote(6, new LogPosition(4, 19), false));
     assertFalse(gate.permitsVote(6, new LogPosition(3, 30), true));
@@ -40,9 +40,9 @@ class RecoveryGateTest {
 
   @Test
   void laterReportLowersTheFloorAndNeverRaisesIt() {
-    gate.recordReport(2, new PeerReport(4, new LogPosition(4, 21)));
-    gate.recordReport(2, new PeerReport(4, FLOOR));
-    gate.recordReport(2, new PeerReport(7, new LogPosition(7, 50)));
+    gate.recordReport(2, createReport(4, new LogPosition(4, 21)));
+    gate.recordReport(2, createReport(4, FLOOR));
+    gate.recordReport(2, createReport(7, new LogPosition(7, 50)));
     assertTrue(gate.permitsVote(6, FLOOR, false));
   }
 
@@ -54,5 +54,31 @@ class RecoveryGateTest {
     gate.applyOverride();
     assertTrue(gate.permitsVote(6, new LogPosition(3, 30), false));
     assertFalse(gate.permitsVote(6, new LogPosition(3, 29), false));
+  }
+
+  @Test
+  void opensWithoutOneOfFourPeersOnlyThroughALeaderThatAMajorityFollows() {
+    var member = new RecoveryGate(List.of(1, 2, 3, 4));
+    var follower = new PeerReport(4, new LogPosition(4, 10), 0, 4, 0);
+    List.of(1, 2, 3).forEach(peerId -> member.recordReport(peerId, follower));
+    assertFalse(member.permitsLeader(4), "the missing peer may be the leader");
+
+    member.recordReport(3, new PeerReport(4, FLOOR, 0, 0, 0));
+    member.recordReport(1, new PeerReport(4, FLOOR, 4, 4, 4));
+    assertFalse(member.permitsLeader(4), "a peer with a closed gate may have an old disk");
+
+    member.recordReport(3, follower);
+    assertTrue(member.permitsLeader(4));
+    assertFalse(member.permitsLeader(3));
+    assertFalse(member.permitsVote(4, FLOOR, false));
+    assertTrue(member.permitsVote(5, FLOOR, false));
+
+    member.recordReport(1, createReport(0, LogPosition.EMPTY_LOG));
+    assertFalse(
+        member.permitsVote(5, new LogPosition(4, 19), false), "the leader has lost its disk");
+  }
+
+  private static PeerReport createReport(long term, LogPosition lastEntry) {
+    return new PeerReport(term, lastEntry, 0, 0, 0);
   }
 }

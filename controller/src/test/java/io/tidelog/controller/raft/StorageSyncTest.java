@@ -99,7 +99,7 @@ class StorageSyncTest {
   }
 
   private Path getLogDirectory(int nodeId) {
-    return RaftConfiguration.getLogDirectory(quorum.getDirectory(nodeId));
+    return RatisInternals.getLogDirectory(quorum.getDirectory(nodeId));
   }
 
   private Set<Path> recordSyncedPaths(Runnable action) throws IOException {

@@ -3,6 +3,7 @@ package io.tidelog.controller.raft;
 import static io.tidelog.controller.QuorumFixtures.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.controller.QuorumFixtures;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -38,7 +39,7 @@ class StoredRaftDirectoryTest {
   void startsFromAStoredDirectory(Path fixture) throws IOException {
     try (var quorum = new TestQuorum(directory, 1);
         FileSystem archive = FileSystems.newFileSystem(fixture)) {
-      TestQuorum.copyTree(archive.getPath("/data"), quorum.getDirectory(0));
+      QuorumFixtures.copyTree(archive.getPath("/data"), quorum.getDirectory(0));
       quorum.startMembers(0);
       waitUntil(() -> quorum.getMember(0).raft.getStatus().caughtUp());
       assertEquals(KEYS, List.copyOf(quorum.getMember(0).keys));
@@ -55,7 +56,7 @@ class StoredRaftDirectoryTest {
       quorum.startMembers(0);
       KEYS.forEach(key -> quorum.commitKey(key, 0));
       // A clean stop would put every entry in a snapshot.
-      TestQuorum.copyTree(quorum.getDirectory(0), archive.getPath("/data"));
+      QuorumFixtures.copyTree(quorum.getDirectory(0), archive.getPath("/data"));
     }
     startsFromAStoredDirectory(file);
 

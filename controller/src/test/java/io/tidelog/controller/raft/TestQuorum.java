@@ -5,17 +5,18 @@ import static io.tidelog.controller.QuorumFixtures.waitUntil;
 
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.Address;
+import io.tidelog.common.codec.FormatVersion;
+import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.QuorumFixtures;
+import io.tidelog.controller.mirror.MirrorStatus;
 import io.tidelog.metadata.protocol.Command;
-import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.TopicCommand.UpdateEntries;
 import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,11 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 
 /** Raft members with real sockets and disks, whose state is the set of keys that were written. */
 final class TestQuorum implements AutoCloseable {
@@ -42,17 +43,32 @@ final class TestQuorum implements AutoCloseable {
     final Semaphore loadPermit = new Semaphore(1);
 
     final RaftMember raft;
+    private final CompletableFuture<RaftMember> started = new CompletableFuture<>();
 
     Member(Settings settings) {
       server = new RpcServer(group, settings);
-      raft = new RaftMember(settings, group.next(), server, this, () -> {});
+      raft = new RaftMember(settings, OPTIONS, group.next(), server, this, this::verifyLeaderLog);
+      started.complete(raft);
       server.startListening();
     }
 
+    private void verifyLeaderLog() {
+      long term = started.join().getLeaderTerm();
+      if (term != 0) {
+        started.join().markLogVerified(term);
+      }
+    }
+
     @Override
-    public CommandResult applyCommand(long index, Command command) {
+    public void addCommittedEntry(long term, long index, byte[] entry) {
+      Command command =
+          RecordCodec.of(Command.class).decodeValue(Arrays.copyOfRange(entry, 1, entry.length));
       keys.addAll(((UpdateEntries) command).updates().keySet());
-      return new CommandResult(CommandResult.Status.OK, "", index, 0, List.of());
+    }
+
+    @Override
+    public MirrorStatus getMirrorStatus() {
+      return MirrorStatus.UNKNOWN;
     }
 
     @Override
@@ -61,15 +77,16 @@ final class TestQuorum implements AutoCloseable {
     }
 
     @Override
-    public void loadSnapshot(InputStream snapshot) throws IOException {
+    public void loadSnapshot(byte[] snapshot) {
       loadPermit.acquireUninterruptibly();
       loadPermit.release();
       keys.clear();
-      keys.addAll(
-          List.of(new String(snapshot.readAllBytes(), StandardCharsets.UTF_8).split(",", -1)));
+      keys.addAll(List.of(new String(snapshot, StandardCharsets.UTF_8).split(",", -1)));
       loadedSnapshotCount.incrementAndGet();
     }
   }
+
+  static final RaftOptions OPTIONS = new RaftOptions(400, 16);
 
   final List<Address> addresses;
   private final Path root;
@@ -109,17 +126,8 @@ final class TestQuorum implements AutoCloseable {
   /** Copies the disk of a stopped member. */
   Path copyDisk(int nodeId) throws IOException {
     Path copy = root.resolve(UUID.randomUUID().toString());
-    copyTree(getDirectory(nodeId), copy);
+    QuorumFixtures.copyTree(getDirectory(nodeId), copy);
     return copy;
-  }
-
-  /** Copies a directory, possibly to another file system. */
-  static void copyTree(Path source, Path target) throws IOException {
-    try (Stream<Path> files = Files.walk(source)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, target.resolve(source.relativize(file).toString()));
-      }
-    }
   }
 
   /** Gives a stopped member {@code disk}, or an empty disk if that is null. */
@@ -142,8 +150,12 @@ final class TestQuorum implements AutoCloseable {
     return leaderId.get();
   }
 
-  static Command createCommand(String key, int sizeBytes) {
-    return new UpdateEntries(Map.of(key, new byte[sizeBytes]), List.of());
+  /** Has the layout of the stored fixtures' entries: a version byte and a command. */
+  private static byte[] createEntry(String key, int sizeBytes) {
+    byte[] command =
+        RecordCodec.of(Command.class)
+            .encodeValue(new UpdateEntries(Map.of(key, new byte[sizeBytes]), List.of()));
+    return ByteBuffer.allocate(1 + command.length).put(FormatVersion.OLDEST).put(command).array();
   }
 
   void commitKey(String key, int sizeBytes) {
@@ -152,7 +164,7 @@ final class TestQuorum implements AutoCloseable {
             awaitResult(
                 getMember(awaitLeader())
                     .raft
-                    .submitCommand(createCommand(key, sizeBytes))
+                    .appendEntry(createEntry(key, sizeBytes))
                     .handle((_, error) -> error == null)));
   }
 

@@ -156,7 +156,7 @@ class LocalClusterTest {
     runCommand(2, reservation.createUpArguments("--detach", "--unset", "flush.interval.ms"))
         .assertErrorContains("Cannot --unset flush.interval.ms");
     runCommand(2, reservation.createUpArguments("--controllers", 2))
-        .assertErrorContains("expected 1 or 3");
+        .assertErrorContains("expected 1, 3 or 5");
     runCommand(2, reservation.createUpArguments("--set", "broker/jvm.options=-Xss1m Xmx1g"))
         .assertErrorContains("start with '-'");
     CommandRun.startCommand(

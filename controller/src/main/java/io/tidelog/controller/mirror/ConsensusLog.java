@@ -1,0 +1,25 @@
+package io.tidelog.controller.mirror;
+
+import io.tidelog.controller.client.ControllerProtocol;
+import java.util.concurrent.CompletableFuture;
+
+/** What a leader needs from the consensus protocol. Futures complete on any thread. */
+public interface ConsensusLog {
+  /** The largest command, plus the other components of a {@link LogEntry}. */
+  int MAX_ENTRY_SIZE_BYTES = ControllerProtocol.MAX_COMMAND_SIZE_BYTES + 64;
+
+  /** Commits {@code entry}. After a failure, either it was not appended or the term has ended. */
+  CompletableFuture<Void> appendEntry(byte[] entry);
+
+  /** Records that the log of {@code leaderTerm} has every entry of the mirror. */
+  void markLogVerified(long leaderTerm);
+
+  /**
+   * Completes if a majority of the controllers has had a verified log and has not restarted since,
+   * and fails otherwise. The election then guarantees that the leader's log is complete.
+   */
+  CompletableFuture<Void> confirmVerifiedMajority();
+
+  /** Ends the term if another controller reaches the mirror. */
+  void requestStepDown();
+}

@@ -1,0 +1,70 @@
+package io.tidelog.controller.mirror;
+
+import static io.tidelog.common.Invariants.checkState;
+
+import io.tidelog.common.codec.FormatVersion;
+import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Stored;
+import io.tidelog.common.codec.Tag;
+import io.tidelog.metadata.protocol.Command;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The data of a Raft log entry: one byte with the format version, then this record.
+ *
+ * @param leaderTerm the proposer's term; the entry is skipped if Raft appends it in another term
+ * @param proposalId random, so that no two proposals have the same bytes
+ * @param confirmedIndex the index up to which the proposer knew that the mirror has the log
+ */
+@Stored("controller-log-entry")
+record LogEntry(long leaderTerm, long proposalId, long confirmedIndex, Action action) {
+  /** The effect of an entry. */
+  sealed interface Action {}
+
+  @Tag(1)
+  record ApplyCommand(Command command) implements Action {}
+
+  @Tag(2)
+  record AssignClusterId(UUID clusterId) implements Action {}
+
+  /** Starts a mirror on {@code pair}. Every earlier entry takes effect without a confirmation. */
+  @Tag(3)
+  record StartGeneration(long number, MirrorPair pair) implements Action {}
+
+  /** Names the next pair, and is the last frame of the current one. */
+  @Tag(4)
+  record SwitchMirror(MirrorPair pair) implements Action {}
+
+  /** Removes retired volumes that have been deleted. */
+  @Tag(5)
+  record RemoveRetiredVolumes(List<String> volumeIds) implements Action {}
+
+  /** Changes no state, and only replicates the entry's {@code confirmedIndex}. */
+  @Tag(6)
+  record PublishConfirmedIndex() implements Action {}
+
+  private static final RecordCodec<LogEntry> CODEC = RecordCodec.of(LogEntry.class);
+
+  byte[] encodeEntry() {
+    byte[] content = CODEC.encodeValue(this);
+    return ByteBuffer.allocate(1 + content.length).put(FormatVersion.CURRENT).put(content).array();
+  }
+
+  /** {@code raftTerm} is the leaderTerm of a version 1 entry, which has only a command. */
+  static LogEntry decodeEntry(byte[] data, long raftTerm) {
+    byte[] content = Arrays.copyOfRange(data, 1, data.length);
+    if (data[0] == FormatVersion.OLDEST) {
+      return new LogEntry(
+          raftTerm, 0, 0, new ApplyCommand(RecordCodec.of(Command.class).decodeValue(content)));
+    }
+    checkState(
+        data[0] == FormatVersion.CURRENT,
+        "A log entry has formatVersion=%d, expected %d; upgrade this controller",
+        data[0],
+        FormatVersion.CURRENT);
+    return CODEC.decodeValue(content);
+  }
+}

@@ -1,0 +1,17 @@
+package io.tidelog.controller.mirror;
+
+/** The mirror or the bucket forbids an operation. The message tells the operator what to do. */
+public final class MirrorConflictException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  MirrorConflictException(String message) {
+    super(message);
+  }
+
+  /** Returns an exception whose message is {@code cause}, followed by the steps of a restore. */
+  static MirrorConflictException requireRestore(String cause) {
+    return new MirrorConflictException(
+        cause
+            + " To continue the cluster with these controllers, stop them, empty every data.directory and run `tidelog quorum restore`.");
+  }
+}

@@ -1,0 +1,323 @@
+package io.tidelog.controller.mirror;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.common.Completions;
+import io.tidelog.controller.backup.BackupSource;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// One term as the Raft leader, from the mirror's side. Confined to the scheduler. The controller
+/// serves only after these steps, and never again in this term once one reports a conflict.
+///
+/// 1. Without a generation: check the bucket, create a pair and start a generation.
+/// 2. If the last entry starts a generation: store that generation with a conditional put.
+/// 3. Unless a majority has a verified log: check that no volume has a frame that the log lacks.
+/// 4. Write the unconfirmed entries, and apply them once they are confirmed.
+public final class MirrorLeader implements AutoCloseable {
+  /** Receives the events of the term. */
+  public interface Listener {
+    /** The state now has every decision that any node has seen. */
+    void onServingStarted(
+        Function<Command, CompletableFuture<CommandResult>> submit, BackupSource backupSource);
+
+    void onCommandApplied(Command command, CommandResult result);
+
+    void onServingStopped();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(MirrorLeader.class);
+
+  private final MirrorContext context;
+  private final MirroredState state;
+  private final CurrentPair pair;
+  private final ConsensusLog consensus;
+  private final long leaderTerm;
+  private final Listener listener;
+  private final TaskScope scope;
+  private final Proposer proposer;
+  private final Generations generations;
+  private List<MirrorWriter> writers = List.of();
+
+  /** Not null while the controller serves. */
+  private @Nullable MirrorRotation rotation;
+
+  private boolean verified;
+  private boolean creatingPair;
+  private long rollbackCount;
+  private String conflict = "";
+
+  MirrorLeader(
+      MirrorContext context,
+      MirroredState state,
+      CurrentPair pair,
+      ConsensusLog consensus,
+      long leaderTerm,
+      Listener listener) {
+    this.context = context;
+    this.state = state;
+    this.pair = pair;
+    this.consensus = consensus;
+    this.leaderTerm = leaderTerm;
+    this.listener = listener;
+    scope = new TaskScope(context.scheduler());
+    proposer = new Proposer(context, state, consensus, leaderTerm);
+    generations = new Generations(scope, context.backups());
+  }
+
+  void startTerm() {
+    MirroredState.Generation generation = state.getGeneration();
+    if (generation == null) {
+      startGeneration();
+    } else if (state.getCommittedIndex() == generation.startIndex()) {
+      storeGeneration();
+    } else {
+      verifyLog();
+    }
+  }
+
+  /** Returns a leader of the same term that has started a generation from the local log. */
+  MirrorLeader replaceMirror() {
+    LOG.warn(
+        "An operator replaced the mirror, whose volumeIds={} are missing",
+        pair.getMissingVolumeIds());
+    close();
+    var successor = new MirrorLeader(context, state, pair, consensus, leaderTerm, listener);
+    successor.startGeneration();
+    return successor;
+  }
+
+  void onFrameCommitted(MirrorFrame frame) {
+    writers.forEach(writer -> writer.addFrame(frame));
+  }
+
+  void onEntryApplied(MirroredState.AppliedEntry applied) {
+    if (rotation != null && state.getRollbackCount() != rollbackCount) {
+      listener.onServingStopped();
+      notifyServingStarted(rotation);
+    }
+    if (rotation != null
+        && applied.entry().action() instanceof LogEntry.ApplyCommand(Command command)) {
+      listener.onCommandApplied(command, requireNonNull(applied.result()));
+    }
+    proposer.completeProposal(applied);
+  }
+
+  /** Reacts to what the heartbeats have found. */
+  void checkVolumes() {
+    if (scope.isClosed()) {
+      return;
+    }
+    if (pair.isFenced()) {
+      reportConflict(createFenceConflict());
+    } else if (pair.isUnreachable()) {
+      consensus.requestStepDown();
+    } else if (rotation != null) {
+      rotation.reconcilePairs();
+    }
+  }
+
+  MirrorStatus getStatus() {
+    List<String> missingIds = pair.getMissingVolumeIds();
+    boolean blocked = rotation == null || pair.isUnreachable();
+    boolean volumeMissing = conflict.isEmpty() && blocked && !creatingPair && !missingIds.isEmpty();
+    String problem = conflict;
+    if (problem.isEmpty() && blocked) {
+      problem = scope.getLastFailure();
+    }
+    if (problem.isEmpty() && blocked) {
+      problem =
+          volumeMissing
+              ? "The mirror's volumes %s do not exist. If the controllers kept their disks, run `tidelog quorum open-gate --confirm`. If the disks are older copies, run `tidelog quorum restore`."
+                  .formatted(missingIds)
+              : pair.describeFailures();
+    }
+    return new MirrorStatus(pair.isReachable(), volumeMissing, problem);
+  }
+
+  @Override
+  public void close() {
+    scope.close();
+    writers = List.of();
+    if (rotation != null) {
+      rotation = null;
+      listener.onServingStopped();
+    }
+    proposer.close();
+  }
+
+  private void startGeneration() {
+    long number = state.getNextGenerationNumber();
+    creatingPair = true;
+    awaitStep(
+        generations
+            .verifyNoNewerState(state)
+            .thenCompose(_ -> assignClusterId())
+            .thenCompose(_ -> context.createPair(scope, state.getClusterId(), number, 0))
+            .thenCompose(
+                newPair -> proposer.submitAction(new LogEntry.StartGeneration(number, newPair))),
+        () -> {
+          // Only the winner of the conditional put writes to the new pair.
+          verified = true;
+          creatingPair = false;
+          storeGeneration();
+        });
+  }
+
+  /**
+   * Precedes the creation of the pair, so that the next leader would use the same client tokens.
+   */
+  private CompletableFuture<Void> assignClusterId() {
+    return state.getClusterId().isEmpty()
+        ? proposer.submitAction(
+            new LogEntry.AssignClusterId(
+                new UUID(context.random().nextLong(), context.random().nextLong())))
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private void storeGeneration() {
+    awaitStep(
+        generations
+            .storeGeneration(state)
+            .thenAccept(
+                stored -> {
+                  if (!stored) {
+                    throw MirrorConflictException.requireRestore(
+                        "Other controllers or a restore have started generation %d in the bucket."
+                            .formatted(requireNonNull(state.getGeneration()).number()));
+                  }
+                }),
+        this::verifyLog);
+  }
+
+  /** Starts the writers after the peers' confirmation or the volumes' check, whichever is first. */
+  private void verifyLog() {
+    writers = List.of();
+    if (verified) {
+      startWriters();
+      return;
+    }
+    var first = new CompletableFuture<Void>();
+    scope.onCompletion(
+        consensus.confirmVerifiedMajority(),
+        _ -> verified |= first.complete(null),
+        error -> LOG.debug("The mirror's volumes must be checked: {}", error.toString()));
+    List<CompletableFuture<Void>> checks =
+        pair.getVolumes().stream().map(this::compareFrames).toList();
+    checks.forEach(check -> scope.onCompletion(check, _ -> {}, first::completeExceptionally));
+    scope.onCompletion(Completions.awaitAll(checks), first::complete, _ -> {});
+    awaitStep(first, this::startWriters);
+  }
+
+  /** Fails if {@code volume} is fenced, or differs from the log after the last applied frame. */
+  private CompletableFuture<Void> compareFrames(MirrorVolume volume) {
+    List<CompletableFuture<?>> checks = new ArrayList<>();
+    for (MirrorFrame frame : state.getUnconfirmedFrames()) {
+      checks.add(compareFrame(volume, frame.start(), frame));
+    }
+    MirrorCursor end = state.getCommittedCursor();
+    if (end.pair().equals(state.getAppliedCursor().pair())) {
+      checks.add(compareFrame(volume, end, null));
+    }
+    checks.addFirst(
+        volume
+            .readFence()
+            .thenAccept(
+                fenced -> {
+                  if (fenced) {
+                    throw createFenceConflict();
+                  }
+                }));
+    return Completions.awaitAll(checks);
+  }
+
+  private static CompletableFuture<Void> compareFrame(
+      MirrorVolume volume, MirrorCursor start, @Nullable MirrorFrame expected) {
+    return volume
+        .readFrame(start)
+        .thenAccept(
+            stored -> {
+              if (stored.isPresent()
+                  && (expected == null || stored.get().hash() != expected.hash())) {
+                throw MirrorConflictException.requireRestore(
+                    "The controllers' log is damaged or older than the mirror: it lacks the entry with index=%d on volumeId=%s."
+                        .formatted(stored.get().index(), volume.getVolumeId()));
+              }
+            });
+  }
+
+  private void startWriters() {
+    MirrorPair writtenPair = state.getAppliedCursor().pair();
+    writers =
+        pair.getVolumes().stream()
+            .map(
+                volume ->
+                    new MirrorWriter(scope, volume, index -> confirmEntries(writtenPair, index)))
+            .toList();
+    state.getUnconfirmedFrames().forEach(this::onFrameCommitted);
+    serveIfConfirmed();
+  }
+
+  private void confirmEntries(MirrorPair writtenPair, long index) {
+    if (index <= state.getAppliedIndex()) {
+      return;
+    }
+    state.confirmEntries(index);
+    writers.forEach(writer -> writer.trimQueue(index));
+    if (state.getAppliedCursor().pair().equals(writtenPair)) {
+      serveIfConfirmed();
+    } else {
+      verifyLog();
+    }
+  }
+
+  private void serveIfConfirmed() {
+    if (rotation != null || state.hasUnconfirmedEntries()) {
+      return;
+    }
+    verified = true;
+    consensus.markLogVerified(leaderTerm);
+    if (state.getAppliedIndex() == requireNonNull(state.getGeneration()).startIndex()) {
+      // Any later entry tells the next leader that the generation is in the bucket.
+      var _ = proposer.submitAction(new LogEntry.PublishConfirmedIndex());
+    }
+    rotation = new MirrorRotation(context, scope, state, pair, proposer);
+    notifyServingStarted(rotation);
+  }
+
+  private void notifyServingStarted(BackupSource backupSource) {
+    rollbackCount = state.getRollbackCount();
+    listener.onServingStarted(proposer::submitCommand, backupSource);
+  }
+
+  private void awaitStep(CompletableFuture<Void> step, Runnable nextStep) {
+    scope.onCompletion(
+        step,
+        _ -> nextStep.run(),
+        error -> {
+          if (!(error instanceof MirrorConflictException mirrorConflict)) {
+            throw new IllegalStateException(error);
+          }
+          reportConflict(mirrorConflict);
+        });
+  }
+
+  private void reportConflict(MirrorConflictException error) {
+    conflict = requireNonNull(error.getMessage());
+    LOG.error("This controller refuses to lead. {}", conflict);
+    close();
+  }
+
+  private static MirrorConflictException createFenceConflict() {
+    return MirrorConflictException.requireRestore(
+        "A restore has fenced the mirror of these controllers.");
+  }
+}

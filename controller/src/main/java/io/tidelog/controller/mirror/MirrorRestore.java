@@ -1,0 +1,253 @@
+package io.tidelog.controller.mirror;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.ObjectStoreException;
+import io.tidelog.common.Completions;
+import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.metadata.state.ClusterState;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds the controllers' state from the newest snapshot in the bucket and the mirror. Waits
+ * while the bucket or a volume is unavailable, and fails with {@link MirrorConflictException}.
+ * Confined to the scheduler.
+ */
+public final class MirrorRestore {
+  /**
+   * A rebuilt state.
+   *
+   * @param backupTimeMs when the snapshot from which the replay started was taken
+   * @param lossless whether the mirror was complete; otherwise every WAL has been abandoned
+   * @param inUse whether a controller still writes to the mirror
+   */
+  public record Replay(
+      ClusterState clusterState, long backupTimeMs, boolean lossless, boolean inUse) {}
+
+  /** The first snapshot of a new generation, for an empty data directory. */
+  public record RestoredSnapshot(Replay replay, long term, long index, byte[] snapshot) {}
+
+  private record Attempt(String sourceKey, MirroredState state, Replay replay) {}
+
+  /**
+   * Puts the new generation above any index that the controllers of the old one may still reach.
+   */
+  private static final long SKIPPED_INDEX_COUNT = 1L << 36;
+
+  private static final int TERM_BITS_PER_GENERATION = 32;
+  private static final int MAX_READ_ATTEMPT_COUNT = 5;
+
+  private final MirrorContext context;
+  private final @Nullable String requestedClusterId;
+  private final TaskScope scope;
+  private final Generations generations;
+  private final Map<String, Integer> readCountsByDamage = new HashMap<>();
+
+  /** {@code requestedClusterId} selects among backups of several clusters, and may be null. */
+  public MirrorRestore(MirrorContext context, @Nullable String requestedClusterId) {
+    this.context = context;
+    this.requestedClusterId = requestedClusterId;
+    scope = new TaskScope(context.scheduler());
+    generations = new Generations(scope, context.backups());
+  }
+
+  /** Returns what a restore would recover, and writes nothing. */
+  public CompletableFuture<Replay> inspectMirror() {
+    return replayNewestSnapshot(false).thenApply(Attempt::replay);
+  }
+
+  /**
+   * Fences the mirror and starts the next generation, unless a controller still uses the mirror.
+   */
+  public CompletableFuture<RestoredSnapshot> restoreState(boolean acceptsDataLoss) {
+    return replayNewestSnapshot(false)
+        .thenCompose(
+            inspection -> {
+              verifyRestorable(inspection, acceptsDataLoss);
+              return replayNewestSnapshot(true);
+            })
+        .thenCompose(
+            attempt -> {
+              verifyRestorable(attempt, acceptsDataLoss);
+              return startGeneration(attempt.state())
+                  .thenCompose(
+                      stored ->
+                          stored
+                              ? CompletableFuture.completedFuture(createSnapshot(attempt))
+                              : restoreState(acceptsDataLoss));
+            });
+  }
+
+  private static void verifyRestorable(Attempt attempt, boolean acceptsDataLoss) {
+    MirroredState state = attempt.state();
+    if (attempt.replay().inUse()) {
+      throw new MirrorConflictException(
+          "A controller of cluster %s is running: it writes to the mirror's volumes %s. Nothing was changed. Stop all controllers first."
+              .formatted(state.getClusterId(), state.getAppliedCursor().pair().volumeIds()));
+    }
+    if (!attempt.replay().lossless() && !acceptsDataLoss) {
+      throw new MirrorConflictException(
+          (state.getGeneration() == null
+                  ? "The backup " + attempt.sourceKey() + " names no mirror."
+                  : "One of the mirror's volumes %s does not exist."
+                      .formatted(state.getAppliedCursor().pair().volumeIds()))
+              + " Add --accept-data-loss to restore only the records that are in objects.");
+    }
+  }
+
+  private CompletableFuture<Boolean> startGeneration(MirroredState state) {
+    long number = state.getNextGenerationNumber();
+    return context
+        .createPair(scope, state.getClusterId(), number, 0)
+        .thenCompose(
+            pair -> {
+              var entry =
+                  new LogEntry(
+                      0,
+                      context.random().nextLong(),
+                      0,
+                      new LogEntry.StartGeneration(number, pair));
+              state.addEntry(
+                  state.getAppliedIndex() + SKIPPED_INDEX_COUNT, entry, entry.encodeEntry());
+              return generations.storeGeneration(state);
+            });
+  }
+
+  /** Brokers and controllers follow the highest term, so it exceeds all of earlier generations. */
+  private static RestoredSnapshot createSnapshot(Attempt attempt) {
+    MirroredState state = attempt.state();
+    long term = (requireNonNull(state.getGeneration()).number() << TERM_BITS_PER_GENERATION) + 1;
+    return new RestoredSnapshot(
+        attempt.replay(), term, state.getAppliedIndex(), state.encodeBackup());
+  }
+
+  private CompletableFuture<Attempt> replayNewestSnapshot(boolean fences) {
+    return findNewestSnapshot().thenCompose(source -> replaySnapshot(source, fences));
+  }
+
+  private CompletableFuture<Attempt> replaySnapshot(Source source, boolean fences) {
+    return MirrorReader.replayMirror(context, source.state(), fences)
+        .thenCompose(
+            outcome -> {
+              if (outcome != MirrorReader.Outcome.VOLUME_MISSING) {
+                return CompletableFuture.completedFuture(source.createAttempt(outcome));
+              }
+              // A leader deletes a pair only after it has stored a newer backup.
+              return findNewestSnapshot()
+                  .thenCompose(
+                      newest ->
+                          newest.key().equals(source.key())
+                              ? CompletableFuture.completedFuture(source.createAttempt(outcome))
+                              : replaySnapshot(newest, fences));
+            });
+  }
+
+  /** Returns the last generation's newest backup, or else that generation's first snapshot. */
+  private CompletableFuture<Source> findNewestSnapshot() {
+    return generations
+        .listGenerations()
+        .thenCompose(
+            objects ->
+                objects.isEmpty()
+                    ? CompletableFuture.completedFuture(Optional.<Source>empty())
+                    : readListedSource(objects.lastEntry().getValue()))
+        .thenCompose(
+            generationStart ->
+                generations
+                    .listBackups()
+                    .thenCompose(backups -> selectSource(generationStart.orElse(null), backups)));
+  }
+
+  private CompletableFuture<Source> selectSource(
+      @Nullable Source generationStart, List<BackupStore.Entry> backups) {
+    String clusterId =
+        selectClusterId(
+            generationStart != null
+                ? List.of(generationStart.state().getClusterId())
+                : backups.stream().map(BackupStore.Entry::clusterId).distinct().toList());
+    Optional<BackupStore.Entry> newest =
+        backups.stream()
+            .filter(backup -> backup.clusterId().equals(clusterId))
+            .max(Comparator.comparingLong(BackupStore.Entry::version));
+    if (newest.isEmpty()
+        || (generationStart != null
+            && newest.get().version() <= generationStart.state().getAppliedIndex())) {
+      return CompletableFuture.completedFuture(requireNonNull(generationStart));
+    }
+    return readListedSource(newest.get().getObject())
+        .thenCompose(
+            backup ->
+                backup.map(CompletableFuture::completedFuture).orElseGet(this::findNewestSnapshot));
+  }
+
+  private String selectClusterId(List<String> clusterIds) {
+    if (clusterIds.isEmpty()) {
+      throw new MirrorConflictException("The bucket has no controller backup.");
+    }
+    if (requestedClusterId == null
+        ? clusterIds.size() > 1
+        : !clusterIds.contains(requestedClusterId)) {
+      throw new MirrorConflictException("--cluster-id must be one of " + clusterIds + ".");
+    }
+    return Objects.requireNonNullElse(requestedClusterId, clusterIds.getFirst());
+  }
+
+  /** Returns empty if a newer backup has replaced {@code object} since the listing. */
+  private CompletableFuture<Optional<Source>> readListedSource(ObjectStore.ObjectSummary object) {
+    return scope
+        .retryCall(
+            "read " + object.key(),
+            Generations.BUCKET_TIMEOUT_MS,
+            () ->
+                context
+                    .backups()
+                    .readBackup(object)
+                    .thenApply(Optional::of)
+                    .exceptionallyComposeAsync(this::classifyReadFailure, scope))
+        .thenApply(
+            backup ->
+                backup.map(
+                    stored ->
+                        new Source(
+                            object.key(),
+                            stored.timeMs(),
+                            MirroredState.decodeSnapshot(stored.snapshot()))));
+  }
+
+  private CompletableFuture<Optional<BackupStore.Backup>> classifyReadFailure(Throwable failure) {
+    Throwable error = Completions.unwrapFailure(failure);
+    if (error instanceof ObjectStoreException storeError
+        && storeError.getKind() == ObjectStoreException.Kind.NOT_FOUND) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    // Damage in transit differs between reads, and damage to the stored object does not.
+    String message = String.valueOf(error.getMessage());
+    boolean damaged =
+        error instanceof UncheckedIOException
+            && readCountsByDamage.merge(message, 1, Integer::sum) >= MAX_READ_ATTEMPT_COUNT;
+    return CompletableFuture.failedFuture(damaged ? new MirrorConflictException(message) : error);
+  }
+
+  private record Source(String key, long timeMs, MirroredState state) {
+    Attempt createAttempt(MirrorReader.Outcome outcome) {
+      boolean lossless = outcome != MirrorReader.Outcome.VOLUME_MISSING;
+      if (!lossless) {
+        state.abandonWals();
+      }
+      return new Attempt(
+          key,
+          state,
+          new Replay(
+              state.getClusterState(), timeMs, lossless, outcome == MirrorReader.Outcome.IN_USE));
+    }
+  }
+}

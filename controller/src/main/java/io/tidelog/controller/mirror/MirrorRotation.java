@@ -1,0 +1,146 @@
+package io.tidelog.controller.mirror;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.Completions;
+import io.tidelog.controller.backup.BackupSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a pair that is half full or has a failed volume, and deletes the retired volumes once a
+ * stored backup names the current pair. Runs while the leader serves. Confined to the scheduler.
+ */
+final class MirrorRotation implements BackupSource {
+  private static final Logger LOG = LoggerFactory.getLogger(MirrorRotation.class);
+  private static final int FAILED_HEARTBEAT_COUNT = 30;
+
+  private final MirrorContext context;
+  private final TaskScope scope;
+  private final MirroredState state;
+  private final CurrentPair pair;
+  private final Proposer proposer;
+  private long backupIndex;
+  private boolean switching;
+  private boolean deleting;
+
+  MirrorRotation(
+      MirrorContext context,
+      TaskScope scope,
+      MirroredState state,
+      CurrentPair pair,
+      Proposer proposer) {
+    this.context = context;
+    this.scope = scope;
+    this.state = state;
+    this.pair = pair;
+    this.proposer = proposer;
+  }
+
+  void reconcilePairs() {
+    if (!switching && pair.isReachable() && isSwitchDue()) {
+      switching = true;
+      scope.onSuccess(switchPair(), _ -> switching = false);
+    }
+    if (!deleting && !state.getRetiredVolumeIds().isEmpty() && !isBackupRequired()) {
+      deleting = true;
+      scope.onSuccess(deleteVolumes(state.getRetiredVolumeIds()), _ -> deleting = false);
+    }
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return state.getAppliedIndex();
+  }
+
+  @Override
+  public byte[] encodeBackup() {
+    return state.encodeBackup();
+  }
+
+  @Override
+  public boolean isBackupRequired() {
+    return backupIndex < state.getPairStartIndex();
+  }
+
+  @Override
+  public void onBackupStored(long index) {
+    backupIndex = Math.max(backupIndex, index);
+  }
+
+  private boolean isSwitchDue() {
+    MirrorCursor cursor = state.getAppliedCursor();
+    return cursor.position() >= cursor.pair().capacityBytes() / 2
+        || pair.getVolumes().stream()
+            .anyMatch(
+                volume ->
+                    volume.isMissing()
+                        || volume.getMissedHeartbeatCount() >= FAILED_HEARTBEAT_COUNT);
+  }
+
+  private CompletableFuture<Void> switchPair() {
+    MirrorCursor cursor = state.getAppliedCursor();
+    LOG.info(
+        "Replacing the mirror's volumeIds={} at position={}",
+        cursor.pair().volumeIds(),
+        cursor.position());
+    return context
+        .createPair(
+            scope,
+            state.getClusterId(),
+            requireNonNull(state.getGeneration()).number(),
+            cursor.pair().number() + 1)
+        .thenCompose(
+            next ->
+                Completions.awaitAll(next.volumeIds().stream().map(this::attachVolume).toList())
+                    .thenCompose(_ -> proposer.submitAction(new LogEntry.SwitchMirror(next))));
+  }
+
+  private CompletableFuture<Void> attachVolume(String volumeId) {
+    return scope.retryCall(
+        "attach the mirror's volumeId=" + volumeId,
+        TaskScope.CLOUD_TIMEOUT_MS,
+        () -> context.volumeManager().attachVolume(volumeId, context.volumeHost().getHostId()));
+  }
+
+  /** First publishes that the switch is confirmed, or the next leader would need the old pair. */
+  private CompletableFuture<Void> deleteVolumes(List<String> volumeIds) {
+    return proposer
+        .submitAction(new LogEntry.PublishConfirmedIndex())
+        .thenCompose(_ -> Completions.awaitAll(volumeIds.stream().map(this::deleteVolume).toList()))
+        .thenCompose(_ -> proposer.submitAction(new LogEntry.RemoveRetiredVolumes(volumeIds)));
+  }
+
+  private CompletableFuture<Void> deleteVolume(String volumeId) {
+    return scope.retryCall(
+        "delete the mirror's retired volumeId=" + volumeId,
+        TaskScope.CLOUD_TIMEOUT_MS,
+        () ->
+            detachAllHosts(volumeId)
+                .thenCompose(_ -> context.volumeManager().deleteVolume(volumeId))
+                .exceptionallyCompose(
+                    error ->
+                        VolumeException.hasKind(
+                                Completions.unwrapFailure(error), VolumeException.Kind.NOT_FOUND)
+                            ? CompletableFuture.completedFuture(null)
+                            : CompletableFuture.failedFuture(error)));
+  }
+
+  private CompletableFuture<Void> detachAllHosts(String volumeId) {
+    VolumeManager manager = context.volumeManager();
+    return manager
+        .listVolumes()
+        .thenCompose(
+            volumes ->
+                Completions.awaitAll(
+                    volumes.stream()
+                        .filter(volume -> volume.volumeId().equals(volumeId))
+                        .flatMap(volume -> volume.attachedHostIds().stream())
+                        .map(hostId -> manager.detachVolume(volumeId, hostId))
+                        .toList()));
+  }
+}

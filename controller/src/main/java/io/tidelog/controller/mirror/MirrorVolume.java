@@ -1,0 +1,246 @@
+package io.tidelog.controller.mirror;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.FenceBlock;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeHost;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// One volume of the mirror, which this class attaches and opens on demand. Every operation is
+/// retried until it succeeds. Confined to the scheduler. The volume has several writers, so it has
+/// no reservation.
+///
+///     block  content
+///         0  heartbeat: random bytes that every running controller rewrites each second
+///         2  fence: written by a restore
+///         3  the first frame
+final class MirrorVolume implements AutoCloseable {
+  static final long FIRST_FRAME_POSITION = 3L * BlockVolume.BLOCK_SIZE_BYTES;
+  static final long HEARTBEAT_INTERVAL_MS = 1_000;
+
+  private static final long HEARTBEAT_POSITION = 0;
+  private static final long FENCE_POSITION = 2L * BlockVolume.BLOCK_SIZE_BYTES;
+
+  /** Covers an attachment, which usually takes 1 to 4 s. */
+  private static final long OPERATION_TIMEOUT_MS = 6_000;
+
+  /** A cloud may answer NOT_FOUND for some seconds after it has created a volume. */
+  private static final long MISSING_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private final MirrorContext context;
+  private final TaskScope scope;
+  private final String volumeId;
+  private final FenceBlock fence;
+  private @Nullable CompletableFuture<BlockVolume> handle;
+  private OptionalLong firstNotFoundTimeNs = OptionalLong.empty();
+  private boolean missing;
+  private boolean fenced;
+  private boolean heartbeatInFlight;
+  private boolean everAnswered;
+  private int missedHeartbeatCount;
+
+  private MirrorVolume(MirrorContext context, String volumeId) {
+    this.context = context;
+    this.volumeId = volumeId;
+    scope = new TaskScope(context.scheduler());
+    fence = new FenceBlock(volumeId, FENCE_POSITION, 1);
+  }
+
+  static List<MirrorVolume> openPair(MirrorContext context, MirrorPair pair) {
+    return pair.volumeIds().stream().map(volumeId -> new MirrorVolume(context, volumeId)).toList();
+  }
+
+  String getVolumeId() {
+    return volumeId;
+  }
+
+  String getLastFailure() {
+    return scope.getLastFailure();
+  }
+
+  /** Returns whether the cloud keeps reporting that the volume does not exist. */
+  boolean isMissing() {
+    return missing;
+  }
+
+  /** Returns whether any read has found the fence. */
+  boolean isFenced() {
+    return fenced;
+  }
+
+  boolean hasAnswered() {
+    return everAnswered;
+  }
+
+  /** Returns the number of intervals for which the current heartbeat has been unanswered. */
+  int getMissedHeartbeatCount() {
+    return missedHeartbeatCount;
+  }
+
+  /** Reads the fence and, if there is none, rewrites the heartbeat block in every interval. */
+  void sendHeartbeats() {
+    scope.scheduleMs(HEARTBEAT_INTERVAL_MS, this::sendHeartbeats);
+    if (heartbeatInFlight) {
+      missedHeartbeatCount++;
+      return;
+    }
+    heartbeatInFlight = true;
+    byte[] block =
+        ByteBuffer.allocate(BlockVolume.BLOCK_SIZE_BYTES)
+            .putLong(context.random().nextLong())
+            .array();
+    scope.onSuccess(
+        readFence()
+            .thenCompose(
+                found ->
+                    found
+                        ? CompletableFuture.completedFuture(null)
+                        : writeBytes(HEARTBEAT_POSITION, block)),
+        _ -> {
+          heartbeatInFlight = false;
+          missedHeartbeatCount = 0;
+        });
+  }
+
+  CompletableFuture<Long> readHeartbeat() {
+    return readBytes(HEARTBEAT_POSITION, BlockVolume.BLOCK_SIZE_BYTES)
+        .thenApply(block -> ByteBuffer.wrap(block).getLong());
+  }
+
+  CompletableFuture<Boolean> readFence() {
+    return runOperation(fence::readFence).thenApply(found -> fenced |= found);
+  }
+
+  CompletableFuture<Void> writeFence() {
+    return runOperation(fence::writeFence);
+  }
+
+  CompletableFuture<Void> writeBytes(long position, byte[] bytes) {
+    return runOperation(volume -> volume.writeBlocks(position, Unpooled.wrappedBuffer(bytes)));
+  }
+
+  /** Reports no frame only after two reads, since one may have been damaged in transit. */
+  CompletableFuture<Optional<MirrorFrame>> readFrame(MirrorCursor start) {
+    return readFrameOnce(start)
+        .thenCompose(
+            frame ->
+                frame.isPresent()
+                    ? CompletableFuture.completedFuture(frame)
+                    : readFrameOnce(start));
+  }
+
+  @Override
+  public void close() {
+    scope.close();
+    closeHandle();
+  }
+
+  private CompletableFuture<Optional<MirrorFrame>> readFrameOnce(MirrorCursor start) {
+    return readBytes(start.position(), BlockVolume.BLOCK_SIZE_BYTES)
+        .thenCompose(
+            block -> {
+              int sizeBytes = MirrorFrame.decodeSizeBytes(start, block);
+              return sizeBytes > block.length
+                  ? readBytes(start.position(), sizeBytes)
+                  : CompletableFuture.completedFuture(block);
+            })
+        .thenApply(bytes -> MirrorFrame.decodeFrame(start, bytes));
+  }
+
+  private CompletableFuture<byte[]> readBytes(long position, int sizeBytes) {
+    return runOperation(
+        volume ->
+            volume
+                .readBlocks(position, sizeBytes)
+                .thenApply(
+                    buffer -> {
+                      byte[] bytes = ByteBufUtil.getBytes(buffer);
+                      buffer.release();
+                      return bytes;
+                    }));
+  }
+
+  private <T> CompletableFuture<T> runOperation(
+      Function<BlockVolume, CompletableFuture<T>> operation) {
+    return scope.retryCall(
+        "access the mirror's volumeId=" + volumeId,
+        OPERATION_TIMEOUT_MS,
+        () -> {
+          CompletableFuture<BlockVolume> usedHandle = getHandle();
+          CompletableFuture<T> attempt = usedHandle.thenCompose(operation);
+          scope.onCompletion(
+              attempt, _ -> recordSuccess(), error -> recordFailure(usedHandle, error));
+          return attempt;
+        });
+  }
+
+  private void recordSuccess() {
+    everAnswered = true;
+    missing = false;
+    firstNotFoundTimeNs = OptionalLong.empty();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only a failure of the current handle replaces it.
+  private void recordFailure(CompletableFuture<BlockVolume> usedHandle, Throwable error) {
+    if (VolumeException.hasKind(error, VolumeException.Kind.NOT_FOUND)) {
+      firstNotFoundTimeNs = OptionalLong.of(firstNotFoundTimeNs.orElse(scope.getTimeNs()));
+      missing = scope.getTimeNs() - firstNotFoundTimeNs.getAsLong() >= MISSING_DELAY_NS;
+    }
+    if (usedHandle == handle
+        && (usedHandle.isCompletedExceptionally()
+            || !VolumeException.hasKind(error, VolumeException.Kind.UNAVAILABLE))) {
+      closeHandle();
+    }
+  }
+
+  private CompletableFuture<BlockVolume> getHandle() {
+    if (handle == null) {
+      var opened = new CompletableFuture<BlockVolume>();
+      handle = opened;
+      scope.scheduleMs(
+          OPERATION_TIMEOUT_MS,
+          () -> opened.completeExceptionally(new TimeoutException("The attachment timed out")));
+      // Runs outside the scope, so that a volume that opens too late is closed.
+      context
+          .scheduler()
+          .onCompletion(
+              attachAndOpenVolume(),
+              volume -> {
+                if (!opened.complete(volume)) {
+                  volume.close();
+                }
+              },
+              opened::completeExceptionally);
+    }
+    return handle;
+  }
+
+  private CompletableFuture<BlockVolume> attachAndOpenVolume() {
+    VolumeHost host = context.volumeHost();
+    return host.openVolume(volumeId)
+        .exceptionallyCompose(
+            _ ->
+                context
+                    .volumeManager()
+                    .attachVolume(volumeId, host.getHostId())
+                    .thenCompose(_ -> host.openVolume(volumeId)));
+  }
+
+  private void closeHandle() {
+    if (handle != null) {
+      handle.cancel(false);
+      var _ = handle.thenAccept(BlockVolume::close);
+      handle = null;
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.tidelog.controller.mirror;
+
+import io.tidelog.metadata.state.ClusterState;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One controller's replicated state, in which no committed entry takes effect before it is on the
+ * mirror: a pair of volumes from which {@link MirrorRestore} rebuilds the state after the loss of
+ * all controller disks. journal/controller-mirror.md explains the rules. Confined to the scheduler.
+ */
+public final class MirroredLog implements AutoCloseable {
+  private static final long CHECK_INTERVAL_MS = 250;
+
+  private final MirrorContext context;
+  private final TaskScope scope;
+  private final MirroredState state = new MirroredState(this::onEntryApplied);
+  private final CurrentPair pair;
+  private @Nullable MirrorLeader leader;
+  private volatile MirrorStatus status = MirrorStatus.UNKNOWN;
+
+  public MirroredLog(MirrorContext context) {
+    this.context = context;
+    scope = new TaskScope(context.scheduler());
+    pair = new CurrentPair(context, state);
+  }
+
+  /** Starts to attach the current pair, send heartbeats and publish the status. */
+  public void startMonitoring() {
+    scope.scheduleMs(
+        CHECK_INTERVAL_MS,
+        () -> {
+          if (leader != null) {
+            leader.checkVolumes();
+          }
+          status =
+              leader != null ? leader.getStatus() : new MirrorStatus(pair.isReachable(), false, "");
+          startMonitoring();
+        });
+  }
+
+  /** Returns the state after the entries that have taken effect. */
+  public ClusterState getClusterState() {
+    return state.getClusterState();
+  }
+
+  /** Returns the volumes of the current pair, or none before the first generation. */
+  public List<String> getVolumeIds() {
+    return state.getGeneration() == null ? List.of() : state.getAppliedCursor().pair().volumeIds();
+  }
+
+  /** Thread-safe. */
+  public MirrorStatus getStatus() {
+    return status;
+  }
+
+  /** Adds the next entry that Raft has committed. */
+  public void addCommittedEntry(long term, long index, byte[] data) {
+    LogEntry entry = LogEntry.decodeEntry(data, term);
+    if (entry.leaderTerm() == term) {
+      Optional<MirrorFrame> frame = state.addEntry(index, entry, data);
+      if (leader != null) {
+        frame.ifPresent(leader::onFrameCommitted);
+      }
+    }
+  }
+
+  public byte[] encodeSnapshot() {
+    return state.encodeSnapshot();
+  }
+
+  public void loadSnapshot(byte[] snapshot) throws IOException {
+    endTerm();
+    state.loadSnapshot(snapshot);
+  }
+
+  /** Starts a term as the leader. Every entry of the earlier terms must have been added. */
+  public void startTerm(long leaderTerm, ConsensusLog consensus, MirrorLeader.Listener listener) {
+    endTerm();
+    leader = new MirrorLeader(context, state, pair, consensus, leaderTerm, listener);
+    leader.startTerm();
+  }
+
+  public void endTerm() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+  }
+
+  /** If a missing volume stops this leader, declares its log complete and starts a new mirror. */
+  public void replaceMissingMirror() {
+    if (leader != null && leader.getStatus().volumeMissing()) {
+      leader = leader.replaceMirror();
+    }
+  }
+
+  @Override
+  public void close() {
+    endTerm();
+    scope.close();
+    pair.close();
+  }
+
+  private void onEntryApplied(MirroredState.AppliedEntry applied) {
+    if (leader != null) {
+      leader.onEntryApplied(applied);
+    }
+  }
+}

@@ -1,0 +1,264 @@
+package io.tidelog.controller.mirror;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Stored;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.state.ClusterState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that the Raft log builds: the cluster's state, the mirror's, and the committed entries
+ * that are not known to be in the mirror. Those take effect once the leader has confirmed them, or
+ * once a later entry reports that. Deterministic, without I/O, and not thread-safe.
+ *
+ * <p>A snapshot is {@code SNAPSHOT_MAGIC}, a length-prefixed {@link SnapshotHeader} and the
+ * cluster's snapshot. The cluster's snapshot alone is a state that has no generation yet.
+ */
+final class MirroredState {
+  /**
+   * The period from a first start or a restore to the next restore.
+   *
+   * @param id random, so that the winner of the conditional put recognizes its object
+   * @param startIndex the Raft index of the generation's first snapshot
+   */
+  record Generation(long number, long id, long startIndex) {}
+
+  /** An entry that has taken effect. {@code result} is null unless it has a command. */
+  record AppliedEntry(LogEntry entry, @Nullable CommandResult result) {}
+
+  record StoredEntry(long index, byte[] data) {}
+
+  @Stored("controller-mirror-snapshot")
+  record SnapshotHeader(
+      long appliedIndex,
+      @Nullable Generation generation,
+      @Nullable MirrorCursor cursor,
+      long pairStartIndex,
+      List<String> retiredVolumeIds,
+      List<StoredEntry> unconfirmedEntries) {}
+
+  private record UnconfirmedEntry(LogEntry entry, MirrorFrame frame) {
+    MirrorCursor getNextCursor() {
+      return entry.action() instanceof LogEntry.SwitchMirror(MirrorPair pair)
+          ? pair.getStartCursor()
+          : frame.getEnd();
+    }
+  }
+
+  private static final int SNAPSHOT_MAGIC = 0x544c4353;
+  private static final RecordCodec<SnapshotHeader> HEADER_CODEC =
+      RecordCodec.of(SnapshotHeader.class);
+
+  private final CommandApplier applier = new CommandApplier(ClusterState::applyCommand);
+  private final Consumer<AppliedEntry> onEntryApplied;
+  private final ArrayDeque<UnconfirmedEntry> unconfirmedEntries = new ArrayDeque<>();
+  private final List<String> retiredVolumeIds = new ArrayList<>();
+  private long appliedIndex;
+  private @Nullable Generation generation;
+
+  /** The position after the last applied frame. Null while {@code generation} is. */
+  private @Nullable MirrorCursor cursor;
+
+  private long pairStartIndex;
+
+  MirroredState(Consumer<AppliedEntry> onEntryApplied) {
+    this.onEntryApplied = onEntryApplied;
+  }
+
+  static MirroredState decodeSnapshot(byte[] snapshot) {
+    var state = new MirroredState(_ -> {});
+    try {
+      state.loadSnapshot(snapshot);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return state;
+  }
+
+  ClusterState getClusterState() {
+    return applier.getState();
+  }
+
+  String getClusterId() {
+    return getClusterState().getFleet().getClusterId();
+  }
+
+  long getRollbackCount() {
+    return applier.getRollbackCount();
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  long getCommittedIndex() {
+    return unconfirmedEntries.isEmpty()
+        ? appliedIndex
+        : unconfirmedEntries.getLast().frame().index();
+  }
+
+  @Nullable Generation getGeneration() {
+    return generation;
+  }
+
+  long getNextGenerationNumber() {
+    return generation == null ? 0 : generation.number() + 1;
+  }
+
+  /** Returns the position after the last applied frame. Requires a generation. */
+  MirrorCursor getAppliedCursor() {
+    return requireNonNull(cursor);
+  }
+
+  /** Returns the position after the last committed frame. Requires a generation. */
+  MirrorCursor getCommittedCursor() {
+    return unconfirmedEntries.isEmpty()
+        ? getAppliedCursor()
+        : unconfirmedEntries.getLast().getNextCursor();
+  }
+
+  /** Returns the index of the entry that named the current pair. */
+  long getPairStartIndex() {
+    return pairStartIndex;
+  }
+
+  /** Returns the volumes of earlier pairs that may still exist. */
+  List<String> getRetiredVolumeIds() {
+    return List.copyOf(retiredVolumeIds);
+  }
+
+  boolean hasUnconfirmedEntries() {
+    return !unconfirmedEntries.isEmpty();
+  }
+
+  /** Returns the unconfirmed frames that belong on the current pair. */
+  List<MirrorFrame> getUnconfirmedFrames() {
+    return unconfirmedEntries.stream()
+        .map(UnconfirmedEntry::frame)
+        .takeWhile(this::isOnCurrentPair)
+        .toList();
+  }
+
+  /** Adds the next committed entry, and returns its frame if that belongs on the current pair. */
+  @CanIgnoreReturnValue
+  Optional<MirrorFrame> addEntry(long index, LogEntry entry, byte[] data) {
+    if (generation == null || entry.action() instanceof LogEntry.StartGeneration) {
+      confirmEntries(index);
+      applyEntry(index, entry, data.length);
+      return Optional.empty();
+    }
+    confirmEntries(entry.confirmedIndex());
+    var frame = MirrorFrame.of(getCommittedCursor(), index, data);
+    unconfirmedEntries.add(new UnconfirmedEntry(entry, frame));
+    return Optional.of(frame).filter(this::isOnCurrentPair);
+  }
+
+  /** Applies the entries up to {@code confirmedIndex}, which the mirror must have. */
+  void confirmEntries(long confirmedIndex) {
+    while (!unconfirmedEntries.isEmpty()
+        && unconfirmedEntries.getFirst().frame().index() <= confirmedIndex) {
+      UnconfirmedEntry next = unconfirmedEntries.removeFirst();
+      cursor = next.frame().getEnd();
+      applyEntry(next.frame().index(), next.entry(), next.frame().entry().length);
+    }
+  }
+
+  /** Discards every WAL, for a restore from a mirror that may be incomplete. */
+  void abandonWals() {
+    applier.abandonWals();
+    appliedIndex = Math.max(appliedIndex, getClusterState().getVersion());
+  }
+
+  /** Returns the snapshot for Raft, which includes the unconfirmed entries. */
+  byte[] encodeSnapshot() {
+    return encodeState(
+        unconfirmedEntries.stream()
+            .map(entry -> new StoredEntry(entry.frame().index(), entry.frame().entry()))
+            .toList());
+  }
+
+  /** Returns the snapshot for the bucket, which has only what has taken effect. */
+  byte[] encodeBackup() {
+    return encodeState(List.of());
+  }
+
+  void loadSnapshot(byte[] snapshot) throws IOException {
+    var buffer = ByteBuffer.wrap(snapshot);
+    var header = new SnapshotHeader(0, null, null, 0, List.of(), List.of());
+    if (buffer.getInt(0) == SNAPSHOT_MAGIC) {
+      byte[] headerBytes = new byte[buffer.position(Integer.BYTES).getInt()];
+      buffer.get(headerBytes);
+      header = HEADER_CODEC.decodeValue(headerBytes);
+    }
+    applier.loadSnapshot(Arrays.copyOfRange(snapshot, buffer.position(), snapshot.length));
+    appliedIndex = Math.max(header.appliedIndex(), getClusterState().getVersion());
+    generation = header.generation();
+    cursor = header.cursor();
+    pairStartIndex = header.pairStartIndex();
+    retiredVolumeIds.clear();
+    retiredVolumeIds.addAll(header.retiredVolumeIds());
+    unconfirmedEntries.clear();
+    for (StoredEntry stored : header.unconfirmedEntries()) {
+      addEntry(stored.index(), LogEntry.decodeEntry(stored.data(), 0), stored.data());
+    }
+  }
+
+  private byte[] encodeState(List<StoredEntry> entries) {
+    byte[] header =
+        HEADER_CODEC.encodeValue(
+            new SnapshotHeader(
+                appliedIndex, generation, cursor, pairStartIndex, retiredVolumeIds, entries));
+    byte[] clusterSnapshot = applier.takeSnapshot();
+    return ByteBuffer.allocate(2 * Integer.BYTES + header.length + clusterSnapshot.length)
+        .putInt(SNAPSHOT_MAGIC)
+        .putInt(header.length)
+        .put(header)
+        .put(clusterSnapshot)
+        .array();
+  }
+
+  private void applyEntry(long index, LogEntry entry, int sizeBytes) {
+    appliedIndex = index;
+    CommandResult result = null;
+    switch (entry.action()) {
+      case LogEntry.ApplyCommand(Command command) ->
+          result = applier.applyCommand(index, command, sizeBytes);
+      case LogEntry.AssignClusterId(UUID clusterId) -> applier.assignClusterId(clusterId);
+      case LogEntry.StartGeneration(long number, MirrorPair pair) -> {
+        generation = new Generation(number, entry.proposalId(), index);
+        replacePair(pair);
+      }
+      case LogEntry.SwitchMirror(MirrorPair pair) -> replacePair(pair);
+      case LogEntry.RemoveRetiredVolumes(List<String> volumeIds) ->
+          retiredVolumeIds.removeAll(volumeIds);
+      case LogEntry.PublishConfirmedIndex() -> {}
+    }
+    onEntryApplied.accept(new AppliedEntry(entry, result));
+  }
+
+  private boolean isOnCurrentPair(MirrorFrame frame) {
+    return frame.start().pair().equals(getAppliedCursor().pair());
+  }
+
+  private void replacePair(MirrorPair pair) {
+    if (cursor != null) {
+      retiredVolumeIds.addAll(cursor.pair().volumeIds());
+    }
+    cursor = pair.getStartCursor();
+    pairStartIndex = appliedIndex;
+  }
+}

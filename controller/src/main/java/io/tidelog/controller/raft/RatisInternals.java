@@ -1,0 +1,125 @@
+package io.tidelog.controller.raft;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.SizeInBytes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Every use of Ratis's private state and file layout. The only other class that depends on its
+ * implementation is {@link FollowerAppender}, a subclass. RatisInternalsTest checks both against
+ * the Ratis version in use.
+ */
+final class RatisInternals {
+  /** Closing any descriptor of this file releases the process's lock on the data directory. */
+  static final String LOCK_FILE_NAME = "in_use.lock";
+
+  private static final Logger LOG = LoggerFactory.getLogger(RatisInternals.class);
+
+  private RatisInternals() {}
+
+  static Path getGroupDirectory(Path dataDirectory) {
+    return dataDirectory.resolve(RaftConfiguration.GROUP_ID.getUuid().toString());
+  }
+
+  /** Returns the directory of the log segments and of the file with the term and the vote. */
+  static Path getLogDirectory(Path dataDirectory) {
+    return getGroupDirectory(dataDirectory).resolve("current");
+  }
+
+  /**
+   * Returns whether Ratis has received a snapshot and not finished loading it. It would never load
+   * another one that arrives meanwhile, and its API does not expose this state.
+   */
+  static boolean isLoadingSnapshot(RaftServer.Division division) {
+    try {
+      Object updater = callGetter(callGetter(division, "getState"), "getStateMachineUpdater");
+      Field state = updater.getClass().getDeclaredField("state");
+      Field reloading = state.getType().getDeclaredField("RELOAD");
+      state.setAccessible(true);
+      reloading.setAccessible(true);
+      return state.get(updater).equals(reloading.get(null));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis's StateMachineUpdater has changed", e);
+    }
+  }
+
+  /**
+   * Removes the voter's last entry from its reply. Ratis ignores the vote of an empty log, which
+   * would block an election after an override of the recovery gate. The voter's gate has already
+   * compared the candidate's log with its floor.
+   */
+  static RequestVoteReplyProto removeLastEntry(RequestVoteReplyProto reply) {
+    return reply.toBuilder().clearLastEntry().build();
+  }
+
+  /**
+   * Ratis replaces the file with the term and the vote even if writing the new one failed, so a
+   * full disk leaves it empty. This makes it an older disk, which the recovery gate covers: the
+   * term is the last entry's, and there is no vote.
+   */
+  static void repairMetadata(Path dataDirectory) throws IOException {
+    Path logDirectory = getLogDirectory(dataDirectory);
+    Path configurationFile = logDirectory.resolve("raft-meta.conf");
+    if (Files.exists(configurationFile) && Files.size(configurationFile) == 0) {
+      Files.delete(configurationFile);
+    }
+    Path metadataFile = logDirectory.resolve("raft-meta");
+    if (Files.exists(metadataFile) && !hasTermAndVote(metadataFile)) {
+      long term = findLastTerm(getGroupDirectory(dataDirectory));
+      LOG.warn("{} is incomplete; continuing from term={}", metadataFile, term);
+      Files.writeString(metadataFile, "term=" + term + "\nvotedFor=\n");
+    }
+  }
+
+  private static boolean hasTermAndVote(Path metadataFile) throws IOException {
+    String text = Files.readString(metadataFile, StandardCharsets.ISO_8859_1);
+    return text.contains("term=") && text.contains("votedFor=") && text.endsWith("\n");
+  }
+
+  private static long findLastTerm(Path groupDirectory) throws IOException {
+    List<Path> files;
+    try (Stream<Path> tree = Files.walk(groupDirectory)) {
+      files = tree.toList();
+    }
+    var lastTerm = new LongAccumulator(Math::max, 0);
+    for (Path file : files) {
+      LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
+      if (segment != null) {
+        LogSegment.readSegmentFile(
+            file.toFile(),
+            segment.getStartEnd(),
+            SizeInBytes.valueOf(RaftConfiguration.MAX_ENTRY_SIZE_BYTES),
+            RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN,
+            null,
+            entry -> lastTerm.accumulate(entry.getTerm()));
+      } else if (SimpleStateMachineStorage.SNAPSHOT_REGEX
+          .matcher(file.getFileName().toString())
+          .matches()) {
+        lastTerm.accumulate(
+            SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()).getTerm());
+      }
+    }
+    return lastTerm.get();
+  }
+
+  private static Object callGetter(Object target, String name) throws ReflectiveOperationException {
+    Method getter = target.getClass().getDeclaredMethod(name);
+    getter.setAccessible(true);
+    return getter.invoke(target);
+  }
+}

@@ -1,0 +1,67 @@
+package io.tidelog.controller.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.server.RaftServer;
+import org.junit.jupiter.api.Test;
+
+/** SnapshotInstallationTest covers {@link RatisInternals#isLoadingSnapshot}. */
+class RatisInternalsTest {
+  /** The CRC32C of each class whose implementation the controller relies on. */
+  private static final Map<String, String> AUDITED_CHECKSUMS =
+      Map.of(
+          "impl/LeaderElection", "a6c5dc33",
+          "impl/SnapshotInstallationHandler", "82d8e054",
+          "impl/StateMachineUpdater", "35a88b99",
+          "leader/LogAppenderBase", "7826cb79",
+          "raftlog/segmented/LogSegment", "cfbcf3db",
+          "raftlog/segmented/SegmentedRaftLogWorker", "7ae36ada",
+          "storage/RaftStorageDirectoryImpl", "4fda9be7",
+          "storage/RaftStorageMetadataFileImpl", "47cfbcad");
+
+  private static final Pattern INTERNAL_IMPORT =
+      Pattern.compile(
+          "import org\\.apache\\.ratis\\.server\\.(impl|raftlog\\.segmented|leader\\.LogAppenderBase)");
+
+  @Test
+  void auditedClassesAreUnchanged() throws IOException {
+    Map<String, String> checksums = new TreeMap<>();
+    for (String name : AUDITED_CHECKSUMS.keySet()) {
+      try (InputStream classFile = RaftServer.class.getResourceAsStream(name + ".class")) {
+        var checksum = new CRC32C();
+        checksum.update(classFile.readAllBytes());
+        checksums.put(name, Long.toHexString(checksum.getValue()));
+      }
+    }
+
+    assertEquals(
+        new TreeMap<>(AUDITED_CHECKSUMS),
+        checksums,
+        "Review RatisInternals, FollowerAppender and StorageSync against the changed classes, using journal/controller-consensus.md");
+  }
+
+  @Test
+  void onlyTheAdaptersImportInternalClasses() throws IOException {
+    Set<String> importingFiles = new TreeSet<>();
+    try (Stream<Path> files = Files.walk(Path.of("src/main/java"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (INTERNAL_IMPORT.matcher(Files.readString(file)).find()) {
+          importingFiles.add(file.getFileName().toString());
+        }
+      }
+    }
+
+    assertEquals(Set.of("FollowerAppender.java", "RatisInternals.java"), importingFiles);
+  }
+}

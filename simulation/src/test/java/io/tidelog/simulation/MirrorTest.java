@@ -1,0 +1,270 @@
+package io.tidelog.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cloud.object.ByteArrayBody;
+import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.controller.mirror.ConsensusLog;
+import io.tidelog.controller.mirror.MirroredLog;
+import io.tidelog.emulator.volume.model.VolumeFault;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MirrorTest {
+  private static final Command ALLOCATION = new BrokerCommand.AllocateProducerIds(1);
+
+  private final Scenario scenario =
+      new Scenario(2, 1, 1 << 20, Map.of("controller.mirror.capacity.bytes", "2097152"));
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final SimulatedController controller = cluster.getController();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 40, 60, 80, 120, 160, 240, 400})
+  void restoresEverythingAfterATotalLossDuringAMoveAndAnObjectStoreOutage(int eventCount) {
+    var workload = new Workload(cluster, 20, 500);
+    cluster.getScheduler().runFor(3_000);
+    cluster.getObjects().setUnavailable(true);
+    awaitResult(cluster.createTopic("created-during-outage", 1, Map.of(), List.of()));
+    cluster.getScheduler().runFor(1_000);
+    scenario.movePartition(1);
+    scenario.runUntilApplied(SupervisorCommand.BeginHandoffs.class);
+    scenario.runEvents(eventCount);
+
+    cluster.getBrokers().forEach(broker -> broker.killProcess(true));
+    controller.loseDisks(0);
+    CompletableFuture<Void> restore = startRestore("restore");
+    cluster.getScheduler().runFor(30_000);
+    assertFalse(restore.isDone());
+    cluster.getObjects().setUnavailable(false);
+    awaitResult(restore);
+    controller.electLeader();
+    List.of(0, 1).forEach(cluster::restartBroker);
+
+    FinalChecks.checkCluster(cluster, workload);
+  }
+
+  @Test
+  void emptyControllersStartNoSecondCluster() {
+    controller.replaceDisks(null);
+    int volumeCount = cluster.getVolumes().getVolumes().size();
+
+    assertRefusal("the bucket belongs to a cluster");
+
+    assertEquals(volumeCount, cluster.getVolumes().getVolumes().size());
+  }
+
+  @Test
+  void controllersWithOlderDisksRefuseToLead() {
+    SimulatedController.Disks oldDisks = controller.copyDisks();
+    allocateProducerId();
+
+    controller.replaceDisks(oldDisks);
+
+    assertRefusal("older than the mirror");
+  }
+
+  @Test
+  void controllersOfAnEarlierGenerationRefuseToLead() {
+    SimulatedController.Disks disks = controller.copyDisks();
+    controller.loseDisks(0);
+    awaitResult(startRestore("restore"));
+
+    controller.replaceDisks(disks);
+
+    assertRefusal("A restore has fenced the mirror");
+  }
+
+  @Test
+  void aRestoreBesideALiveClusterChangesNothing() {
+    var error = assertThrows(CompletionException.class, () -> awaitResult(startRestore("restore")));
+
+    assertTrue(error.getMessage().contains("is running"), error.getMessage());
+    cluster.getScheduler().runFor(5_000);
+    assertEquals(0, allocateProducerId());
+    assertFalse(cluster.getObjects().getKeys().contains("controller-generations/1"));
+  }
+
+  @Test
+  void aLeaderThatReturnsAfterARestoreConfirmsNothing() {
+    SimulatedLeader oldLeader = controller.getLastLeader();
+    oldLeader.volumeHost.setPartitioned(true);
+    CompletableFuture<CommandResult> result = controller.submitCommand(ALLOCATION);
+    cluster.getScheduler().runFor(100);
+    controller.loseDisks(600_000);
+    awaitResult(startRestore("restore"));
+
+    oldLeader.volumeHost.setPartitioned(false);
+    controller.electLeader();
+
+    assertThrows(CompletionException.class, () -> awaitResult(result));
+    assertEquals(0, allocateProducerId());
+  }
+
+  @Test
+  void concurrentRestoresStartSuccessiveGenerations() {
+    allocateProducerId();
+    controller.loseDisks(0);
+
+    awaitResult(CompletableFuture.allOf(startRestore("first"), startRestore("second")));
+    controller.electLeader();
+
+    assertEquals(1, allocateProducerId());
+    assertTrue(cluster.getObjects().getKeys().contains("controller-generations/2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restoresEntriesThatOnlyOneVolumeHas(int failedIndex) {
+    cluster
+        .getVolumes()
+        .getFaults()
+        .setProbability(VolumeFault.UNAVAILABLE, getMirrorVolumeIds().get(failedIndex), 1);
+    allocateProducerId();
+    controller.loseDisks(0);
+    cluster.getScheduler().runFor(1_000);
+    cluster.getVolumes().getFaults().clearFaults();
+
+    awaitResult(startRestore("restore"));
+    controller.electLeader();
+
+    assertEquals(1, allocateProducerId());
+  }
+
+  @Test
+  void keepsRetiredPairsUntilABackupAndRestoresThroughThem() {
+    cluster.getObjects().setUnavailable(true);
+    Set<String> volumeIds = new TreeSet<>();
+    long allocatedCount = 0;
+    while (volumeIds.size() < 6) {
+      allocatedCount = allocateProducerId() + 1;
+      cluster.getScheduler().runFor(20);
+      volumeIds.addAll(getMirrorVolumeIds());
+    }
+    cluster.getScheduler().runFor(10_000);
+    assertTrue(listVolumeIds().containsAll(volumeIds));
+
+    controller.loseDisks(0);
+    cluster.getObjects().setUnavailable(false);
+    awaitResult(startRestore("restore"));
+    controller.electLeader();
+
+    assertEquals(allocatedCount, allocateProducerId());
+    cluster.runUntil(
+        "the retired pairs are deleted", () -> Collections.disjoint(listVolumeIds(), volumeIds));
+  }
+
+  @Test
+  void replacesAPairWithALostVolume() {
+    List<String> volumeIds = getMirrorVolumeIds();
+
+    cluster.getVolumes().destroyVolume(volumeIds.getFirst());
+
+    assertEquals(0, allocateProducerId());
+    cluster.runUntil("the pair is deleted", () -> Collections.disjoint(listVolumeIds(), volumeIds));
+    assertEquals(1, allocateProducerId());
+  }
+
+  @Test
+  void anOverrideReplacesAPairWhoseVolumesAreBothLost() {
+    allocateProducerId();
+    MirroredLog log = controller.getLastLeader().log;
+    getMirrorVolumeIds().forEach(cluster.getVolumes()::destroyVolume);
+    cluster.runUntil("the loss is reported", () -> log.getStatus().volumeMissing());
+    assertTrue(log.getStatus().problem().contains("open-gate"), log.getStatus().problem());
+
+    log.replaceMissingMirror();
+
+    assertEquals(1, allocateProducerId());
+    controller.loseDisks(0);
+    awaitResult(startRestore("restore"));
+    controller.electLeader();
+    assertEquals(2, allocateProducerId());
+  }
+
+  @Test
+  void aRestoreFailsWithoutOneVolume() {
+    controller.loseDisks(0);
+    cluster.getVolumes().destroyVolume(getMirrorVolumeIds().getLast());
+
+    var error = assertThrows(CompletionException.class, () -> awaitResult(startRestore("restore")));
+
+    assertTrue(error.getMessage().contains("--accept-data-loss"), error.getMessage());
+  }
+
+  @Test
+  void aBackupDeletesNoForeignKey() {
+    String prefix = "controller-backups/" + cluster.getState().getFleet().getClusterId() + "/";
+    List<String> foreignKeys = List.of(prefix + ".keep", prefix + "0000000000000001.copy");
+    foreignKeys.forEach(
+        key -> awaitResult(cluster.getObjects().putObject(key, new ByteArrayBody(new byte[1]))));
+
+    allocateProducerId();
+    cluster.getScheduler().runFor(70_000);
+
+    List<String> keys =
+        cluster.getObjects().getKeys().stream().filter(key -> key.startsWith(prefix)).toList();
+    assertEquals(foreignKeys, keys.subList(0, keys.size() - 1));
+  }
+
+  @Test
+  void refusesACommandAboveTheSizeLimit() {
+    var command =
+        new TopicCommand.UpdateEntries(
+            Map.of("key", new byte[ConsensusLog.MAX_ENTRY_SIZE_BYTES]), List.of());
+
+    CommandResult result = awaitResult(controller.submitCommand(command));
+
+    assertEquals(CommandResult.Status.INVALID, result.status());
+    assertTrue(result.message().contains("exceeds the limit"), result.message());
+  }
+
+  private void assertRefusal(String expectedCause) {
+    controller.electLeader();
+    cluster.getScheduler().runFor(10_000);
+    String problem = controller.getLastLeader().log.getStatus().problem();
+    assertFalse(controller.isServing());
+    assertTrue(problem.contains(expectedCause) && problem.contains("quorum restore"), problem);
+  }
+
+  private CompletableFuture<Void> startRestore(String hostId) {
+    return controller.restoreDisks(
+        cluster.createProcess(hostId), cluster.getVolumes().createHost(hostId));
+  }
+
+  private List<String> getMirrorVolumeIds() {
+    return controller.getLastLeader().log.getVolumeIds();
+  }
+
+  private List<String> listVolumeIds() {
+    return cluster.getVolumes().getVolumes().stream()
+        .map(VolumeManager.VolumeDescription::volumeId)
+        .toList();
+  }
+
+  @CanIgnoreReturnValue
+  private long allocateProducerId() {
+    return awaitResult(cluster.getOperator().submitCommand(ALLOCATION)).value();
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    return cluster.getScheduler().awaitResult(future);
+  }
+}

@@ -1,0 +1,150 @@
+package io.tidelog.simulation;
+
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.service.FakeVolumeService;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.controller.ControllerSettings;
+import io.tidelog.controller.Leadership;
+import io.tidelog.controller.backup.BackupSource;
+import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.controller.backup.BackupWriter;
+import io.tidelog.controller.mirror.ConsensusLog;
+import io.tidelog.controller.mirror.MirrorContext;
+import io.tidelog.controller.mirror.MirrorLeader;
+import io.tidelog.controller.mirror.MirroredLog;
+import io.tidelog.controller.supervisor.Provisioner;
+import io.tidelog.controller.supervisor.Supervisor;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.state.ClusterState;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One controller process during one term: the real mirror, state machine and supervisor. */
+final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
+  private static final long PROBE_TIMEOUT_MS = 800;
+
+  final SimulatedProcess process;
+  final FakeVolumeService.FakeHost volumeHost;
+  final MirroredLog log;
+  private final SimulatedCluster cluster;
+  private final SimulatedController controller;
+  private Leadership leadership;
+  private Function<Command, CompletableFuture<CommandResult>> submit;
+
+  /** The command of the entry that is being appended, or null if it has none. */
+  private Command submittedCommand;
+
+  SimulatedLeader(SimulatedCluster cluster, SimulatedController controller, String hostId) {
+    this.cluster = cluster;
+    this.controller = controller;
+    process = cluster.createProcess(SimulatedController.NODE_NAME);
+    volumeHost = cluster.getVolumes().createHost(hostId);
+    log = new MirroredLog(createContext(cluster, process, volumeHost));
+  }
+
+  static MirrorContext createContext(
+      SimulatedCluster cluster, SimulatedProcess process, VolumeHost volumeHost) {
+    return new MirrorContext(
+        process,
+        cluster.getRandom(),
+        process.bindService(VolumeManager.class, cluster.getVolumes()),
+        volumeHost,
+        new BackupStore(process.bindService(ObjectStore.class, cluster.getObjects()), process),
+        Long.parseLong(
+            cluster
+                .getConfiguration()
+                .settings()
+                .getOrDefault(ControllerSettings.MIRROR_CAPACITY_BYTES.key(), "1073741824")));
+  }
+
+  /** Returns null while this process does not serve. */
+  Leadership getLeadership() {
+    return leadership;
+  }
+
+  CompletableFuture<CommandResult> submitCommand(Command command) {
+    submittedCommand = command;
+    try {
+      return submit.apply(command);
+    } finally {
+      submittedCommand = null;
+    }
+  }
+
+  void killProcess() {
+    process.killProcess(false);
+    volumeHost.killProcess();
+  }
+
+  @Override
+  public void onServingStarted(
+      Function<Command, CompletableFuture<CommandResult>> termSubmit, BackupSource backupSource) {
+    ClusterState state = log.getClusterState();
+    controller.checkServingLeader(this);
+    submit = termSubmit;
+    var supervisor =
+        new Supervisor(
+            cluster.getSettings(),
+            process,
+            state,
+            this::submitCommand,
+            process.bindService(VolumeManager.class, cluster.getVolumes()),
+            this::probeBroker,
+            Provisioner.NONE,
+            controller.metrics);
+    var backups =
+        new BackupWriter(
+            process,
+            state,
+            backupSource,
+            new BackupStore(process.bindService(ObjectStore.class, cluster.getObjects()), process),
+            cluster.getSettings().getValue(ControllerSettings.BACKUP_INTERVAL_MS),
+            _ -> {});
+    leadership = new Leadership(process, state, supervisor, backups);
+  }
+
+  @Override
+  public void onCommandApplied(Command command, CommandResult result) {
+    controller.revealCommands(result.version());
+    leadership.onCommandApplied(command, result);
+  }
+
+  @Override
+  public void onServingStopped() {
+    leadership.close();
+    leadership = null;
+  }
+
+  @Override
+  public CompletableFuture<Void> appendEntry(byte[] entry) {
+    return controller.appendEntry(this, entry, submittedCommand);
+  }
+
+  @Override
+  public void markLogVerified(long leaderTerm) {
+    controller.markLogVerified(this);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmVerifiedMajority() {
+    return controller.isLogVerified() && cluster.getRandom().nextBoolean()
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.failedFuture(new IOException("A majority has restarted"));
+  }
+
+  /** The simulation has no follower that could reach the mirror instead. */
+  @Override
+  public void requestStepDown() {}
+
+  private CompletableFuture<Boolean> probeBroker(Broker standby, Broker suspect) {
+    SimulatedBroker prober = cluster.getBroker(standby.brokerId());
+    return cluster
+        .getNetwork()
+        .callProcess(
+            process, prober.getProcess(), PROBE_TIMEOUT_MS, () -> prober.pingBroker(suspect));
+  }
+}
