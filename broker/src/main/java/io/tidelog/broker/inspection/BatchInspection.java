@@ -23,12 +23,7 @@ public final class BatchInspection {
 
   static CompletableFuture<ReadResult> readBatches(Log log, Position position) {
     return CompletableFuture.completedFuture(position)
-        .thenComposeAsync(
-            _ -> {
-              synchronized (log.getLock()) {
-                return startRead(log, position);
-              }
-            });
+        .thenComposeAsync(_ -> startRead(log, position), log.getScheduler());
   }
 
   private static CompletableFuture<ReadResult> startRead(Log log, Position position) {
