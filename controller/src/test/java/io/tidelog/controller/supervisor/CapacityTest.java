@@ -29,7 +29,7 @@ class CapacityTest {
     assertEquals(
         Stream.concat(
                 Collections.nCopies(4, Status.OK).stream(),
-                Collections.nCopies(5, Status.INVALID).stream())
+                Collections.nCopies(5, Status.INSUFFICIENT_CAPACITY).stream())
             .toList(),
         IntStream.range(0, 9)
             .mapToObj(index -> createTopic(fleet, "large-" + index, 100_000))
@@ -42,9 +42,9 @@ class CapacityTest {
   void raisesTheLimitWithTheFleetAndAlwaysCreatesInternalTopics() {
     SimulatedFleet fleet = createFleet(3, CAPACITY);
     assertEquals(Status.OK, createTopic(fleet, "first", 1900));
-    assertEquals(Status.INVALID, createTopic(fleet, "second", 1));
+    assertEquals(Status.INSUFFICIENT_CAPACITY, createTopic(fleet, "second", 1));
     assertEquals(
-        Status.INVALID,
+        Status.INSUFFICIENT_CAPACITY,
         fleet
             .applyCommand(new TopicCommand.CreatePartitions(getTopicId("first"), 1901, List.of()))
             .status());
@@ -57,7 +57,7 @@ class CapacityTest {
   @Test
   void reservesCapacityForTheLossOfAZone() {
     var fleet = new SimulatedFleet(1, 6, Map.of(), CAPACITY, id -> "zone-" + id % 3, false);
-    assertEquals(Status.INVALID, createTopic(fleet, "first", 3901));
+    assertEquals(Status.INSUFFICIENT_CAPACITY, createTopic(fleet, "first", 3901));
     assertEquals(Status.OK, createTopic(fleet, "first", 3900));
   }
 
@@ -121,7 +121,8 @@ class CapacityTest {
     fleet.drainBrokers(List.of(3));
     fleet.runUntil(() -> !fleet.getBroker(3).isRunning());
     assertEquals(
-        Status.INVALID, fleet.applyCommand(new OperatorCommand.DrainBrokers(List.of(2))).status());
+        Status.INSUFFICIENT_CAPACITY,
+        fleet.applyCommand(new OperatorCommand.DrainBrokers(List.of(2))).status());
   }
 
   private static SimulatedFleet createFleet(int brokerCount, int partitionCapacity) {

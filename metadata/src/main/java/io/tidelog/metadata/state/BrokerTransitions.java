@@ -106,7 +106,7 @@ final class BrokerTransitions {
         activeBrokers.stream().filter(broker -> !drainedIds.contains(broker.brokerId())).toList();
     requireCondition(
         drainedBrokers.isEmpty() || placement.canHoldAllPartitions(remainingBrokers),
-        Status.INVALID,
+        Status.INSUFFICIENT_CAPACITY,
         "Draining brokerIds=%s would leave memory for %d of the %d partitions",
         drainedIds,
         Placement.sumCapacity(remainingBrokers),

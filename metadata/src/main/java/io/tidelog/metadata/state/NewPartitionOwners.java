@@ -69,7 +69,7 @@ final class NewPartitionOwners {
                 tables.topics.listInternalTopics().stream().mapToInt(Topic::partitionCount).sum());
     requireCondition(
         count <= creatableCount,
-        Status.INVALID,
+        Status.INSUFFICIENT_CAPACITY,
         "Cannot create %d partitions: with a reserve for one failure, the memory of the %d active brokers holds %d more. Add brokers or memory.",
         count,
         tables.fleet.getActiveBrokers().size(),

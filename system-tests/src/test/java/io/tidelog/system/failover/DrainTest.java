@@ -48,6 +48,25 @@ class DrainTest {
   }
 
   @Test
+  void cancelsADrainThatWaitsForTheObjectStore() {
+    try (var fixture = new FailoverFixture(3, Map.of())) {
+      VerifiedTopic topic = fixture.createTopic("telemetry", 4, 2);
+      fixture.setObjectStoreAvailable(false);
+      topic.produceRecords(100);
+      Wal wal = fixture.getWal(2).wal();
+      CommandRun drain = startDrain(fixture, "--timeout=90");
+      fixture.waitUntilEvacuated(wal);
+      CommandRun.runCommand(0, "drain", "--cancel", 2, "--dir", fixture.cluster.getDirectory());
+      drain.assertExitCode(1).assertErrorContains("The drain of broker 2 was cancelled.");
+      fixture.moveTopic("telemetry", 2);
+      topic.produceRecords(100);
+      fixture.setObjectStoreAvailable(true);
+      fixture.waitUntilRemoved(wal);
+      topic.verifyRecords();
+    }
+  }
+
+  @Test
   void closesIdleConnectionsAndAnswersMetadataDuringTheGracePeriod() {
     try (var fixture = new FailoverFixture(3, Map.of("broker.drained.grace.ms", "600000"));
         var idleClient = new WireClient(fixture.cluster.getKafkaAddress(2))) {

@@ -35,6 +35,15 @@ public final class Sandbox {
   public static int repeatInside(CommandSpec specification, List<String> jvmOptions)
       throws IOException, InterruptedException {
     List<String> arguments = specification.root().commandLine().getParseResult().originalArgs();
+    return createProcessBuilder(
+            JavaCommand.createCommand(jvmOptions, arguments.toArray(String[]::new)))
+        .inheritIO()
+        .start()
+        .waitFor();
+  }
+
+  /** Returns a builder of a process that runs {@code command} in a new sandbox. */
+  public static ProcessBuilder createProcessBuilder(List<String> command) {
     // The shell stays as process 1 and reaps orphans.
     var fullCommand =
         new ArrayList<>(
@@ -55,11 +64,11 @@ public final class Sandbox {
                 "-c",
                 "\"$@\"; exit $?",
                 "sh"));
-    fullCommand.addAll(JavaCommand.createCommand(jvmOptions, arguments.toArray(String[]::new)));
-    var builder = new ProcessBuilder(fullCommand).inheritIO();
+    fullCommand.addAll(command);
+    var builder = new ProcessBuilder(fullCommand);
     builder.environment().put(MARKER_VARIABLE, "true");
     builder.environment().merge("PATH", "/usr/sbin:/sbin", (path, added) -> path + ":" + added);
-    return builder.start().waitFor();
+    return builder;
   }
 
   public static void mountMemoryFileSystem(Path directory) throws IOException {
