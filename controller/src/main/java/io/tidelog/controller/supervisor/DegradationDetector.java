@@ -1,7 +1,5 @@
 package io.tidelog.controller.supervisor;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.Degradation.Cause;
@@ -73,8 +71,12 @@ final class DegradationDetector {
     List<Sample> samples = collectSamples();
     Map<Integer, List<Integer>> timesMsByPeerId =
         groupRoundTrips(samples, BrokerHealth::roundTripMsByPeerId);
+    boolean hasSlowClient =
+        samples.stream()
+            .flatMap(sample -> sample.report().health().roundTripMsByClientHash().values().stream())
+            .anyMatch(timeMs -> timeMs > ROUND_TRIP_MARGIN_MS);
     Map<Integer, List<Integer>> timesMsByClientHash =
-        groupRoundTrips(samples, BrokerHealth::roundTripMsByClientHash);
+        hasSlowClient ? groupRoundTrips(samples, BrokerHealth::roundTripMsByClientHash) : Map.of();
     // One degraded broker of three is on two thirds of the paths, so the median is no baseline.
     List<Integer> peerTimesMs =
         timesMsByPeerId.values().stream().flatMap(List::stream).sorted().toList();
@@ -156,7 +158,7 @@ final class DegradationDetector {
         .roundTripMsByClientHash()
         .forEach(
             (hash, timeMs) -> {
-              List<Integer> timesMs = requireNonNull(timesMsByClientHash.get(hash));
+              List<Integer> timesMs = timesMsByClientHash.getOrDefault(hash, List.of());
               if (timesMs.size() > 1) {
                 outcomes.add(
                     isSlow(timeMs, timesMs.get((timesMs.size() - 1) / 2), ROUND_TRIP_MARGIN_MS));

@@ -1,0 +1,53 @@
+# Finding brokers that run but fail their clients
+
+## Problem
+
+The controller knew only heartbeats. In a test on 14 machines, a broker whose packets to clients were dropped kept its
+partitions for the whole 60 s, and one that could not reach its peers stopped all transactions for 61 s. A broker with 15% loss
+was fenced after 30 s and had 344 partitions again 5 s later. Two brokers on a volume service at 40 IOPS were evacuated and
+refilled about three times in 44 s.
+
+## What to measure
+
+| Option | Outcome |
+|---|---|
+| Request latency in the broker | Used for volumes and congestion. It cannot show a cut from clients, since the response is written to the socket in time |
+| The controller connects to each Kafka port | Not built: the controller is not on the clients' network path |
+| `TCP_INFO` of the client connections | Chosen. It costs one system call per sampled connection on a separate thread. A consumer that stops reading causes no retransmission, so it does not count |
+| The existing ping between brokers | Rejected: the log's thread answers it, so an overloaded broker would look cut off |
+| An echo on the RPC thread, to the next three brokers by id | Chosen. It needs 3 connections per broker, where all pairs would need 119 in a fleet of 120. It cannot see a cut between one pair |
+| A timer around each volume write | Not built. The fastest Produce request of a second gives the same signal from an existing histogram: a pause raises the mean but not the minimum |
+
+## What to compare it with
+
+A fixed threshold would evacuate the whole fleet in an overload, so every rule needs other brokers that do better. The median
+of the fleet was the first idea, and it fails in three ways:
+
+- One bad broker of three is on four of the six paths between brokers. The baseline is the lower quartile instead.
+- A client host that loses power stalls its connections to every broker, and may have used only one. Times are compared per host.
+- While a fleet grows, the old brokers are slow because they have all the load. Latencies are compared only with brokers that
+  have at least 70% of the suspect's load.
+
+A paused broker looks unreachable to its peers, and the last survivor sees only unreachable peers. A peer fault therefore needs
+slow paths in both directions.
+
+## What to do
+
+| Option | Outcome |
+|---|---|
+| Drain the broker | Rejected for network faults: a handoff, and every read of its sealed tails, needs the network that is broken |
+| Fence it | That was the behavior with packet loss. It registers again and is refilled |
+| Fence it, and store a weight of 0 that outlives its registration and an election | Chosen. Without a WAL it is no target of any planner, and it fails its health check |
+
+An evacuated broker has no clients, so it shows no client symptom, and a client that cannot complete a handshake leaves no TCP
+statistics. Without a further rule, the refill would run to 100% on a broker that nobody can reach. The load estimates follow
+their partitions, so the controller knows that traffic should arrive, and treats its absence for 6 s as the symptom.
+
+## Speed
+
+The first idea was to take `traffic / CPU utilization` as a broker's capacity. Fixed costs make a lightly loaded broker look
+slow, which looked like a feedback loop that would empty it. It is not: with shares in proportion to that ratio, the only fixed
+point has equal utilization. The estimate is used from a mean utilization of 30%.
+
+The simulated test then found an older fault. A new controller leader planned at once, before it knew any load, and so evened
+out the partition counts that its predecessor had made uneven on purpose. It now measures for 10 s first.
