@@ -77,7 +77,9 @@ public final class Supervisor implements AutoCloseable {
     degradations = new DegradationManager(context, detector, loads, takeovers, slowServices);
     wals = new WalManager(context, detector, takeovers, slowServices);
     volumeDriver = new VolumeDriver(context, volumeManager);
-    volumePlanner = new VolumePlanner(context, detector, volumeDriver);
+    volumePlanner =
+        new VolumePlanner(
+            context, detector, volumeDriver, new StandbyZones(context, volumeManager.isZonal()));
     volumeAuditor = new VolumeAuditor(context, volumeManager);
     moveQueue = new MoveQueue(context, detector, attempts);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities);

@@ -37,6 +37,7 @@ final class VolumePlanner {
   private final LeaderContext context;
   private final FailureDetector detector;
   private final VolumeDriver driver;
+  private final StandbyZones zones;
   private final long capacityBytes;
   private final int standbyCount;
   private final int spareCount;
@@ -44,7 +45,9 @@ final class VolumePlanner {
   /** The host of the last submitted attachment of each volume, which the state may not show yet. */
   private final Map<Long, String> addedHostIdByVolumeNumber = new HashMap<>();
 
-  VolumePlanner(LeaderContext context, FailureDetector detector, VolumeDriver driver) {
+  VolumePlanner(
+      LeaderContext context, FailureDetector detector, VolumeDriver driver, StandbyZones zones) {
+    this.zones = zones;
     this.context = context;
     this.detector = detector;
     this.driver = driver;
@@ -55,6 +58,7 @@ final class VolumePlanner {
 
   void reconcileVolumes() {
     reconcileSpares();
+    zones.countZones();
     reconcileStandbys();
   }
 
@@ -149,8 +153,13 @@ final class VolumePlanner {
       return;
     }
     int requiredCount =
-        Math.min(
-            standbyCount, activeHostIds.size() - (activeHostIds.contains(holderHostId) ? 1 : 0));
+        (int)
+            zones.listCandidates(volume).stream()
+                .map(Broker::hostId)
+                .filter(hostId -> !hostId.equals(holderHostId))
+                .distinct()
+                .limit(standbyCount)
+                .count();
     List<String> standbyHostIds =
         volume.attachments().keySet().stream()
             .filter(
@@ -163,7 +172,8 @@ final class VolumePlanner {
     boolean overdue =
         activeStandbyHostIds.stream()
             .anyMatch(hostId -> driver.isAttachmentOverdue(volume, hostId));
-    if (activeStandbyHostIds.size() < requiredCount + (overdue ? 1 : 0)) {
+    if (activeStandbyHostIds.size()
+        < requiredCount + (overdue || zones.needsSecondZone(volume) ? 1 : 0)) {
       String hostId = chooseStandbyHost(volume);
       if (hostId != null) {
         addedHostIdByVolumeNumber.put(volume.volumeNumber(), hostId);
@@ -200,7 +210,10 @@ final class VolumePlanner {
             broker -> broker.phase() == Broker.Phase.FENCED && broker.hostId().equals(hostId));
   }
 
-  /** Returns the least used long-lived host, or else any other host below the attachment limit. */
+  /**
+   * Among the hosts below the attachment limit, prefers a new zone, then a long-lived host, then
+   * the least used one.
+   */
   private @Nullable String chooseStandbyHost(Volume volume) {
     Map<String, Integer> attachmentCounts = new HashMap<>();
     Stream.concat(
@@ -208,7 +221,8 @@ final class VolumePlanner {
             context.getFleet().getVolumes().stream()
                 .flatMap(other -> other.attachments().keySet().stream()))
         .forEach(hostId -> attachmentCounts.merge(hostId, 1, Integer::sum));
-    List<Broker> brokers = context.getFleet().getActiveBrokers();
+    List<Broker> brokers = zones.listCandidates(volume);
+    Set<String> coveredZones = zones.listCoveredZones(volume);
     int longLivedCount = Math.max(MIN_LONG_LIVED_COUNT, brokers.size() / LONG_LIVED_DIVISOR);
     return IntStream.range(0, brokers.size())
         .boxed()
@@ -220,7 +234,9 @@ final class VolumePlanner {
                     && attachmentCounts.getOrDefault(brokers.get(rank).hostId(), 0)
                         < MAX_STANDBY_ATTACHMENT_COUNT)
         .min(
-            Comparator.<Integer, Boolean>comparing(rank -> rank >= longLivedCount)
+            Comparator.<Integer, Boolean>comparing(rank -> brokers.get(rank).isEvacuated())
+                .thenComparing(rank -> coveredZones.contains(brokers.get(rank).zone()))
+                .thenComparing(rank -> rank >= longLivedCount)
                 .thenComparingInt(
                     rank -> attachmentCounts.getOrDefault(brokers.get(rank).hostId(), 0)))
         .map(rank -> brokers.get(rank).hostId())

@@ -33,7 +33,8 @@ class PartialCutTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"CLIENT_NETWORK", "PEER_NETWORK"})
-  void evacuatesTheBrokerAndRefillsItGradually(String cause) throws IOException, InterruptedException {
+  void evacuatesTheBrokerAndRefillsItGradually(String cause)
+      throws IOException, InterruptedException {
     Programs.assumeUserNamespaces();
     Path directory =
         Files.createTempDirectory(
