@@ -28,10 +28,14 @@ final class DegradationManager {
   private static final Logger LOG = LoggerFactory.getLogger(DegradationManager.class);
   private static final int MIN_WEIGHT_PERCENT = 13;
 
-  /** The time without a symptom after which a weight doubles, and between two reductions. */
+  /**
+   * The initial time without a symptom after which a weight doubles, and between two reductions.
+   */
   private static final long STEP_INTERVAL_MS = 10_000;
 
   private static final long MAX_EVACUATION_MS = 80_000;
+
+  private static final long MAX_REFILL_INTERVAL_MS = 640_000;
 
   private record BrokerKey(int brokerId) {}
 
@@ -43,6 +47,14 @@ final class DegradationManager {
     long stepStartMs;
 
     long nextReductionMs = Long.MIN_VALUE;
+
+    /**
+     * Doubles if a latency symptom returns after an increase, so a slow broker does not oscillate.
+     */
+    long refillIntervalMs = STEP_INTERVAL_MS;
+
+    /** The time of the last increase, or null if a latency symptom has followed it. */
+    @Nullable Long increaseTimeMs;
 
     /** Doubles with each evacuation until the broker has its full weight again. */
     long evacuationMs;
@@ -117,6 +129,14 @@ final class DegradationManager {
         setWeight(broker, cause, 0);
       }
     } else if (context.getTimeMs() >= timers.nextReductionMs) {
+      if (timers.increaseTimeMs != null) {
+        boolean recurring = context.getTimeMs() - timers.increaseTimeMs < MAX_REFILL_INTERVAL_MS;
+        timers.refillIntervalMs =
+            recurring
+                ? Math.min(MAX_REFILL_INTERVAL_MS, 2 * timers.refillIntervalMs)
+                : STEP_INTERVAL_MS;
+        timers.increaseTimeMs = null;
+      }
       if (cause == Cause.SLOW_VOLUME) {
         timers.nextReductionMs = context.getTimeMs() + confirmationMs;
         context.submitCommand(
@@ -166,7 +186,8 @@ final class DegradationManager {
       }
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
-    } else if (nowMs - timers.stepStartMs >= STEP_INTERVAL_MS) {
+    } else if (nowMs - timers.stepStartMs >= timers.refillIntervalMs) {
+      timers.increaseTimeMs = nowMs;
       setWeight(broker, degradation.cause(), Math.min(100, 2 * degradation.weightPercent()));
     }
   }

@@ -139,6 +139,19 @@ class DegradationTest {
   }
 
   @Test
+  void rarelyRefillsABrokerWhoseVolumeSaturatesBelowItsShare() {
+    SimulatedFleet fleet = createLoadedFleet(6);
+    int saturatedSeconds = 0;
+    for (int second = 0; second < 1800; second++) {
+      boolean saturated = fleet.getPartitionCount(1) > 0.7 * SHARE_COUNT;
+      fleet.getBroker(1).congestionMs = saturated ? 1800 : 0;
+      saturatedSeconds += saturated ? 1 : 0;
+      fleet.scheduler.runFor(1000);
+    }
+    assertTrue(saturatedSeconds < 40, "saturatedSeconds=" + saturatedSeconds);
+  }
+
+  @Test
   void givesBrokersOfHalfTheSpeedHalfTheLoadAlsoAfterAnElection() {
     SimulatedFleet fleet = createLoadedFleet(6);
     fleet
