@@ -3,8 +3,11 @@ package io.tidelog.system.protocol.differential;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,16 +26,15 @@ import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.security.authorizer.AclEntry;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Sends the same seeded requests to Tidelog and to Apache Kafka, at every version that Tidelog
  * advertises, and compares the responses. docs/protocol.md says how to run it.
  */
-@EnabledIfSystemProperty(named = "kafka.reference", matches = ".+")
 class DifferentialTest {
   private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
-  private static final int SEQUENCE_COUNT = Integer.getInteger("differential.sequences", 100);
+  private static final int SEQUENCE_COUNT = Integer.getInteger("differential.sequences", 25);
   private static final boolean TRACE = Boolean.getBoolean("differential.trace");
   private static final int STEP_COUNT = 200;
   private static final int INVALID_PERCENT = 6;
@@ -70,12 +72,15 @@ class DifferentialTest {
   private final Set<String> untestedVersions = new TreeSet<>();
   private final Map<String, Integer> countsByDifference = new TreeMap<>();
   private final Map<String, String> examplesByDifference = new TreeMap<>();
+  private final Map<Short, Integer> versionPositionsByApi = new HashMap<>();
   private int requestCount;
   private int refusedCount;
 
   @Test
-  void answersAsKafkaDoes() {
-    try (var cluster =
+  void answersAsKafkaDoes(@TempDir Path directory) throws IOException {
+    ReferenceKafka.requireInstallation();
+    try (var reference = new ReferenceKafka(directory);
+        var cluster =
             TestCluster.startCluster(
                 1,
                 Map.of(
@@ -91,7 +96,7 @@ class DifferentialTest {
                     "flush.interval.ms",
                     "86400000"));
         var tidelog = new ServerUnderTest(cluster.getBootstrap());
-        var kafka = new ServerUnderTest(System.getProperty("kafka.reference"))) {
+        var kafka = new ServerUnderTest(reference.getBootstrap())) {
       List<ApiVersionsResponseData.ApiVersion> apis = new ArrayList<>();
       for (var api : tidelog.getApiVersions()) {
         ApiKeys apiKey = ApiKeys.forId(api.apiKey());
@@ -136,12 +141,22 @@ class DifferentialTest {
       statesMatch =
           runStep(
               ApiKeys.forId(api.apiKey()),
-              (short) random.nextInt(api.minVersion(), api.maxVersion() + 1),
+              selectVersion(api, random),
               random.nextLong(),
               names,
               servers);
     }
     servers.forEach(ServerUnderTest::endSequence);
+  }
+
+  /**
+   * Starts each API at a random version and then cycles, so that a short run covers every version.
+   */
+  private short selectVersion(ApiVersionsResponseData.ApiVersion api, SplittableRandom random) {
+    int position =
+        versionPositionsByApi.merge(
+            api.apiKey(), random.nextInt(1000), (previous, _) -> previous + 1);
+    return (short) (api.minVersion() + position % (api.maxVersion() - api.minVersion() + 1));
   }
 
   /** Returns whether the servers still have the same state. */
