@@ -97,7 +97,7 @@ public final class ControlPlane implements AutoCloseable {
     GroupApis.registerHandlers(registry, groups, logAccess);
     new StreamsGroupApis(
             groups,
-            new CreateTopicsHandler(logAccess, topicCreator),
+            new CreateTopicsHandler(logAccess, topicCreator)::createTopics,
             security.getAccessControl()::authorizeTopicCreation)
         .registerHandlers(registry);
     transactions.registerHandlers(registry, topicCreator, executor);

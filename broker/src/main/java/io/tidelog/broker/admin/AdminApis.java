@@ -2,6 +2,7 @@ package io.tidelog.broker.admin;
 
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.network.ApiRegistry;
@@ -22,9 +23,11 @@ public final class AdminApis {
       ControllerAccess controller,
       TopicCreator creator,
       Executor executor) {
-    if (settings.getValue(ControlSettings.AUTO_CREATE_TOPICS)) {
-      registry.setTopicCreator(creator::createIfAbsent);
-    }
+    var dynamicSettings = new DynamicBrokerSettings(settings, logAccess::getView);
+    registry.setTopicCreator(
+        new ApiRegistry.AutomaticTopicCreator(
+            () -> dynamicSettings.getValue(ControlSettings.AUTO_CREATE_TOPICS),
+            creator::createIfAbsent));
     registry.registerHandler(
         ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(logAccess, creator, executor));
     registry.registerHandler(

@@ -4,26 +4,33 @@ import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.TopicDefaultEntries;
 import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
-import org.apache.kafka.server.config.ServerTopicConfigSynonyms;
 
 /**
- * Presents a broker's settings under Kafka's names. They are read-only, except the replication
- * throttles that Kafka's reassignment tool sets and clears: those are stored, and have no effect
- * because a move copies no records. The empty resource name stands for the cluster's defaults.
+ * Presents a broker's settings under Kafka's names. The empty resource name stands for the
+ * cluster's defaults. The replication throttles that Kafka's reassignment tool sets and clears are
+ * stored, and have no effect because a move copies no records.
  */
 final class BrokerConfigStore implements ReplicatedConfigStore {
   private static final Set<String> THROTTLE_KEYS =
@@ -32,25 +39,37 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
           "follower.replication.throttled.rate",
           "replica.alter.log.dirs.io.max.bytes.per.second");
 
+  /** The settings that their users read through {@link DynamicBrokerSettings}, by Kafka's name. */
+  private static final Map<String, Setting<?>> DYNAMIC_SETTINGS =
+      Stream.of(
+              ControlSettings.DEFAULT_PARTITION_COUNT,
+              ControlSettings.DEFAULT_REPLICATION_FACTOR,
+              ControlSettings.AUTO_CREATE_TOPICS)
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  DynamicBrokerSettings::getKafkaName, setting -> setting));
+
+  private final Settings settings;
+  private final TopicConfigStore topics;
   private final String brokerName;
   private final Map<String, String> staticValues = new TreeMap<>();
   private final GroupSettings groupSettings;
   private final ConfigEntries configEntries = ConfigEntries.createForBrokers();
 
-  BrokerConfigStore(Settings settings, GroupSettings groupSettings) {
+  BrokerConfigStore(Settings settings, GroupSettings groupSettings, TopicConfigStore topics) {
+    this.settings = settings;
+    this.topics = topics;
     this.groupSettings = groupSettings;
     brokerName = settings.getValue(NodeSettings.NODE_ID).toString();
     for (Setting<?> setting :
         List.of(
             NodeSettings.NODE_ID,
-            ControlSettings.AUTO_CREATE_TOPICS,
-            ControlSettings.DEFAULT_PARTITION_COUNT,
             ControlSettings.MAX_TRANSACTION_TIMEOUT_MS,
             ControlSettings.TRANSACTIONAL_ID_EXPIRATION_MS)) {
       staticValues.put(setting.key(), settings.getValue(setting).toString());
     }
     staticValues.put("broker.id", brokerName);
-    staticValues.put("default.replication.factor", "1");
+
     staticValues.put("delete.topic.enable", "true");
     staticValues.put(
         "transaction.state.log.num.partitions", String.valueOf(CoordinatorTopic.PARTITION_COUNT));
@@ -63,16 +82,17 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
 
   @Override
   public List<ConfigDescription> describeConfigs(ClusterView view, String resourceName) {
-    List<ConfigDescription> configs = new ArrayList<>();
-    ConfigSource source =
-        resourceName.isEmpty()
-            ? ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG
-            : ConfigSource.DYNAMIC_BROKER_CONFIG;
-    getOverrides(view, resourceName)
-        .forEach(
-            (key, value) -> configs.add(new ConfigDescription(key, value, source, false, null)));
+    Map<String, String> overrides = getOverrides(view, resourceName);
     if (resourceName.isEmpty()) {
-      return configs;
+      return overrides.entrySet().stream()
+          .map(
+              entry ->
+                  ConfigDescription.describeValue(
+                      entry.getKey(),
+                      entry.getValue(),
+                      false,
+                      ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG))
+          .toList();
     }
     if (!resourceName.equals(brokerName)) {
       throw new InvalidRequestException(
@@ -81,26 +101,41 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
               + " or empty string, but received "
               + resourceName);
     }
+    List<ConfigDescription> configs =
+        new ArrayList<>(
+            topics
+                .getDefaults(view)
+                .describeBrokerConfigs(TopicDefaultSettings.getValues(settings)));
     for (Map<String, String> values : List.of(staticValues, groupSettings.getValues())) {
       values.forEach(
           (key, value) ->
               configs.add(
-                  new ConfigDescription(
-                      key, value, ConfigSource.STATIC_BROKER_CONFIG, true, null)));
+                  ConfigDescription.describeValue(
+                      key, value, true, ConfigSource.STATIC_BROKER_CONFIG)));
     }
-    for (ConfigDescription topicDefault : TopicConfigs.describeConfigs(Map.of())) {
-      String synonym = ServerTopicConfigSynonyms.TOPIC_CONFIG_SYNONYMS.get(topicDefault.name());
-      if (synonym != null) {
-        configs.add(
-            new ConfigDescription(
-                synonym,
-                topicDefault.value(),
-                ConfigSource.DEFAULT_CONFIG,
-                true,
-                topicDefault.definition()));
-      }
-    }
-    return configs;
+    DYNAMIC_SETTINGS.forEach(
+        (key, setting) ->
+            configs.add(
+                ConfigDescription.describeValue(
+                    key,
+                    formatValue(settings.getValue(setting)),
+                    false,
+                    ConfigSource.STATIC_BROKER_CONFIG)));
+    Map<String, String> clusterOverrides = getOverrides(view, "");
+    THROTTLE_KEYS.stream()
+        .filter(key -> overrides.containsKey(key) || clusterOverrides.containsKey(key))
+        .forEach(
+            key ->
+                configs.add(
+                    ConfigDescription.describeDefault(
+                        key, String.valueOf(Long.MAX_VALUE), false, null)));
+    return configs.stream()
+        .map(
+            config ->
+                config
+                    .withOverride(clusterOverrides, ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG)
+                    .withOverride(overrides, ConfigSource.DYNAMIC_BROKER_CONFIG))
+        .toList();
   }
 
   @Override
@@ -115,21 +150,60 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
   public void validateOverrides(String resourceName, Map<String, String> overrides) {
     overrides.forEach(
         (key, value) -> {
-          if (!THROTTLE_KEYS.contains(key)) {
+          TopicDefaults.Synonym synonym = TopicDefaults.findSynonym(key);
+          Setting<?> setting = DYNAMIC_SETTINGS.get(key);
+          if (synonym != null) {
+            if (!resourceName.isEmpty()) {
+              throw new InvalidRequestException(
+                  "The topic default "
+                      + key
+                      + " cannot differ between brokers, because partitions move; set it with --entity-default");
+            }
+            topics.validateOverrides("", Map.of(synonym.topicKey(), synonym.convertValue(value)));
+          } else if (setting != null) {
+            try {
+              var _ = new Settings(Map.of(setting.key(), value)).getValue(setting);
+            } catch (ConfigurationException e) {
+              throw new InvalidConfigurationException(e.getMessage(), e);
+            }
+          } else if (!THROTTLE_KEYS.contains(key)) {
             throw new InvalidRequestException(
-                "Cannot update the broker config "
-                    + key
-                    + " dynamically: use the topic's or the node's settings");
-          }
-          if (!value.matches("\\d{1,19}")) {
+                "Cannot update the broker config " + key + " dynamically: use the node's settings");
+          } else if (!value.matches("\\d{1,19}")) {
             throw new InvalidConfigurationException(
                 "The value of " + key + " must be a non-negative integer");
           }
         });
   }
 
+  /** A topic default is also stored under the topic setting's name, for the controller. */
   @Override
   public Command buildCommand(ClusterView view, ConfigChange change) {
-    return configEntries.buildCommand(change);
+    TopicCommand.UpdateEntries command = configEntries.buildCommand(change);
+    Map<String, byte[]> updates = new TreeMap<>(command.updates());
+    List<String> removedKeys = new ArrayList<>(command.removedKeys());
+    for (String key :
+        Stream.concat(change.updates().keySet().stream(), change.removedKeys().stream()).toList()) {
+      TopicDefaults.Synonym synonym = TopicDefaults.findSynonym(key);
+      if (change.resourceName().isEmpty() && synonym != null) {
+        String entryKey =
+            TopicDefaultEntries.getKeyPrefix(synonym.precedence()) + synonym.topicKey();
+        String value = change.updates().get(key);
+        if (value == null) {
+          removedKeys.add(entryKey);
+        } else {
+          updates.put(entryKey, synonym.convertValue(value).getBytes(StandardCharsets.UTF_8));
+        }
+      }
+    }
+    return new TopicCommand.UpdateEntries(updates, removedKeys, command.maxBytesByKeyPrefix());
+  }
+
+  private static String formatValue(Object value) {
+    return value instanceof Map<?, ?> countsByAddress
+        ? countsByAddress.entrySet().stream()
+            .map(entry -> ((InetAddress) entry.getKey()).getHostAddress() + ":" + entry.getValue())
+            .collect(Collectors.joining(","))
+        : value.toString();
   }
 }

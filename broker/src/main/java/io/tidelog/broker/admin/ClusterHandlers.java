@@ -66,6 +66,7 @@ final class ClusterHandlers {
                     .setBrokerId(broker.brokerId())
                     .setHost(broker.kafkaAddress().host())
                     .setPort(broker.kafkaAddress().port())
+                    .setRack(broker.getRack())
                     .setIsFenced(fenced));
       }
       // Every broker accepts administrative requests, so any live one can be named as the

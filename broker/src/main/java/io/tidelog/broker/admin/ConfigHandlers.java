@@ -74,9 +74,10 @@ final class ConfigHandlers {
       ControllerAccess controller) {
     this.logAccess = logAccess;
     this.controller = controller;
-    storesByType.put(ConfigResource.Type.TOPIC.id(), new TopicConfigStore(logAccess.getLog()));
+    var topics = new TopicConfigStore(logAccess.getLog());
+    storesByType.put(ConfigResource.Type.TOPIC.id(), topics);
     storesByType.put(
-        ConfigResource.Type.BROKER.id(), new BrokerConfigStore(settings, groupSettings));
+        ConfigResource.Type.BROKER.id(), new BrokerConfigStore(settings, groupSettings, topics));
     storesByType.put(
         ConfigResource.Type.BROKER_LOGGER.id(),
         new LoggerConfigStore(settings.getValue(NodeSettings.NODE_ID)));
@@ -308,7 +309,7 @@ final class ConfigHandlers {
             .setName(config.name())
             .setValue(config.value())
             .setReadOnly(config.readOnly())
-            .setConfigSource(config.source().id())
+            .setConfigSource(config.getSource().id())
             .setConfigType(
                 (definition == null
                         ? ConfigType.STRING
@@ -319,13 +320,15 @@ final class ConfigHandlers {
                     ? definition.documentation
                     : null);
     if (request.includeSynonyms()) {
-      result
-          .synonyms()
-          .add(
-              new DescribeConfigsSynonym()
-                  .setName(config.name())
-                  .setValue(config.value())
-                  .setSource(config.source().id()));
+      for (ConfigDescription.Source source : config.synonyms()) {
+        result
+            .synonyms()
+            .add(
+                new DescribeConfigsSynonym()
+                    .setName(source.name())
+                    .setValue(source.value())
+                    .setSource(source.type().id()));
+      }
     }
     return result;
   }

@@ -29,7 +29,7 @@ import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicRe
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 
-/** Answers CreateTopics. Any replication factor is accepted and has no effect. */
+/** Answers CreateTopics. The replication factor is only reported back. */
 public final class CreateTopicsHandler implements ApiHandler {
   private final LogAccess logAccess;
   private final TopicCreator creator;
@@ -69,6 +69,7 @@ public final class CreateTopicsHandler implements ApiHandler {
             ? CompletableFuture.completedFuture(
                 Collections.nCopies(validTopics.size(), ApiError.NONE))
             : creator.createTopics(validTopics, data.timeoutMs());
+    var defaults = new TopicDefaults(view);
     return creation.thenApply(
         errors -> {
           for (int index = 0; index < errors.size(); index++) {
@@ -77,7 +78,7 @@ public final class CreateTopicsHandler implements ApiHandler {
                 .topics()
                 .add(
                     errors.get(index).isSuccess()
-                        ? buildSuccess(topic)
+                        ? buildSuccess(topic, defaults)
                         : buildError(topic.name(), errors.get(index)));
           }
           return response;
@@ -102,16 +103,32 @@ public final class CreateTopicsHandler implements ApiHandler {
     }
     TopicConfigs.validateOverrides(configs, logAccess.getLog().getMaxBatchSizeBytes());
     List<Integer> ownerIds = selectOwners(view, topic);
-    if (topic.replicationFactor() < -1 || topic.replicationFactor() == 0) {
+    if (topic.replicationFactor() < -1
+        || topic.replicationFactor() == 0
+        || topic.replicationFactor() > ReplicaLists.MAX_REPLICATION_FACTOR) {
       throw new InvalidReplicationFactorException(
-          "Replication factor must be larger than 0, or -1 to use the default value.");
+          "Replication factor must be from 1 to "
+              + ReplicaLists.MAX_REPLICATION_FACTOR
+              + ", or -1 to use the default value.");
     }
     int partitionCount = ownerIds.isEmpty() ? topic.numPartitions() : ownerIds.size();
     if (partitionCount == CreateTopicsRequest.NO_NUM_PARTITIONS) {
       partitionCount = creator.getDefaultPartitionCount();
     }
     TopicHandlers.validatePartitionCount(partitionCount);
-    return new NewTopic(creator.generateTopicId(), topic.name(), partitionCount, configs, ownerIds);
+    int replicationFactor =
+        ownerIds.isEmpty()
+            ? topic.replicationFactor()
+            : topic.assignments().find(0).brokerIds().size();
+    return new NewTopic(
+        creator.generateTopicId(),
+        topic.name(),
+        partitionCount,
+        configs,
+        ownerIds,
+        replicationFactor == CreateTopicsRequest.NO_REPLICATION_FACTOR
+            ? creator.getDefaultReplicationFactor()
+            : replicationFactor);
   }
 
   private static List<Integer> selectOwners(ClusterView view, CreatableTopic topic) {
@@ -132,22 +149,22 @@ public final class CreateTopicsHandler implements ApiHandler {
     return ownerIds;
   }
 
-  private static CreatableTopicResult buildSuccess(NewTopic topic) {
+  private static CreatableTopicResult buildSuccess(NewTopic topic, TopicDefaults defaults) {
     List<CreatableTopicConfigs> configs =
-        TopicConfigs.describeConfigs(topic.configs()).stream()
+        defaults.describeTopic(topic.configs()).stream()
             .map(
                 config ->
                     new CreatableTopicConfigs()
                         .setName(config.name())
                         .setValue(config.value())
-                        .setConfigSource(config.source().id()))
+                        .setConfigSource(config.getSource().id()))
             .toList();
     return new CreatableTopicResult()
         .setName(topic.name())
         .setTopicId(TopicLookup.toKafkaId(topic.topicId()))
         .setErrorMessage(null)
         .setNumPartitions(topic.partitionCount())
-        .setReplicationFactor((short) 1)
+        .setReplicationFactor((short) topic.replicationFactor())
         .setConfigs(configs);
   }
 

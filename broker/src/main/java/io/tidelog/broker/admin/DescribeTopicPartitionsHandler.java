@@ -6,7 +6,9 @@ import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.protocol.ReportedReplicas;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import java.util.List;
@@ -22,6 +24,8 @@ import org.apache.kafka.common.requests.DescribeTopicPartitionsRequest;
 
 /** Answers DescribeTopicPartitions, in pages that are ordered by topic name. */
 final class DescribeTopicPartitionsHandler implements ApiHandler {
+  private static final int MAX_PAGE_PARTITION_COUNT = 20_000;
+
   private final LogAccess logAccess;
 
   DescribeTopicPartitionsHandler(LogAccess logAccess) {
@@ -49,7 +53,8 @@ final class DescribeTopicPartitionsHandler implements ApiHandler {
           "The cursor " + cursor + " does not name a partition of a requested topic.");
     }
     var response = new DescribeTopicPartitionsResponseData();
-    int remainingCount = Math.max(1, data.responsePartitionLimit());
+    var replicas = new ReportedReplicas(view);
+    int remainingCount = Math.clamp(data.responsePartitionLimit(), 1, MAX_PAGE_PARTITION_COUNT);
     for (String name : names.tailSet(cursor.topicName())) {
       int startIndex = name.equals(cursor.topicName()) ? cursor.partitionIndex() : 0;
       if (remainingCount == 0) {
@@ -57,7 +62,7 @@ final class DescribeTopicPartitionsHandler implements ApiHandler {
         break;
       }
       DescribeTopicPartitionsResponseTopic result =
-          describeTopic(view, name, startIndex, remainingCount);
+          describeTopic(view, replicas, name, startIndex, remainingCount);
       response.topics().add(result);
       remainingCount -= result.partitions().size();
       int nextIndex = startIndex + result.partitions().size();
@@ -73,7 +78,7 @@ final class DescribeTopicPartitionsHandler implements ApiHandler {
   }
 
   private static DescribeTopicPartitionsResponseTopic describeTopic(
-      ClusterView view, String name, int startIndex, int maxCount) {
+      ClusterView view, ReportedReplicas replicas, String name, int startIndex, int maxCount) {
     var result = new DescribeTopicPartitionsResponseTopic().setName(name);
     Topic topic = view.topicsByName().get(name);
     if (topic == null) {
@@ -87,18 +92,26 @@ final class DescribeTopicPartitionsHandler implements ApiHandler {
             .limit(maxCount)
             .map(
                 partition ->
-                    new DescribeTopicPartitionsResponsePartition()
-                        .setPartitionIndex(PartitionIds.getPartitionIndex(partition.partitionId()))
-                        .setLeaderId(view.getLeaderId(partition))
-                        .setLeaderEpoch(partition.leaderEpoch())
-                        .setReplicaNodes(ReplicaLists.getReplicas(view, partition))
-                        .setIsrNodes(ReplicaLists.getReplicas(view, partition))
-                        .setEligibleLeaderReplicas(List.of())
-                        .setLastKnownElr(List.of()))
+                    describePartition(partition, view.getLeaderId(partition), topic, replicas))
             .toList();
     return result
         .setTopicId(TopicLookup.toKafkaId(topic.topicId()))
         .setIsInternal(topic.isInternal())
         .setPartitions(partitions);
+  }
+
+  private static DescribeTopicPartitionsResponsePartition describePartition(
+      Partition partition, int leaderId, Topic topic, ReportedReplicas reported) {
+    int index = PartitionIds.getPartitionIndex(partition.partitionId());
+    ReportedReplicas.Replicas replicas = reported.getReplicas(leaderId, topic, index);
+    return new DescribeTopicPartitionsResponsePartition()
+        .setPartitionIndex(index)
+        .setLeaderId(leaderId)
+        .setLeaderEpoch(partition.leaderEpoch())
+        .setReplicaNodes(replicas.all())
+        .setIsrNodes(replicas.inSync())
+        .setOfflineReplicas(replicas.offline())
+        .setEligibleLeaderReplicas(List.of())
+        .setLastKnownElr(List.of());
   }
 }

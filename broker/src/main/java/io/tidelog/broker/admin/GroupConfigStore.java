@@ -38,11 +38,9 @@ final class GroupConfigStore implements ReplicatedConfigStore {
         .filter(key -> isSupported(key.name))
         .map(
             key ->
-                ConfigDescription.resolveValue(
-                    key,
-                    groupSettings.getValues().get("group." + key.name),
-                    overrides,
-                    ConfigSource.GROUP_CONFIG))
+                ConfigDescription.describeDefault(
+                        key.name, groupSettings.getValues().get("group." + key.name), false, key)
+                    .withOverride(overrides, ConfigSource.GROUP_CONFIG))
         .toList();
   }
 

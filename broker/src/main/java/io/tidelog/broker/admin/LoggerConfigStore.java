@@ -52,12 +52,11 @@ final class LoggerConfigStore implements ConfigStore {
     return levelsByName.entrySet().stream()
         .map(
             entry ->
-                new ConfigDescription(
+                ConfigDescription.describeValue(
                     entry.getKey(),
                     LEVELS.get(entry.getValue() / LEVEL_STEP),
-                    ConfigSource.DYNAMIC_BROKER_LOGGER_CONFIG,
                     false,
-                    null))
+                    ConfigSource.DYNAMIC_BROKER_LOGGER_CONFIG))
         .toList();
   }
 

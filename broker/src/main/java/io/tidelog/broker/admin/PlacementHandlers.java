@@ -6,9 +6,11 @@ import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.protocol.ReportedReplicas;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.Collection;
@@ -20,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignableTopic;
@@ -72,7 +75,7 @@ final class PlacementHandlers {
         .thenApplyAsync(targetIds -> buildListing(data, targetIds), request.executor());
   }
 
-  /** A partition's only replica is its leader, so no election is ever needed. */
+  /** A partition's preferred replica is its leader, so no election is ever needed. */
   CompletableFuture<ElectLeadersResponseData> electLeaders(KafkaRequest request) {
     ElectLeadersRequestData data = request.getBody(ElectLeadersRequest.class).data();
     ClusterView view = logAccess.getView();
@@ -107,6 +110,7 @@ final class PlacementHandlers {
             .setErrorMessage(null)
             .setAllowReplicationFactorChange(data.allowReplicationFactorChange());
     Map<Long, Integer> targetIds = new TreeMap<>();
+    Map<Long, Integer> replicationFactors = new TreeMap<>();
     for (ReassignableTopic topic : data.topics()) {
       var topicResult = new ReassignableTopicResponse().setName(topic.name());
       response.responses().add(topicResult);
@@ -122,11 +126,25 @@ final class PlacementHandlers {
           if (partition.replicas() == null && !ongoingIds.contains(partitionId)) {
             throw Errors.NO_REASSIGNMENT_IN_PROGRESS.exception();
           }
-          targetIds.put(
-              partitionId,
-              partition.replicas() == null
-                  ? Broker.NO_BROKER
-                  : ReplicaLists.selectOwner(view, partition.replicas()));
+          if (partition.replicas() == null) {
+            targetIds.put(partitionId, Broker.NO_BROKER);
+            continue;
+          }
+          int ownerId = ReplicaLists.selectOwner(view, partition.replicas());
+          int currentFactor =
+              TopicLookup.getTopic(view, topic.name())
+                  .replicationFactors()
+                  .getFactor(partition.partitionIndex());
+          if (!data.allowReplicationFactorChange()
+              && partition.replicas().size() != currentFactor) {
+            throw new InvalidReplicationFactorException(
+                "The replication factor would change from "
+                    + currentFactor
+                    + " to "
+                    + partition.replicas().size());
+          }
+          targetIds.put(partitionId, ownerId);
+          replicationFactors.put(partitionId, partition.replicas().size());
         } catch (ApiException e) {
           result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
         }
@@ -136,6 +154,11 @@ final class PlacementHandlers {
         ? CompletableFuture.completedFuture(response)
         : controller
             .submitCommand(new TopicCommand.ReassignPartitions(targetIds), data.timeoutMs())
+            .thenCompose(
+                _ ->
+                    controller.submitAndAwaitView(
+                        new TopicCommand.SetReplicationFactors(replicationFactors),
+                        data.timeoutMs()))
             .thenApply(_ -> response);
   }
 
@@ -159,26 +182,32 @@ final class PlacementHandlers {
                 .filter(targetIds::containsKey)
                 .distinct()
                 .toList();
+    var replicas = new ReportedReplicas(view);
     var response = new ListPartitionReassignmentsResponseData().setErrorMessage(null);
     for (var entry : TopicLookup.groupByTopicName(view, partitionIds).entrySet()) {
       var topic = new OngoingTopicReassignment().setName(entry.getKey());
       response.topics().add(topic);
       for (long id : entry.getValue()) {
-        topic.partitions().add(describeReassignment(view, id, requireNonNull(targetIds.get(id))));
+        topic
+            .partitions()
+            .add(describeReassignment(view, replicas, id, requireNonNull(targetIds.get(id))));
       }
     }
     return response;
   }
 
   private static OngoingPartitionReassignment describeReassignment(
-      ClusterView view, long partitionId, int targetId) {
+      ClusterView view, ReportedReplicas replicas, long partitionId, int targetId) {
+    Topic topic = requireNonNull(view.findTopic(partitionId));
+    int index = PartitionIds.getPartitionIndex(partitionId);
     Broker owner = TopicLookup.findLeader(view, partitionId);
-    List<Integer> removing =
-        owner == null || owner.brokerId() == targetId ? List.of() : List.of(owner.brokerId());
+    List<Integer> current =
+        owner == null ? List.of() : replicas.getReplicas(owner.brokerId(), topic, index).all();
+    List<Integer> target = replicas.getReplicas(targetId, topic, index).all();
     return new OngoingPartitionReassignment()
-        .setPartitionIndex(PartitionIds.getPartitionIndex(partitionId))
-        .setReplicas(Stream.concat(Stream.of(targetId), removing.stream()).toList())
-        .setAddingReplicas(List.of(targetId))
-        .setRemovingReplicas(removing);
+        .setPartitionIndex(index)
+        .setReplicas(Stream.concat(target.stream(), current.stream()).distinct().toList())
+        .setAddingReplicas(target.stream().filter(id -> !current.contains(id)).toList())
+        .setRemovingReplicas(current.stream().filter(id -> !target.contains(id)).toList());
   }
 }

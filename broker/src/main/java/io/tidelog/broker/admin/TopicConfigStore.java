@@ -1,5 +1,7 @@
 package io.tidelog.broker.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.TopicLookup;
@@ -11,10 +13,13 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.jspecify.annotations.Nullable;
 
 /** Topic settings, which the controller keeps with each topic. */
 final class TopicConfigStore implements ReplicatedConfigStore {
   private final Log log;
+  private @Nullable Map<String, byte[]> describedEntries;
+  private @Nullable TopicDefaults defaults;
 
   TopicConfigStore(Log log) {
     this.log = log;
@@ -28,7 +33,16 @@ final class TopicConfigStore implements ReplicatedConfigStore {
   @Override
   public List<ConfigDescription> describeConfigs(ClusterView view, String resourceName) {
 
-    return TopicConfigs.describeConfigs(getOverrides(view, resourceName));
+    return getDefaults(view).describeTopic(getOverrides(view, resourceName));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
+  synchronized TopicDefaults getDefaults(ClusterView view) {
+    if (view.entries() != describedEntries) {
+      describedEntries = view.entries();
+      defaults = new TopicDefaults(view);
+    }
+    return requireNonNull(defaults);
   }
 
   @Override

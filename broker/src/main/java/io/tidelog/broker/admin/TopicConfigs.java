@@ -7,7 +7,6 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
-import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.storage.internals.log.LogConfig;
 
 /**
@@ -22,18 +21,9 @@ public final class TopicConfigs {
 
   private TopicConfigs() {}
 
-  /** Describes every public setting of a topic that has these overrides. */
-  static List<ConfigDescription> describeConfigs(Map<String, String> overrides) {
-    return DEFINITIONS.configKeys().values().stream()
-        .filter(key -> !key.internalConfig)
-        .map(
-            key ->
-                ConfigDescription.resolveValue(
-                    key,
-                    ConfigDef.convertToString(key.defaultValue, key.type),
-                    overrides,
-                    ConfigSource.TOPIC_CONFIG))
-        .toList();
+  /** Returns every public topic setting. */
+  static List<ConfigDef.ConfigKey> listDefinitions() {
+    return DEFINITIONS.configKeys().values().stream().filter(key -> !key.internalConfig).toList();
   }
 
   /**
@@ -41,9 +31,8 @@ public final class TopicConfigs {
    * instance.
    */
   public static LogConfig getEffectiveConfig(Topic topic) {
-    return topic.configs().isEmpty()
-        ? DEFAULTS
-        : new LogConfig(topic.configs(), topic.configs().keySet());
+    Map<String, String> configs = topic.resolveConfigs();
+    return configs.isEmpty() ? DEFAULTS : new LogConfig(configs, topic.configs().keySet());
   }
 
   /** Throws {@link InvalidConfigurationException} unless a topic may have these overrides. */

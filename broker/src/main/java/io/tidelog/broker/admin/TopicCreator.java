@@ -3,9 +3,11 @@ package io.tidelog.broker.admin;
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.protocol.TopicCommand.NewTopic;
@@ -30,13 +32,14 @@ public final class TopicCreator {
   static final int TOPICS_PER_COMMAND = 256;
   private static final int MAX_PENDING_CREATION_COUNT = 4096;
   private static final int AUTOMATIC_TIMEOUT_MS = 3000;
+  private static final int INTERNAL_REPLICATION_FACTOR = 3;
   private static final Map<String, String> INTERNAL_CONFIGS =
       Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
 
   private final LogAccess logAccess;
   private final ControllerAccess controller;
   private final RandomGenerator random;
-  private final int defaultPartitionCount;
+  private final DynamicBrokerSettings settings;
   private final Map<String, CompletableFuture<Errors>> pendingByName = new ConcurrentHashMap<>();
 
   /** {@code random} must be thread-safe. */
@@ -45,7 +48,7 @@ public final class TopicCreator {
     this.logAccess = logAccess;
     this.controller = controller;
     this.random = random;
-    this.defaultPartitionCount = settings.getValue(ControlSettings.DEFAULT_PARTITION_COUNT);
+    this.settings = new DynamicBrokerSettings(settings, logAccess::getView);
   }
 
   /**
@@ -78,7 +81,11 @@ public final class TopicCreator {
   }
 
   int getDefaultPartitionCount() {
-    return defaultPartitionCount;
+    return settings.getValue(ControlSettings.DEFAULT_PARTITION_COUNT);
+  }
+
+  int getDefaultReplicationFactor() {
+    return settings.getValue(ControlSettings.DEFAULT_REPLICATION_FACTOR);
   }
 
   UUID generateTopicId() {
@@ -117,9 +124,16 @@ public final class TopicCreator {
         new NewTopic(
             generateTopicId(),
             name,
-            internal ? CoordinatorTopic.PARTITION_COUNT : defaultPartitionCount,
+            internal ? CoordinatorTopic.PARTITION_COUNT : getDefaultPartitionCount(),
             internal ? INTERNAL_CONFIGS : Map.of(),
-            List.of());
+            List.of(),
+            internal
+                ? Math.max(
+                    getDefaultReplicationFactor(),
+                    Math.min(
+                        INTERNAL_REPLICATION_FACTOR,
+                        ClusterNodes.listBrokers(logAccess.getView()).size()))
+                : getDefaultReplicationFactor());
     return createChunk(List.of(topic), AUTOMATIC_TIMEOUT_MS)
         .thenAccept(_ -> TopicLookup.getTopic(logAccess.getView(), name));
   }

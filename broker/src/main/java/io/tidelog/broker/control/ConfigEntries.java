@@ -1,7 +1,6 @@
 package io.tidelog.broker.control;
 
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -14,6 +13,9 @@ import java.util.TreeMap;
  */
 public final class ConfigEntries {
   private static final char SEPARATOR = '/';
+
+  /** The limit for each type of resource, which leaves most of the entries to ACLs and users. */
+  private static final int MAX_SIZE_BYTES = 512 << 10;
 
   private final String prefix;
   private Map<String, byte[]> decodedEntries = Map.of();
@@ -46,7 +48,7 @@ public final class ConfigEntries {
     return getOverridesByResource(view).getOrDefault(resourceName, Map.of());
   }
 
-  public Command buildCommand(ConfigChange change) {
+  public TopicCommand.UpdateEntries buildCommand(ConfigChange change) {
     Map<String, byte[]> entries = new TreeMap<>();
     change
         .updates()
@@ -59,7 +61,8 @@ public final class ConfigEntries {
         change.removedKeys().stream()
             .filter(key -> key.indexOf(SEPARATOR) < 0)
             .map(key -> buildEntryKey(key, change))
-            .toList());
+            .toList(),
+        Map.of(prefix, MAX_SIZE_BYTES));
   }
 
   private void decodeEntry(String entryKey, byte[] value) {

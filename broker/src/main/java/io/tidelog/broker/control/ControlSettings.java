@@ -16,6 +16,13 @@ public final class ControlSettings {
           1,
           10_000,
           "The partition count of a topic that is created without one.");
+  public static final Setting<Integer> DEFAULT_REPLICATION_FACTOR =
+      Setting.ofInt(
+          "default.replication.factor",
+          1,
+          1,
+          16,
+          "The replication factor that is reported for a topic that is created without one. It has no effect on storage.");
   public static final Setting<Integer> GROUP_THREAD_COUNT =
       Setting.ofInt(
           "group.coordinator.threads", 2, 1, 64, "The threads that process group requests.");

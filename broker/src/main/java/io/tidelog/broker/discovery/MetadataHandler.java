@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.limits.HeapShare;
+import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.KafkaRequest;
@@ -55,7 +56,7 @@ public final class MetadataHandler implements EncodingHandler {
   private static final int MAX_CREATIONS_PER_REQUEST = 2000;
 
   private final Supplier<ClusterView> viewSupplier;
-  private final @Nullable Function<String, CompletableFuture<Errors>> topicCreator;
+  private final ApiRegistry.AutomaticTopicCreator topicCreator;
   private final AccessControl access;
 
   private final Map<TopicMetadataCache.Format, TopicMetadataCache> cachesByFormat =
@@ -67,7 +68,7 @@ public final class MetadataHandler implements EncodingHandler {
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
       AccessControl access,
-      @Nullable Function<String, CompletableFuture<Errors>> topicCreator) {
+      ApiRegistry.AutomaticTopicCreator topicCreator) {
     this.viewSupplier = viewSupplier;
     this.access = access;
     this.topicCreator = topicCreator;
@@ -109,8 +110,9 @@ public final class MetadataHandler implements EncodingHandler {
 
   private Map<String, CompletableFuture<Errors>> startCreations(
       RequestContext context, MetadataRequest body) {
-    var creator = topicCreator;
-    if (creator == null || body.isAllTopics() || !body.allowAutoTopicCreation()) {
+    if (body.isAllTopics()
+        || !body.allowAutoTopicCreation()
+        || !topicCreator.enabled().getAsBoolean()) {
       return Map.of();
     }
     Map<String, Topic> knownTopics = viewSupplier.get().topicsByName();
@@ -130,7 +132,8 @@ public final class MetadataHandler implements EncodingHandler {
                 name ->
                     access.isAllowed(context, AclOperation.DESCRIBE, ResourceType.TOPIC, name)
                             && access.authorizeTopicCreation(context, name)
-                        ? creator
+                        ? topicCreator
+                            .createTopic()
                             .apply(name)
                             .exceptionally(_ -> Errors.NONE)
                             .completeOnTimeout(

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.broker.protocol.Messages;
+import io.tidelog.broker.protocol.ReportedReplicas;
 import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
@@ -45,6 +46,8 @@ final class TopicMetadataCache {
   private final Map<Integer, EncodedTopic> topicsByNumber = new HashMap<>();
   private ClusterView view = ClusterView.EMPTY;
   private Map<Long, Integer> leadersByWal = Map.of();
+  private Map<Integer, Boolean> runningByBrokerId = Map.of();
+  private ReportedReplicas reportedReplicas = new ReportedReplicas(view);
   private @Nullable ByteBuf allTopics;
 
   TopicMetadataCache(Format format) {
@@ -60,7 +63,12 @@ final class TopicMetadataCache {
     }
     if (newView.wals() != view.wals() || newView.brokers() != view.brokers()) {
       Map<Long, Integer> newLeaders = getLeadersByWal(newView);
-      if (!newLeaders.equals(leadersByWal)) {
+      Map<Integer, Boolean> newRunning =
+          newView.brokers().values().stream()
+              .collect(Collectors.toMap(Broker::brokerId, Broker::isRunning));
+      reportedReplicas = new ReportedReplicas(newView);
+      if (!newLeaders.equals(leadersByWal) || !newRunning.equals(runningByBrokerId)) {
+        runningByBrokerId = newRunning;
         leadersByWal = newLeaders;
         clearCache();
       }
@@ -141,21 +149,24 @@ final class TopicMetadataCache {
             .setTopicId(TopicLookup.toKafkaId(topic.topicId()));
     for (Partition partition : source.partitions()) {
       int leaderId = leadersByWal.getOrDefault(partition.walEpoch(), Broker.NO_BROKER);
-      List<Integer> replicas = leaderId == Broker.NO_BROKER ? List.of() : List.of(leaderId);
+      int index = PartitionIds.getPartitionIndex(partition.partitionId());
+      ReportedReplicas.Replicas replicas = reportedReplicas.getReplicas(leaderId, topic, index);
       message
           .partitions()
           .add(
               new MetadataResponsePartition()
                   .setErrorCode(
-                      (replicas.isEmpty() ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
-                  .setPartitionIndex(PartitionIds.getPartitionIndex(partition.partitionId()))
+                      (leaderId == Broker.NO_BROKER ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE)
+                          .code())
+                  .setPartitionIndex(index)
                   .setLeaderId(leaderId)
                   .setLeaderEpoch(
-                      replicas.isEmpty() && format.omitsOfflineEpochs()
+                      leaderId == Broker.NO_BROKER && format.omitsOfflineEpochs()
                           ? RecordBatch.NO_PARTITION_LEADER_EPOCH
                           : partition.leaderEpoch())
-                  .setReplicaNodes(replicas)
-                  .setIsrNodes(replicas));
+                  .setReplicaNodes(replicas.all())
+                  .setIsrNodes(replicas.inSync())
+                  .setOfflineReplicas(replicas.offline()));
     }
     return new EncodedTopic(source, encodeMessage(message));
   }

@@ -28,7 +28,7 @@ record RequestedTopic(String name, Uuid topicId, int partitionCount, Errors miss
         byId
             ? view.topicsById().get(TopicLookup.fromKafkaId(topicId))
             : view.topicsByName().get(name);
-    return topic == null
+    return topic == null || topic.isDeleting()
         ? new RequestedTopic(
             name, topicId, 0, byId ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION)
         : new RequestedTopic(

@@ -1,6 +1,5 @@
 package io.tidelog.broker.group;
 
-import io.tidelog.broker.admin.CreateTopicsHandler;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
@@ -14,6 +13,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
 import org.apache.kafka.common.message.StreamsGroupDescribeResponseData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
@@ -35,7 +35,7 @@ import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
  */
 public record StreamsGroupApis(
     GroupService service,
-    CreateTopicsHandler topicCreator,
+    Function<CreateTopicsRequestData, CompletableFuture<CreateTopicsResponseData>> topicCreator,
     BiPredicate<RequestContext, String> mayCreateTopic) {
   private static final int CREATION_TIMEOUT_MS = 3000;
 
@@ -95,7 +95,7 @@ public record StreamsGroupApis(
       }
     }
     return topicCreator
-        .createTopics(creation)
+        .apply(creation)
         .thenApply(
             response -> {
               response.topics().stream()

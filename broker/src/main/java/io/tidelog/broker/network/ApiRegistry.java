@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -21,9 +22,17 @@ public final class ApiRegistry {
   /** A handler and the inclusive range of versions that it supports. */
   public record Registration(short minVersion, short maxVersion, ApiHandler handler) {}
 
+  /**
+   * Creates the missing topics of Metadata requests. {@code createTopic} gets a topic name and must
+   * not block. It completes with NONE if the topic was created, and otherwise with the error to
+   * report.
+   */
+  public record AutomaticTopicCreator(
+      BooleanSupplier enabled, Function<String, CompletableFuture<Errors>> createTopic) {}
+
   private final Map<ApiKeys, Registration> registrations = new EnumMap<>(ApiKeys.class);
   private final Map<String, Short> featureLevels = new TreeMap<>();
-  private @Nullable Function<String, CompletableFuture<Errors>> topicCreator;
+  private @Nullable AutomaticTopicCreator topicCreator;
   private @Nullable TransactionVerifier transactionVerifier;
 
   public void registerHandler(ApiKeys apiKey, int minVersion, int maxVersion, ApiHandler handler) {
@@ -48,11 +57,8 @@ public final class ApiRegistry {
     featureLevels.put(name, (short) level);
   }
 
-  /**
-   * Enables automatic creation for Metadata requests. The function gets a topic name and must not
-   * block. It completes with NONE if the topic was created, and otherwise with the error to report.
-   */
-  public void setTopicCreator(Function<String, CompletableFuture<Errors>> topicCreator) {
+  /** Must be called before the listener is constructed. */
+  public void setTopicCreator(AutomaticTopicCreator topicCreator) {
     this.topicCreator = topicCreator;
   }
 
@@ -69,8 +75,8 @@ public final class ApiRegistry {
     return Collections.unmodifiableMap(featureLevels);
   }
 
-  public @Nullable Function<String, CompletableFuture<Errors>> getTopicCreator() {
-    return topicCreator;
+  public AutomaticTopicCreator getTopicCreator() {
+    return requireNonNull(topicCreator);
   }
 
   public TransactionVerifier getTransactionVerifier() {

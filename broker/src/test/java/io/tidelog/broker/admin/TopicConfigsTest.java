@@ -2,6 +2,7 @@ package io.tidelog.broker.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.metadata.model.ClusterView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +26,10 @@ class TopicConfigsTest {
 
     assertEquals(
         List.of(),
-        TopicConfigs.describeConfigs(Map.of()).stream()
-            .map(ConfigDescription::name)
-            .filter(name -> patterns.stream().noneMatch(name::matches))
-            .toList());
+        new TopicDefaults(ClusterView.EMPTY)
+            .describeTopic(Map.of()).stream()
+                .map(ConfigDescription::name)
+                .filter(name -> patterns.stream().noneMatch(name::matches))
+                .toList());
   }
 }

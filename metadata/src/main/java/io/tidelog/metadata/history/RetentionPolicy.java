@@ -32,7 +32,7 @@ public record RetentionPolicy(
     if (topic == null) {
       return UNLIMITED;
     }
-    Map<String, String> configs = topic.configs();
+    Map<String, String> configs = topic.resolveConfigs();
     String cleanupPolicy =
         topic.isInternal() ? "compact" : configs.getOrDefault("cleanup.policy", "delete");
     boolean deletes = cleanupPolicy.contains("delete");

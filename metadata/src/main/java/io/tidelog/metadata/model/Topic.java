@@ -1,6 +1,7 @@
 package io.tidelog.metadata.model;
 
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -11,6 +12,7 @@ import java.util.UUID;
  * @param firstNewProducerId lower ids may have written to an earlier topic of this name
  * @param wasCompacted whether an earlier cleanup policy included key compaction
  * @param deletionVersion the version at which its deletion began, or 0
+ * @param defaultConfigs the cluster's current defaults, where they differ from Kafka's
  */
 public record Topic(
     int topicNumber,
@@ -20,14 +22,26 @@ public record Topic(
     Map<String, String> configs,
     long firstNewProducerId,
     boolean wasCompacted,
-    long deletionVersion) {
+    long deletionVersion,
+    Map<String, String> defaultConfigs,
+    ReplicationFactors replicationFactors) {
   public static final String CONSUMER_OFFSETS = "__consumer_offsets";
   public static final String TRANSACTION_STATE = "__transaction_state";
 
   /** Creates a topic in a cluster that has had no producer. */
   public Topic(
       int topicNumber, UUID topicId, String name, int partitionCount, Map<String, String> configs) {
-    this(topicNumber, topicId, name, partitionCount, configs, 0, false, 0);
+    this(
+        topicNumber,
+        topicId,
+        name,
+        partitionCount,
+        configs,
+        0,
+        false,
+        0,
+        Map.of(),
+        new ReplicationFactors(1, Map.of()));
   }
 
   public Topic withPartitionCount(int count) {
@@ -39,10 +53,16 @@ public record Topic(
         configs,
         firstNewProducerId,
         wasCompacted,
-        deletionVersion);
+        deletionVersion,
+        defaultConfigs,
+        replicationFactors);
   }
 
   public Topic withConfigs(Map<String, String> newConfigs) {
+    return withConfigs(newConfigs, defaultConfigs);
+  }
+
+  public Topic withConfigs(Map<String, String> newConfigs, Map<String, String> newDefaults) {
     return new Topic(
         topicNumber,
         topicId,
@@ -51,7 +71,9 @@ public record Topic(
         newConfigs,
         firstNewProducerId,
         mayBeCompacted(),
-        deletionVersion);
+        deletionVersion,
+        newDefaults,
+        replicationFactors);
   }
 
   public Topic withDeletionVersion(long version) {
@@ -63,7 +85,33 @@ public record Topic(
         configs,
         firstNewProducerId,
         wasCompacted,
-        version);
+        version,
+        defaultConfigs,
+        replicationFactors);
+  }
+
+  public Topic withReplicationFactors(ReplicationFactors newFactors) {
+    return new Topic(
+        topicNumber,
+        topicId,
+        name,
+        partitionCount,
+        configs,
+        firstNewProducerId,
+        wasCompacted,
+        deletionVersion,
+        defaultConfigs,
+        newFactors);
+  }
+
+  /** Returns {@link #defaultConfigs} overridden by {@link #configs}. */
+  public Map<String, String> resolveConfigs() {
+    if (defaultConfigs.isEmpty()) {
+      return configs;
+    }
+    Map<String, String> resolved = new TreeMap<>(defaultConfigs);
+    resolved.putAll(configs);
+    return resolved;
   }
 
   /** Returns whether its deletion has begun, after which its partitions accept no append. */
@@ -75,7 +123,9 @@ public record Topic(
   public boolean mayBeCompacted() {
     return wasCompacted
         || isInternal()
-        || configs.getOrDefault("cleanup.policy", "").contains("compact");
+        || configs
+            .getOrDefault("cleanup.policy", defaultConfigs.getOrDefault("cleanup.policy", ""))
+            .contains("compact");
   }
 
   /**

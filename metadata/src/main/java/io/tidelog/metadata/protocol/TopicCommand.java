@@ -19,7 +19,17 @@ public sealed interface TopicCommand extends Command {
       String name,
       int partitionCount,
       Map<String, String> configs,
-      List<Integer> brokerIds) {}
+      List<Integer> brokerIds,
+      int replicationFactor) {
+    public NewTopic(
+        UUID topicId,
+        String name,
+        int partitionCount,
+        Map<String, String> configs,
+        List<Integer> brokerIds) {
+      this(topicId, name, partitionCount, configs, brokerIds, 1);
+    }
+  }
 
   /** Stops the appends to topics. The supervisor then removes them. An unknown id is ignored. */
   @Tag(520)
@@ -49,8 +59,22 @@ public sealed interface TopicCommand extends Command {
   @Tag(506)
   record AdvanceLogStartOffsets(Map<Long, Long> offsetByPartitionId) implements TopicCommand {}
 
-  /** Changes the key-value entries that every broker receives. */
+  /**
+   * Changes the key-value entries that every broker receives. Refuses to enlarge the entries under
+   * a key of {@code maxBytesByKeyPrefix} beyond its value.
+   */
   @Tag(507)
-  record UpdateEntries(Map<String, byte[]> updates, List<String> removedKeys)
-      implements TopicCommand {}
+  record UpdateEntries(
+      Map<String, byte[]> updates,
+      List<String> removedKeys,
+      Map<String, Integer> maxBytesByKeyPrefix)
+      implements TopicCommand {
+    public UpdateEntries(Map<String, byte[]> updates, List<String> removedKeys) {
+      this(updates, removedKeys, Map.of());
+    }
+  }
+
+  /** Changes the number of replicas that clients are told. Ignores unknown partitions. */
+  @Tag(521)
+  record SetReplicationFactors(Map<Long, Integer> factorByPartitionId) implements TopicCommand {}
 }

@@ -6,8 +6,10 @@ import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.ReplicationFactors;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicDefaultEntries;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -21,6 +23,7 @@ import io.tidelog.metadata.protocol.TopicCommand.ReassignPartitions;
 import io.tidelog.metadata.protocol.TopicCommand.UpdateEntries;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,8 +58,10 @@ final class TopicTransitions {
     }
     List<CommandResult.Item> items = new ArrayList<>();
     switch (command) {
-      case CreateTopics(List<NewTopic> newTopics) ->
-          newTopics.forEach(newTopic -> items.add(tryCreateTopic(newTopic)));
+      case CreateTopics(List<NewTopic> newTopics) -> {
+        Map<String, String> defaults = TopicDefaultEntries.resolveDefaults(topics.getEntries());
+        newTopics.forEach(newTopic -> items.add(tryCreateTopic(newTopic, defaults)));
+      }
       case TopicCommand.BeginTopicDeletions(List<UUID> topicIds) ->
           topicIds.forEach(this::beginDeletion);
       case DeleteTopics(List<UUID> topicIds) -> topicIds.forEach(this::deleteTopic);
@@ -65,15 +70,17 @@ final class TopicTransitions {
       case ReassignPartitions(Map<Long, Integer> brokerIds) -> reassignPartitions(brokerIds);
       case AdvanceLogStartOffsets(Map<Long, Long> offsets) ->
           new TreeMap<>(offsets).forEach(partitions::raiseLogStartOffset);
+      case TopicCommand.SetReplicationFactors(Map<Long, Integer> factors) ->
+          setReplicationFactors(factors);
       case UpdateEntries update -> updateEntries(update);
     }
     return new CommandResult(Status.OK, "", tables.changes.getVersion(), 0, items);
   }
 
-  private CommandResult.Item tryCreateTopic(NewTopic newTopic) {
+  private CommandResult.Item tryCreateTopic(NewTopic newTopic, Map<String, String> defaultConfigs) {
     try {
       if (topics.findTopicById(newTopic.topicId()) == null) {
-        createTopic(newTopic);
+        createTopic(newTopic, defaultConfigs);
       }
       return new CommandResult.Item(Status.OK, "");
     } catch (CommandRefusedException e) {
@@ -81,7 +88,7 @@ final class TopicTransitions {
     }
   }
 
-  private void createTopic(NewTopic newTopic) {
+  private void createTopic(NewTopic newTopic, Map<String, String> defaultConfigs) {
     String name = newTopic.name();
     requireCondition(
         !name.isEmpty() && name.length() <= MAX_NAME_LENGTH,
@@ -108,7 +115,9 @@ final class TopicTransitions {
             configs,
             /* firstNewProducerId= */ tables.fleet.allocateProducerIds(0),
             /* wasCompacted= */ false,
-            /* deletionVersion= */ 0),
+            /* deletionVersion= */ 0,
+            defaultConfigs,
+            new ReplicationFactors(newTopic.replicationFactor(), Map.of())),
         owners);
   }
 
@@ -205,17 +214,54 @@ final class TopicTransitions {
   private void updateEntries(UpdateEntries command) {
     Map<String, byte[]> entries =
         mergeMaps(topics.getEntries(), command.updates(), command.removedKeys());
-    long sizeBytes =
-        entries.entrySet().stream()
-            .mapToLong(entry -> entry.getKey().length() + entry.getValue().length)
-            .sum();
+    command
+        .maxBytesByKeyPrefix()
+        .forEach(
+            (prefix, maxBytes) -> {
+              long prefixBytes = sumSizes(entries, prefix);
+              requireCondition(
+                  prefixBytes <= Math.max(maxBytes, sumSizes(topics.getEntries(), prefix)),
+                  Status.INVALID,
+                  "The entries under %s would take %d bytes; the maximum is %d",
+                  prefix,
+                  prefixBytes,
+                  maxBytes);
+            });
+    long sizeBytes = sumSizes(entries, "");
     requireCondition(
         sizeBytes <= MAX_ENTRIES_SIZE_BYTES,
         Status.INVALID,
         "ACLs, credentials, quotas and configs would take %d bytes; the maximum is %d",
         sizeBytes,
         MAX_ENTRIES_SIZE_BYTES);
-    topics.replaceEntries(entries);
+    new TopicDefaultTransitions(tables).replaceEntries(entries);
+  }
+
+  private static long sumSizes(Map<String, byte[]> entries, String keyPrefix) {
+    return entries.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(keyPrefix))
+        .mapToLong(entry -> entry.getKey().length() + entry.getValue().length)
+        .sum();
+  }
+
+  private void setReplicationFactors(Map<Long, Integer> factorByPartitionId) {
+    Map<Integer, Map<Integer, Integer>> changesByTopicNumber = new TreeMap<>();
+    factorByPartitionId.forEach(
+        (partitionId, factor) ->
+            changesByTopicNumber
+                .computeIfAbsent(PartitionIds.getTopicNumber(partitionId), _ -> new HashMap<>())
+                .put(PartitionIds.getPartitionIndex(partitionId), factor));
+    changesByTopicNumber.forEach(
+        (topicNumber, changes) -> {
+          Topic topic = topics.findTopic(topicNumber);
+          if (topic != null) {
+            ReplicationFactors factors =
+                topic.replicationFactors().applyChanges(changes, topic.partitionCount());
+            if (!factors.equals(topic.replicationFactors())) {
+              topics.putTopic(topic.withReplicationFactors(factors));
+            }
+          }
+        });
   }
 
   private Topic requireTopic(UUID topicId) {

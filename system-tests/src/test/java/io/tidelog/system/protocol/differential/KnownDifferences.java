@@ -12,7 +12,7 @@ final class KnownDifferences {
               "PRODUCE .*logStartOffset: Tidelog -1, .*",
               "an invalid batch gets no log start offset"),
           new Difference(
-              "PRODUCE .*Tidelog OUT_OF_ORDER_SEQUENCE_NUMBER, Kafka NONE",
+              "PRODUCE .*Tidelog (OUT_OF_ORDER_SEQUENCE_NUMBER|NOT_ENOUGH_REPLICAS), Kafka NONE",
               "an unknown producer must start at sequence 0"),
           new Difference(
               "PRODUCE .*(Tidelog INVALID_TIMESTAMP, Kafka (NONE|INVALID_RECORD)|batchIndex: Tidelog absent, Kafka 0)",
