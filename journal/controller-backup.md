@@ -19,6 +19,8 @@ With the filter removed, `BackupTest` finds missing objects (`simulation/check-g
 
 ## What a restore does with WALs
 
+Since `controller-mirror.md`, this section applies only to `--accept-data-loss`.
+
 Recovering the surviving volumes would save the last minute. But the backup's tails no longer match them: a WAL may have
 been trimmed past a tail's start, and a partition may have moved through WALs that the backup does not know. That needs a
 second, rarely run recovery protocol which merges volumes by leader epoch. It was not built. The restore declares every

@@ -27,8 +27,8 @@ an empty or an older disk. A takeover needs four commits in sequence, so commit 
 | The read index asks followers once per commit index, so an idle deposed leader passes it | `confirmLeadership` asks a peer for each query |
 | No fsync of directories, received snapshots, or entries that an earlier process wrote | `StorageSync` |
 | A long pause closes the server | The threshold is 100 years |
-| A full disk publishes an empty `raft-meta`, and the controller never starts again. The fault test found this | `RaftDirectory.repairMetadata` rebuilds the term from the last entry and drops the vote, which is an older disk |
-| A snapshot that arrives while the previous one is loading is never loaded. The fault test found this | `RaftEndpoints` refuses it meanwhile |
+| A full disk publishes an empty `raft-meta`, and the controller never starts again. The fault test found this | `RatisInternals.repairMetadata` rebuilds the term from the last entry and drops the vote, which is an older disk |
+| A snapshot that arrives while the previous one is loading is never loaded. The fault test found this | `RaftEndpoints` refuses it meanwhile. The end of a load was first inferred from the thread's `TIMED_WAITING` state; `RatisInternals` now reads the updater's state field, and a test pins the classes that were audited |
 | An unformatted directory is cleared, snapshot included | See `controller-backup.md` |
 
 For the empty `raft-meta`, a hard link to the last good file was considered. The link can fail on the same full disk, and
@@ -50,3 +50,22 @@ gate covers. Commands are idempotent, so the retry cache lasts 1 s.
 The floor has three parts, and `model/recovery-gate.pml` fails without any of them: the last entry, the term for votes
 and the term for leaders. The gate keeps each peer's *lowest* reported entry, because a peer may report an entry that it
 loses before writing it, and no candidate would ever reach that floor.
+
+## Five controllers
+
+With reports from all peers, five controllers keep a leader while one is down and another restarts, but the restarted one
+cannot rejoin, and the next restart stops the quorum. The gate needed a rule that leaves out one peer.
+`model/recovery-gate-five.pml` has a counterexample for each rejected option.
+
+| Option | Result |
+|---|---|
+| Any three of the four peers | The missing peer may be the leader, which still counts a forgotten acknowledgement (`WITHOUT_LEADER_REPORT`) |
+| Three peers, one of them the leader | A reporter may have an old disk itself, and hide a newer term (`WITHOUT_OPEN_REPORTERS`) |
+| The leader and two followers with open gates | The first guess at a complete rule. The missing peer may be a candidate that holds a forgotten vote, and collects its last vote later (`WITHOUT_VOTE_CONFIRMATION`) |
+| The candidate also asks each voter again | The voter can lose its disk after answering, before anyone else has voted (`WITHOUT_MAJORITY_BEFORE_CONFIRMATION`) |
+| **The candidate asks again only once it has a majority, and counts only those voters** | Chosen. At one instant a majority then knew the term, so any later reports include it. It adds one round trip to an election of five, and none to one of three |
+
+The second round must precede Ratis's count of the votes. An elected leader appends an entry of its term at once, and that
+entry alone would win it a later election. The first model, with repeated reports, two candidates and two replaced disks,
+was stopped at 3.4 GB. With one report per peer it is exhaustive for two disks and one candidate (3,960,113 states), and for
+one disk and two candidates (292,555).

@@ -27,13 +27,5 @@ public final class ControllerSettings {
           86_400_000,
           "The time between the leader's backups of its state to the object store. An object is deleted only once the latest backup does not need it. With 0, a backup is written only when a deletion waits for one.");
 
-  public static final Setting<Long> MIRROR_CAPACITY_BYTES =
-      Setting.ofLong(
-          "controller.mirror.capacity.bytes",
-          4L << 30,
-          16L << 20,
-          1L << 40,
-          "The size of each of the two volumes that mirror the controllers' log. They are replaced when half full.");
-
   private ControllerSettings() {}
 }

@@ -11,6 +11,7 @@ import io.tidelog.common.ResourceStack;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.mirror.MirrorContext;
+import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.Transport;
 import java.security.SecureRandom;
@@ -22,7 +23,11 @@ public final class ControllerStorage implements AutoCloseable {
   private final MirrorContext context;
 
   /** Connects to nothing yet. Volumes are attached to host.id, or else to {@code defaultHostId}. */
-  public ControllerStorage(Settings settings, String defaultHostId) {
+  public ControllerStorage(Settings nodeSettings, String defaultHostId) {
+    Settings settings =
+        nodeSettings.getValue(VolumeSettings.HOST_ID).isEmpty()
+            ? nodeSettings.withValue(VolumeSettings.HOST_ID, defaultHostId)
+            : nodeSettings;
     try {
       EventLoop stateLoop = createEventLoop("controller-state");
       EventLoop volumeLoop = createEventLoop("controller-volumes");
@@ -30,8 +35,7 @@ public final class ControllerStorage implements AutoCloseable {
       VolumeManager manager = backend.openManager(settings, volumeLoop);
       resources.addResource(manager::close);
       String hostId = settings.getValue(VolumeSettings.HOST_ID);
-      VolumeHost host =
-          backend.openHost(settings, hostId.isEmpty() ? defaultHostId : hostId, volumeLoop);
+      VolumeHost host = backend.openHost(settings, hostId, volumeLoop);
       resources.addResource(host::close);
       var objects = new S3ObjectStore(settings, "backup", 1);
       resources.addResource(objects::close);
@@ -44,7 +48,7 @@ public final class ControllerStorage implements AutoCloseable {
               new BackupStore(
                   objects,
                   task -> Thread.ofPlatform().name("backup-compression").daemon().start(task)),
-              settings.getValue(ControllerSettings.MIRROR_CAPACITY_BYTES));
+              settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES));
     } catch (RuntimeException e) {
       close();
       throw e;

@@ -29,7 +29,7 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
     drawSetting(random, settings, "volume.detach.unregisters", false, true);
     drawSetting(random, settings, "volume.reservations.enforced", false, true);
     drawSetting(random, settings, "controller.backup.interval.ms", 3_000, 60_000);
-    drawSetting(random, settings, "controller.mirror.capacity.bytes", 1024 * KIB, 65536 * KIB);
+    drawSetting(random, settings, SimulatedLeader.MIRROR_CAPACITY_KEY, 1024 * KIB, 65536 * KIB);
     drawSetting(random, settings, "cache.cold.bytes", 1024 * KIB);
     drawSetting(random, settings, "history.object.bytes", 16 * KIB, 256 * KIB);
     drawSetting(random, settings, "history.extent.bytes", 2 * KIB, 32 * KIB);

@@ -2,6 +2,7 @@ package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,6 +17,7 @@ import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,7 @@ class MirrorTest {
   private static final Command ALLOCATION = new BrokerCommand.AllocateProducerIds(1);
 
   private final Scenario scenario =
-      new Scenario(2, 1, 1 << 20, Map.of("controller.mirror.capacity.bytes", "2097152"));
+      new Scenario(2, 1, 1 << 20, Map.of(SimulatedLeader.MIRROR_CAPACITY_KEY, "2097152"));
   private final SimulatedCluster cluster = scenario.cluster;
   private final SimulatedController controller = cluster.getController();
 
@@ -99,6 +101,21 @@ class MirrorTest {
     cluster.getScheduler().runFor(5_000);
     assertEquals(0, allocateProducerId());
     assertFalse(cluster.getObjects().getKeys().contains("controller-generations/1"));
+  }
+
+  @Test
+  void aCurrentCopyOfTheDisksDoesNotLeadBesideALiveCluster() throws IOException {
+    cluster.getScheduler().runFor(10_000);
+    var copy = new SimulatedLeader(cluster, controller, "copy");
+    copy.log.loadSnapshot(controller.copyDisks().snapshot());
+
+    copy.log.startMonitoring();
+    copy.log.startTerm(100, copy, copy);
+    cluster.getScheduler().runFor(10_000);
+
+    assertNull(copy.getLeadership());
+    assertTrue(copy.log.getStatus().problem().contains("copy from a running cluster"));
+    assertEquals(0, allocateProducerId());
   }
 
   @Test

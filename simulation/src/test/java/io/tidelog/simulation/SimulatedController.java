@@ -199,8 +199,8 @@ final class SimulatedController {
     logVerified |= isLeader(leader);
   }
 
-  boolean isLogVerified() {
-    return logVerified;
+  boolean hasVerifiedMajority(SimulatedLeader leader) {
+    return logVerified && processes.contains(leader);
   }
 
   /** Checks that a leader that starts to serve has exactly the commands that were revealed. */

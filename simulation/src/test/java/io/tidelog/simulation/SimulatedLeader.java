@@ -25,6 +25,8 @@ import java.util.function.Function;
 
 /** One controller process during one term: the real mirror, state machine and supervisor. */
 final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
+  static final String MIRROR_CAPACITY_KEY = "simulation.mirror.capacity.bytes";
+
   private static final long PROBE_TIMEOUT_MS = 800;
 
   final SimulatedProcess process;
@@ -55,10 +57,7 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
         volumeHost,
         new BackupStore(process.bindService(ObjectStore.class, cluster.getObjects()), process),
         Long.parseLong(
-            cluster
-                .getConfiguration()
-                .settings()
-                .getOrDefault(ControllerSettings.MIRROR_CAPACITY_BYTES.key(), "1073741824")));
+            cluster.getConfiguration().settings().getOrDefault(MIRROR_CAPACITY_KEY, "1073741824")));
   }
 
   /** Returns null while this process does not serve. */
@@ -131,7 +130,7 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
 
   @Override
   public CompletableFuture<Void> confirmVerifiedMajority() {
-    return controller.isLogVerified() && cluster.getRandom().nextBoolean()
+    return controller.hasVerifiedMajority(this) && cluster.getRandom().nextBoolean()
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.failedFuture(new IOException("A majority has restarted"));
   }

@@ -26,7 +26,7 @@ public final class VolumeSettings {
       Setting.ofString(
           "host.id",
           "",
-          "The identity under which volumes are attached to this broker's host. Defaults to broker-<node.id>. It must not be in use on two machines at once.");
+          "The identity under which volumes are attached to this node's host. Defaults to broker-<node.id> or controller-<node.id>. It must not be in use on two machines at once.");
   public static final Setting<String> LOCK_DIRECTORY =
       Setting.ofString(
           "volume.lock.directory",

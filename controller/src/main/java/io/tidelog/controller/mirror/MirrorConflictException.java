@@ -8,6 +8,10 @@ public final class MirrorConflictException extends RuntimeException {
     super(message);
   }
 
+  static MirrorConflictException reportFence() {
+    return requireRestore("A restore has fenced the mirror of these controllers.");
+  }
+
   /** Returns an exception whose message is {@code cause}, followed by the steps of a restore. */
   static MirrorConflictException requireRestore(String cause) {
     return new MirrorConflictException(

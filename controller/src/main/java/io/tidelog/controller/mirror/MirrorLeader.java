@@ -2,11 +2,9 @@ package io.tidelog.controller.mirror;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.common.Completions;
 import io.tidelog.controller.backup.BackupSource;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +18,7 @@ import org.slf4j.LoggerFactory;
 ///
 /// 1. Without a generation: check the bucket, create a pair and start a generation.
 /// 2. If the last entry starts a generation: store that generation with a conditional put.
-/// 3. Unless a majority has a verified log: check that no volume has a frame that the log lacks.
+/// 3. Unless a majority has a verified log: run a [MirrorCheck].
 /// 4. Write the unconfirmed entries, and apply them once they are confirmed.
 public final class MirrorLeader implements AutoCloseable {
   /** Receives the events of the term. */
@@ -50,6 +48,7 @@ public final class MirrorLeader implements AutoCloseable {
   /** Not null while the controller serves. */
   private @Nullable MirrorRotation rotation;
 
+  private @Nullable MirrorCheck check;
   private boolean verified;
   private boolean creatingPair;
   private long rollbackCount;
@@ -117,28 +116,32 @@ public final class MirrorLeader implements AutoCloseable {
       return;
     }
     if (pair.isFenced()) {
-      reportConflict(createFenceConflict());
+      reportConflict(MirrorConflictException.reportFence());
     } else if (pair.isUnreachable()) {
       consensus.requestStepDown();
     } else if (rotation != null) {
+      pair.getVolumes().forEach(MirrorVolume::sendLeaderHeartbeat);
       rotation.reconcilePairs();
     }
   }
 
   MirrorStatus getStatus() {
-    List<String> missingIds = pair.getMissingVolumeIds();
-    boolean blocked = rotation == null || pair.isUnreachable();
-    boolean volumeMissing = conflict.isEmpty() && blocked && !creatingPair && !missingIds.isEmpty();
-    String problem = conflict;
-    if (problem.isEmpty() && blocked) {
-      problem = scope.getLastFailure();
+    if (!conflict.isEmpty() || (rotation != null && !pair.isUnreachable())) {
+      return new MirrorStatus(pair.isReachable(), false, conflict);
     }
-    if (problem.isEmpty() && blocked) {
+    boolean otherLeaderActive = check != null && check.isOtherLeaderActive();
+    boolean volumeMissing =
+        !creatingPair && !otherLeaderActive && !pair.getMissingVolumeIds().isEmpty();
+    String problem;
+    if (otherLeaderActive) {
       problem =
-          volumeMissing
-              ? "The mirror's volumes %s do not exist. If the controllers kept their disks, run `tidelog quorum open-gate --confirm`. If the disks are older copies, run `tidelog quorum restore`."
-                  .formatted(missingIds)
-              : pair.describeFailures();
+          "Another leader writes to the mirror, so data.directory is a copy from a running cluster. Stop these controllers.";
+    } else if (volumeMissing) {
+      problem =
+          "The mirror's volumes %s do not exist. If the controllers kept their disks, run `tidelog quorum open-gate --confirm`. If the disks are older copies, run `tidelog quorum restore`."
+              .formatted(pair.getMissingVolumeIds());
+    } else {
+      problem = scope.getLastFailure().isEmpty() ? pair.describeFailures() : scope.getLastFailure();
     }
     return new MirrorStatus(pair.isReachable(), volumeMissing, problem);
   }
@@ -210,48 +213,11 @@ public final class MirrorLeader implements AutoCloseable {
         consensus.confirmVerifiedMajority(),
         _ -> verified |= first.complete(null),
         error -> LOG.debug("The mirror's volumes must be checked: {}", error.toString()));
-    List<CompletableFuture<Void>> checks =
-        pair.getVolumes().stream().map(this::compareFrames).toList();
-    checks.forEach(check -> scope.onCompletion(check, _ -> {}, first::completeExceptionally));
-    scope.onCompletion(Completions.awaitAll(checks), first::complete, _ -> {});
-    awaitStep(first, this::startWriters);
-  }
-
-  /** Fails if {@code volume} is fenced, or differs from the log after the last applied frame. */
-  private CompletableFuture<Void> compareFrames(MirrorVolume volume) {
-    List<CompletableFuture<?>> checks = new ArrayList<>();
-    for (MirrorFrame frame : state.getUnconfirmedFrames()) {
-      checks.add(compareFrame(volume, frame.start(), frame));
-    }
-    MirrorCursor end = state.getCommittedCursor();
-    if (end.pair().equals(state.getAppliedCursor().pair())) {
-      checks.add(compareFrame(volume, end, null));
-    }
-    checks.addFirst(
-        volume
-            .readFence()
-            .thenAccept(
-                fenced -> {
-                  if (fenced) {
-                    throw createFenceConflict();
-                  }
-                }));
-    return Completions.awaitAll(checks);
-  }
-
-  private static CompletableFuture<Void> compareFrame(
-      MirrorVolume volume, MirrorCursor start, @Nullable MirrorFrame expected) {
-    return volume
-        .readFrame(start)
-        .thenAccept(
-            stored -> {
-              if (stored.isPresent()
-                  && (expected == null || stored.get().hash() != expected.hash())) {
-                throw MirrorConflictException.requireRestore(
-                    "The controllers' log is damaged or older than the mirror: it lacks the entry with index=%d on volumeId=%s."
-                        .formatted(stored.get().index(), volume.getVolumeId()));
-              }
-            });
+    var newCheck = new MirrorCheck(scope, state);
+    check = newCheck;
+    scope.onCompletion(
+        newCheck.checkVolumes(pair.getVolumes()), first::complete, first::completeExceptionally);
+    awaitStep(first.thenRun(newCheck::close), this::startWriters);
   }
 
   private void startWriters() {
@@ -314,10 +280,5 @@ public final class MirrorLeader implements AutoCloseable {
     conflict = requireNonNull(error.getMessage());
     LOG.error("This controller refuses to lead. {}", conflict);
     close();
-  }
-
-  private static MirrorConflictException createFenceConflict() {
-    return MirrorConflictException.requireRestore(
-        "A restore has fenced the mirror of these controllers.");
   }
 }

@@ -62,19 +62,30 @@ public final class MirrorRestore {
 
   /** Returns what a restore would recover, and writes nothing. */
   public CompletableFuture<Replay> inspectMirror() {
-    return replayNewestSnapshot(false).thenApply(Attempt::replay);
+    return inspectNewestSnapshot().thenApply(Attempt::replay);
   }
 
   /**
    * Fences the mirror and starts the next generation, unless a controller still uses the mirror.
    */
   public CompletableFuture<RestoredSnapshot> restoreState(boolean acceptsDataLoss) {
-    return replayNewestSnapshot(false)
+    return inspectNewestSnapshot()
         .thenCompose(
             inspection -> {
               verifyRestorable(inspection, acceptsDataLoss);
-              return replayNewestSnapshot(true);
-            })
+              return findNewestSnapshot()
+                  .thenCompose(
+                      source ->
+                          source.state().getNextGenerationNumber()
+                                  == inspection.state().getNextGenerationNumber()
+                              ? fenceAndRestore(source, acceptsDataLoss)
+                              : restoreState(acceptsDataLoss));
+            });
+  }
+
+  private CompletableFuture<RestoredSnapshot> fenceAndRestore(
+      Source source, boolean acceptsDataLoss) {
+    return replaySnapshot(source, true)
         .thenCompose(
             attempt -> {
               verifyRestorable(attempt, acceptsDataLoss);
@@ -130,8 +141,8 @@ public final class MirrorRestore {
         attempt.replay(), term, state.getAppliedIndex(), state.encodeBackup());
   }
 
-  private CompletableFuture<Attempt> replayNewestSnapshot(boolean fences) {
-    return findNewestSnapshot().thenCompose(source -> replaySnapshot(source, fences));
+  private CompletableFuture<Attempt> inspectNewestSnapshot() {
+    return findNewestSnapshot().thenCompose(source -> replaySnapshot(source, false));
   }
 
   private CompletableFuture<Attempt> replaySnapshot(Source source, boolean fences) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 ///
 ///     block  content
 ///         0  heartbeat: random bytes that every running controller rewrites each second
+///         1  leader heartbeat: random bytes that only a serving leader rewrites
 ///         2  fence: written by a restore
 ///         3  the first frame
 final class MirrorVolume implements AutoCloseable {
@@ -29,6 +30,7 @@ final class MirrorVolume implements AutoCloseable {
   static final long HEARTBEAT_INTERVAL_MS = 1_000;
 
   private static final long HEARTBEAT_POSITION = 0;
+  private static final long LEADER_HEARTBEAT_POSITION = BlockVolume.BLOCK_SIZE_BYTES;
   private static final long FENCE_POSITION = 2L * BlockVolume.BLOCK_SIZE_BYTES;
 
   /** Covers an attachment, which usually takes 1 to 4 s. */
@@ -46,6 +48,7 @@ final class MirrorVolume implements AutoCloseable {
   private boolean missing;
   private boolean fenced;
   private boolean heartbeatInFlight;
+  private CompletableFuture<Void> leaderHeartbeat = CompletableFuture.completedFuture(null);
   private boolean everAnswered;
   private int missedHeartbeatCount;
 
@@ -95,17 +98,13 @@ final class MirrorVolume implements AutoCloseable {
       return;
     }
     heartbeatInFlight = true;
-    byte[] block =
-        ByteBuffer.allocate(BlockVolume.BLOCK_SIZE_BYTES)
-            .putLong(context.random().nextLong())
-            .array();
     scope.onSuccess(
         readFence()
             .thenCompose(
                 found ->
                     found
                         ? CompletableFuture.completedFuture(null)
-                        : writeBytes(HEARTBEAT_POSITION, block)),
+                        : writeRandomValue(HEARTBEAT_POSITION)),
         _ -> {
           heartbeatInFlight = false;
           missedHeartbeatCount = 0;
@@ -113,8 +112,17 @@ final class MirrorVolume implements AutoCloseable {
   }
 
   CompletableFuture<Long> readHeartbeat() {
-    return readBytes(HEARTBEAT_POSITION, BlockVolume.BLOCK_SIZE_BYTES)
-        .thenApply(block -> ByteBuffer.wrap(block).getLong());
+    return readValue(HEARTBEAT_POSITION);
+  }
+
+  void sendLeaderHeartbeat() {
+    if (leaderHeartbeat.isDone()) {
+      leaderHeartbeat = writeRandomValue(LEADER_HEARTBEAT_POSITION);
+    }
+  }
+
+  CompletableFuture<Long> readLeaderHeartbeat() {
+    return readValue(LEADER_HEARTBEAT_POSITION);
   }
 
   CompletableFuture<Boolean> readFence() {
@@ -143,6 +151,19 @@ final class MirrorVolume implements AutoCloseable {
   public void close() {
     scope.close();
     closeHandle();
+  }
+
+  private CompletableFuture<Void> writeRandomValue(long position) {
+    return writeBytes(
+        position,
+        ByteBuffer.allocate(BlockVolume.BLOCK_SIZE_BYTES)
+            .putLong(context.random().nextLong())
+            .array());
+  }
+
+  private CompletableFuture<Long> readValue(long position) {
+    return readBytes(position, BlockVolume.BLOCK_SIZE_BYTES)
+        .thenApply(block -> ByteBuffer.wrap(block).getLong());
   }
 
   private CompletableFuture<Optional<MirrorFrame>> readFrameOnce(MirrorCursor start) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * all controller disks. journal/controller-mirror.md explains the rules. Confined to the scheduler.
  */
 public final class MirroredLog implements AutoCloseable {
-  private static final long CHECK_INTERVAL_MS = 250;
+  /** Also the interval between a leader's heartbeats. */
+  static final long CHECK_INTERVAL_MS = 250;
 
   private final MirrorContext context;
   private final TaskScope scope;
