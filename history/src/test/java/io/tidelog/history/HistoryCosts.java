@@ -101,7 +101,7 @@ public final class HistoryCosts {
     HistoryFixture fixture = createFixture();
     HistoryFixture.Member member = fixture.members.getFirst();
     Deque<PartitionModel> unfinished =
-        new ArrayDeque<>(writeHistory(fixture, partitionCount, json, zipf, 4));
+        new ArrayDeque<>(writeHistory(fixture, partitionCount, json, zipf, json ? 12 : 6));
     Map<PartitionModel, Long> offsets = new HashMap<>();
     long startTimeMs = fixture.scheduler.getWallTimeMs();
     while (!unfinished.isEmpty()) {

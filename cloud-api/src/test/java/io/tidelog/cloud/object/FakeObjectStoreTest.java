@@ -42,4 +42,13 @@ final class FakeObjectStoreTest extends ObjectStoreContract {
     assertFailure(Kind.UNAVAILABLE, () -> putObject("b", createContent(3)));
     assertEquals(List.of(prefix + "b"), store.getKeys());
   }
+
+  /** The fake has no transit, so only its fault damages a body. */
+  @Override
+  @Test
+  public void refusesBodyThatDiffersFromItsChecksum() {
+    store.setFaultProbability(FakeObjectStore.Fault.CORRUPT_PUT, 1);
+    assertFailure(Kind.UNAVAILABLE, () -> putObject("a", createContent(3)));
+    assertEquals(List.of(), store.getKeys());
+  }
 }

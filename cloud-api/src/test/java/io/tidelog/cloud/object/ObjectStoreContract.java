@@ -11,6 +11,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.tidelog.cloud.object.ObjectStore.ObjectPage;
 import io.tidelog.cloud.object.ObjectStore.ObjectSummary;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -153,5 +156,31 @@ public abstract class ObjectStoreContract {
         getStore()
             .deleteObjects(expected.subList(0, 1000).stream().map(ObjectSummary::key).toList()));
     assertEquals(expected.subList(1000, 2100), listAllObjects("m/"));
+  }
+
+  /**
+   * The client computes its checksum from one stream and sends another, so their difference is
+   * damage in transit.
+   */
+  @Test
+  public void refusesBodyThatDiffersFromItsChecksum() {
+    var body =
+        new ObjectStore.ObjectBody() {
+          private final AtomicInteger streamCount = new AtomicInteger();
+
+          @Override
+          public long getSizeBytes() {
+            return 1;
+          }
+
+          @Override
+          public InputStream openStream() {
+            return new ByteArrayInputStream(new byte[] {(byte) streamCount.incrementAndGet()});
+          }
+        };
+    putObject("intact", createContent(1));
+    assertFailure(
+        Kind.UNAVAILABLE, () -> awaitResult(getStore().putObject(prefix + "damaged", body)));
+    assertEquals(List.of(), listAllObjects("damaged"));
   }
 }

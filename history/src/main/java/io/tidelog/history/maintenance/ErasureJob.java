@@ -34,7 +34,7 @@ final class ErasureJob {
   private final JobContext context;
   private final MaintenanceJob.Erasure job;
   private final List<UsageEntry> usageChanges = new ArrayList<>();
-  private long oldestReleaseTimeMs;
+  private long oldestReleaseTimeMs = Long.MAX_VALUE;
   private @Nullable Throwable damage;
 
   ErasureJob(JobContext context, MaintenanceJob.Erasure job) {
@@ -78,9 +78,7 @@ final class ErasureJob {
   }
 
   private void deferObject(UsageTable.Row row) {
-    if (oldestReleaseTimeMs == 0 || row.releaseTimeMs() < oldestReleaseTimeMs) {
-      oldestReleaseTimeMs = row.releaseTimeMs();
-    }
+    oldestReleaseTimeMs = Math.min(oldestReleaseTimeMs, row.releaseTimeMs());
   }
 
   /** Leaves a damaged object to a later job, which fails and is reported once no other remains. */

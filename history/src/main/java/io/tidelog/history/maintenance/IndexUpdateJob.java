@@ -15,6 +15,7 @@ import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.MaintenanceJob.IndexedPartition;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.PageReference;
+import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -158,6 +159,16 @@ final class IndexUpdateJob {
     List<ObjectId> deadIds = new ArrayList<>();
     UsageTable table =
         previousTable.applyChanges(job.usageChanges(), context.timeMs(), deadIds::add);
+    if (job.header().hasUnknownReleases()) {
+      // One released byte makes the erasure job compare each object with the index.
+      table =
+          table.applyChanges(
+              StreamSupport.stream(table.spliterator(), false)
+                  .map(row -> new UsageEntry(row.usage().objectId(), 0, 0, 1))
+                  .toList(),
+              context.timeMs(),
+              deadIds::add);
+    }
     BlockLocation tableLocation = rootObject.addBlock(BlockPayload.wrapBytes(table.payload()));
     job.usageChanges().forEach(merged -> usageChanges.addChange(merged.negateChange()));
     List<CompletableFuture<Void>> writes =
@@ -172,7 +183,7 @@ final class IndexUpdateJob {
             .mapToLong(UsageTable.Row::releaseTimeMs)
             .filter(timeMs -> timeMs > 0)
             .min()
-            .orElse(0);
+            .orElse(Long.MAX_VALUE);
     var result =
         new HistoryCommand.CommitIndex(
             context.brokerEpoch(),

@@ -55,6 +55,9 @@ final class ReadAhead {
       readers.pollFirstEntry();
     }
     int windowExtentCount = previous == null ? 0 : previous.computeNextWindow(waited);
+    if (nextOffset >= range.endOffset()) {
+      return;
+    }
     readers.putLast(
         new Position(range.partitionId(), nextOffset), new Reader(windowExtentCount, timeNs));
     if (windowExtentCount > 0) {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param usageTable the last block of the root object, or null before the first index job
  * @param addedExtentCount the extents committed since the last fold
  * @param trimTimeMs when an index job last removed the deleted records of each first extent
- * @param oldestReleaseTimeMs since when the usage table has a block that awaits erasure, or 0
+ * @param oldestReleaseTimeMs since when the usage table has a block that awaits erasure, or
+ *     Long.MAX_VALUE. It is 0 for a table of format version 1, which does not record releases
  * @param revision counts the starts and ends of the jobs that replace root pages
  */
 public record ShardHeader(
@@ -22,6 +23,10 @@ public record ShardHeader(
     long oldestReleaseTimeMs,
     long revision) {
   public static final ShardHeader EMPTY = new ShardHeader(0, null, 0, 0, 0, 0, 0, 0);
+
+  public boolean hasUnknownReleases() {
+    return usageTable != null && oldestReleaseTimeMs == 0;
+  }
 
   /** Returns whether {@code location} is in the root object, which no usage table lists. */
   public boolean containsBlock(BlockLocation location) {

@@ -71,6 +71,7 @@ final class IndexJobPlanner {
     boolean due =
         full
             || trims
+            || header.hasUnknownReleases()
             || changes.stream()
                 .anyMatch(change -> change.liveBytes() <= 0 || change.releasedBytes() > 0)
             || unreserved.stream()
