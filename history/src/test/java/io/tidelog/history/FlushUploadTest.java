@@ -199,4 +199,21 @@ class FlushUploadTest {
     large.scheduler.runFor(30_000);
     models.forEach(large::verifyPartition);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void spreadsThePutsOfAFlushUnlessItsWalIsRecovered(boolean recovered) {
+    fixture.store.setLatencyMs(1000, 1000);
+    fixture.appendBatches(model, 490, 1000);
+    long holderEpoch =
+        recovered ? fixture.controller.revokeWal(writer.walEpoch(), 0) : writer.walEpoch();
+    var upload =
+        writer
+            .history()
+            .uploadFlush(writer.walEpoch(), holderEpoch, fixture.createSlices(writer.walEpoch()));
+    fixture.scheduler.runFor(1500);
+    assertEquals(recovered ? 8 : 2, fixture.store.getKeys().size());
+    fixture.scheduler.awaitResult(upload);
+    fixture.verifyPartition(model);
+  }
 }

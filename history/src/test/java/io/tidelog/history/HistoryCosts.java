@@ -93,6 +93,7 @@ public final class HistoryCosts {
       models.forEach(model -> model.batches.clear());
       fixture.scheduler.runFor(20_000);
     }
+    fixture.scheduler.runFor(600_000);
     return models;
   }
 

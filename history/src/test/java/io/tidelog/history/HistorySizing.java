@@ -11,13 +11,16 @@ import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.TailSlice;
 import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.history.format.UsageTable;
 import io.tidelog.history.inspect.BucketVerifier;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.history.maintenance.MaintenanceRunner;
 import io.tidelog.history.read.ColdReader;
 import io.tidelog.history.read.OffsetRange;
 import io.tidelog.history.upload.FlushUploader;
+import io.tidelog.metadata.history.ShardHeader;
 import io.tidelog.metadata.model.PartitionIds;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +53,7 @@ public final class HistorySizing {
       double fixedWritesPerHour,
       double totalWritesPerGb,
       double writtenPerIngestedByte,
+      double erasureWrittenPerIngestedByte,
       double storedPerLiveByte,
       long maxSnapshotBytes,
       long maxCommandBytes,
@@ -170,6 +174,7 @@ public final class HistorySizing {
             / partitions.size()
             / hours;
     double indexReads = (double) store.indexReadCount / hours;
+    double erasureRatio = (double) computeHourlyErasureBytes() * hours / (double) ingestedBytes;
     stopped = true;
     runners.forEach(MaintenanceRunner::close);
     scheduler.runFor(600_000);
@@ -191,6 +196,7 @@ public final class HistorySizing {
         (writes - dataWrites) / hours,
         writes / gigabytes,
         writtenRatio,
+        erasureRatio,
         storedRatio,
         maxSnapshotBytes,
         controller.getMaxCommandSizeBytes(),
@@ -200,6 +206,26 @@ public final class HistorySizing {
         report.dataBytes() / report.extentCount(),
         maxIndexReadCount,
         maxSeekMs);
+  }
+
+  /**
+   * Returns the live bytes of the objects whose erasure became due in the last hour, under the
+   * default deadline.
+   */
+  private long computeHourlyErasureBytes() {
+    long dueTimeMs =
+        scheduler.getWallTimeMs()
+            - HistorySettings.readMaintenancePolicy(new Settings(Map.of())).eraseDelayMs();
+    var reader = new BlockReader(createContext(), store, "verify");
+    long liveBytes = 0;
+    for (ShardHeader header : controller.createSnapshot().shards()) {
+      for (UsageTable.Row row : scheduler.awaitResult(reader.readUsageTable(header.usageTable()))) {
+        if (row.releaseTimeMs() <= dueTimeMs && row.releaseTimeMs() > dueTimeMs - HOUR_MS) {
+          liveBytes += row.usage().liveBytes();
+        }
+      }
+    }
+    return liveBytes;
   }
 
   /** Returns the time until a reader with empty caches requests the data. */

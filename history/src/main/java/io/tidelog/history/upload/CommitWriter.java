@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Compresses and writes the objects of one commit of a flush, two at a time. Thread-safe. */
@@ -36,6 +37,7 @@ final class CommitWriter {
   private final FlushPlanner.Commit commit;
   private final long holderEpoch;
   private final long compressionDeadlineNs;
+  private final LongSupplier pacingWindowMs;
   private final Queue<PlannedObject> remainingObjects;
   private final Queue<CompletableFuture<Void>> writes = new ConcurrentLinkedQueue<>();
   private final Map<ObjectId, HistoryCommand.NewObject> objects = new ConcurrentSkipListMap<>();
@@ -44,14 +46,17 @@ final class CommitWriter {
 
   /**
    * An object that starts after {@code compressionDeadlineNs} is stored plain, so that compression
-   * never lets the WAL fill.
+   * never lets the WAL fill. The PUTs start evenly over {@code pacingWindowMs}, unless they finish
+   * sooner.
    */
   CommitWriter(
       HistoryContext context,
       ObjectWriter writer,
       FlushPlanner.Commit commit,
       long holderEpoch,
-      long compressionDeadlineNs) {
+      long compressionDeadlineNs,
+      LongSupplier pacingWindowMs) {
+    this.pacingWindowMs = pacingWindowMs;
     this.context = context;
     this.writer = writer;
     this.commit = commit;
@@ -107,8 +112,12 @@ final class CommitWriter {
     objects.put(objectId, content.describeObject());
     CompletableFuture<Void> write = writer.writeObject(content);
     writes.add(write);
-    return content.computeCompressedBytes() > MAX_UNAWAITED_HEAP_BYTES
-        ? write.thenApply(_ -> true)
-        : CompletableFuture.completedFuture(true);
+    if (content.computeCompressedBytes() > MAX_UNAWAITED_HEAP_BYTES) {
+      return write.thenApply(_ -> true);
+    }
+    long delayMs = pacingWindowMs.getAsLong() * PARALLEL_ENCODER_COUNT / commit.objects().size();
+    return delayMs == 0
+        ? CompletableFuture.completedFuture(true)
+        : write.applyToEither(context.awaitDelay(delayMs), _ -> true);
   }
 }

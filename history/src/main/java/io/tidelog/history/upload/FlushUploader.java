@@ -7,6 +7,8 @@ import io.tidelog.history.context.AsyncLoops;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.io.ObjectWriter;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.util.List;
@@ -22,6 +24,9 @@ public final class FlushUploader {
 
   /** One connection carries about 55 MiB/s, and an object should take half a flush interval. */
   private static final long OBJECT_BYTES_PER_INTERVAL_MS = (55 << 20) / 1000 / 2;
+
+  /** Flushes that follow each other more closely need the whole bandwidth. */
+  private static final long MIN_PACED_INTERVAL_MS = 6000;
 
   private final HistoryContext context;
   private final ObjectStore store;
@@ -89,7 +94,12 @@ public final class FlushUploader {
                     commit -> {
                       var commitWriter =
                           new CommitWriter(
-                              context, writer, commit, holderEpoch, compressionDeadlineNs);
+                              context,
+                              writer,
+                              commit,
+                              holderEpoch,
+                              compressionDeadlineNs,
+                              () -> computePacingWindowMs(walEpoch, intervalMs));
                       return commitWriter
                           .writeObjects()
                           .thenCompose(_ -> writer.commitCommand(createCommand.apply(commitWriter)))
@@ -121,6 +131,22 @@ public final class FlushUploader {
       }
       throw e;
     }
+  }
+
+  /**
+   * A burst of PUTs competes with the WAL for the network, but a drain or a recovery waits for
+   * them.
+   */
+  private long computePacingWindowMs(long walEpoch, long intervalMs) {
+    ClusterView view = context.view().get();
+    Wal wal = view.wals().get(walEpoch);
+    Broker holder =
+        wal == null || wal.phase() != Wal.Phase.OPEN
+            ? null
+            : view.brokers().get(wal.holderBrokerId());
+    return holder != null && holder.phase() == Broker.Phase.ACTIVE
+        ? Math.max(0, intervalMs - MIN_PACED_INTERVAL_MS) / 3
+        : 0;
   }
 
   private boolean isHolder(long walEpoch, long holderEpoch) {
