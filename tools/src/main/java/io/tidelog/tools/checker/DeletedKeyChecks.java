@@ -16,11 +16,15 @@ record DeletedKeyChecks(Violations violations) {
   void checkScans(List<Event.Scan> scans) {
     var earlierScans = new ArrayList<ScannedKeys>();
     for (Event.Scan scan : scans) {
-      earlierScans.removeIf(earlier -> earlier.scan().endOffset() <= scan.startOffset());
+      List<ScannedKeys> overlapping =
+          earlierScans.stream()
+              .filter(
+                  earlier ->
+                      earlier.scan().endNs() < scan.startNs()
+                          && earlier.scan().endOffset() > scan.startOffset())
+              .toList();
       for (Entry entry : scan.entries()) {
-        if (earlierScans.stream()
-            .anyMatch(
-                earlier -> earlier.scan().endNs() < scan.startNs() && omitsKey(earlier, entry))) {
+        if (overlapping.stream().anyMatch(earlier -> omitsKey(earlier, entry))) {
           violations.addViolation(
               Anomaly.WRONG_COMPACTION,
               "%s has %s at timeNs=%d, but an earlier scan found its key deleted",

@@ -3,6 +3,7 @@ package io.tidelog.tools.faults;
 import io.tidelog.emulator.object.ObjectFault;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
@@ -21,6 +22,12 @@ interface ClusterControl extends AutoCloseable {
 
   /** Does nothing while an earlier drain is unfinished. */
   void requestDrain(int brokerId);
+
+  /** Returns the volumes that the broker writes, or none if they cannot be determined now. */
+  List<String> listWalVolumes(int brokerId);
+
+  /** Detaches a volume by force through the cloud's API, without the controllers' knowledge. */
+  void detachVolume(String volumeId, List<String> hostIds);
 
   void setVolumeFault(VolumeFault fault, String scope, double probability);
 

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -57,6 +58,7 @@ final class FaultRunner {
   private final PrintWriter output;
   private final PrintWriter faultLog;
   private final AtomicInteger faultCount = new AtomicInteger();
+  private volatile long roundEndNs;
   private volatile boolean hasFailedCommand;
 
   FaultRunner(
@@ -93,7 +95,7 @@ final class FaultRunner {
           Workload.startWorkload(
               cluster.getBootstrap(), history, workloadOptions, options.getMaxOutage());
       if (options.profile == Profile.AGED) {
-        workload.startAgedClients();
+        workload.startAgedClients(this::pauseOwnerOfDeletedTopic);
       }
       boolean recovered =
           waitForRecovery(workload)
@@ -126,9 +128,9 @@ final class FaultRunner {
                 processFaults.listFaultTypes(),
                 networkFaults.listFaultTypes(),
                 clockFaults.listFaultTypes(),
-                new ServiceFaults(cluster, control, networkFaults).listFaultTypes())
+                new ServiceFaults(cluster, control, networkFaults, processFaults).listFaultTypes())
             .flatMap(List::stream)
-            .filter(faultType -> options.typePattern.matcher(faultType.name()).find())
+            .filter(this::isSelected)
             .toList();
     OptionChecks.checkOption(!faultTypes.isEmpty(), "--types matches no fault type.");
     OptionChecks.checkOption(
@@ -207,13 +209,13 @@ final class FaultRunner {
   }
 
   private void runShortFaults(List<FaultType> faultTypes, Random seeds) {
-    long deadlineNs = history.getTimeNs() + ROUND_DURATION_NS;
+    roundEndNs = history.getTimeNs() + ROUND_DURATION_NS;
     try (var threads = Executors.newCachedThreadPool()) {
       for (int count = FaultType.chooseElement(seeds, THREAD_COUNTS); count > 0; count--) {
         var random = new Random(seeds.nextLong());
         threads.execute(
             () -> {
-              while (history.getTimeNs() < deadlineNs && isUnfinished()) {
+              while (history.getTimeNs() < roundEndNs && isUnfinished()) {
                 Polling.sleepFor(Duration.ofMillis(random.nextInt(300)));
                 runShortFault(
                     FaultType.chooseElement(random, faultTypes), new Random(random.nextLong()));
@@ -229,6 +231,30 @@ final class FaultRunner {
             ? SESSION_FAULT_DURATION_MS
             : random.nextInt(MIN_FAULT_DURATION_MS, MAX_FAULT_DURATION_MS);
     runFault(faultType, random, () -> Polling.sleepFor(Duration.ofMillis(durationMs)));
+  }
+
+  /** Returns once the broker is paused. A random pause rarely falls into the short deletion. */
+  private void pauseOwnerOfDeletedTopic(int brokerId) {
+    FaultType faultType = processFaults.createOwnerPause(brokerId);
+    if (history.getTimeNs() < roundEndNs && isUnfinished() && isSelected(faultType)) {
+      var paused = new CompletableFuture<Void>();
+      Thread.startVirtualThread(
+          () -> {
+            runFault(
+                faultType,
+                new Random(),
+                () -> {
+                  paused.complete(null);
+                  Polling.sleepFor(ProcessFaults.BRIEF_PAUSE_DURATION);
+                });
+            paused.complete(null);
+          });
+      paused.join();
+    }
+  }
+
+  private boolean isSelected(FaultType faultType) {
+    return options.typePattern.matcher(faultType.name()).find();
   }
 
   /** The fault is the only one until its last seconds, which {@code shortFaults} overlap. */

@@ -102,6 +102,17 @@ final class LauncherControl implements ClusterControl {
     var _ = runCommand("drain", String.valueOf(brokerId), "--timeout=60");
   }
 
+  /** The command line cannot detach a volume, so it offers none. */
+  @Override
+  public List<String> listWalVolumes(int brokerId) {
+    return List.of();
+  }
+
+  @Override
+  public void detachVolume(String volumeId, List<String> hostIds) {
+    throw new UnsupportedOperationException("listWalVolumes did not return volumeId=" + volumeId);
+  }
+
   @Override
   public void setVolumeFault(VolumeFault fault, String scope, double probability) {
     var _ =

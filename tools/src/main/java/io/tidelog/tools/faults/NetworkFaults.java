@@ -164,7 +164,7 @@ final class NetworkFaults {
     };
   }
 
-  private static List<String> listHosts(List<LocalNode> nodes, LocalNode excludedNode) {
+  static List<String> listHosts(List<LocalNode> nodes, LocalNode excludedNode) {
     return nodes.stream()
         .map(LocalNode::toString)
         .filter(host -> !host.equals(excludedNode.toString()))

@@ -28,7 +28,7 @@ final class ProcessFaults {
     Action injectFault(LocalNode node) throws IOException;
   }
 
-  private static final Duration BRIEF_PAUSE_DURATION = Duration.ofMillis(600);
+  static final Duration BRIEF_PAUSE_DURATION = Duration.ofMillis(600);
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(4);
 
   private final SandboxCluster cluster;
@@ -59,7 +59,7 @@ final class ProcessFaults {
               "pause " + role,
               weight,
               role == Role.BROKER ? Availability.RESTORED : null,
-              random -> injectFault(cluster.chooseNode(random, role), ProcessFaults::pauseNode)));
+              random -> injectPause(cluster.chooseNode(random, role))));
       faultTypes.add(
           createFaultType(
               "restart " + role,
@@ -111,6 +111,17 @@ final class ProcessFaults {
     }
   }
 
+  FaultType createOwnerPause(int brokerId) {
+    return new FaultType(
+        "pause broker during topic deletion",
+        0,
+        _ -> injectPause(cluster.getNodes(Role.BROKER).get(brokerId)));
+  }
+
+  @Nullable ActiveFault injectPause(LocalNode node) throws IOException {
+    return injectFault(node, ProcessFaults::pauseNode);
+  }
+
   private FaultType createFaultType(String name, int weight, Role role, NodeFault fault) {
     return new FaultType(
         name, weight, random -> injectFault(cluster.chooseNode(random, role), fault));
@@ -135,7 +146,7 @@ final class ProcessFaults {
   }
 
   /** Throws unless the kernel reports the process as stopped. */
-  static Action pauseNode(LocalNode node) {
+  private static Action pauseNode(LocalNode node) {
     node.pauseProcess();
     Polling.waitUntil(
         node + " is paused", Workload.PROGRESS_TIMEOUT, () -> !node.isRunning() || isPaused(node));

@@ -1,16 +1,23 @@
 package io.tidelog.tools.faults;
 
+import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.local.JavaCommand;
 import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cloud.service.RemoteVolumeManager;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.object.ObjectFault;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcException;
+import io.tidelog.rpc.Transport;
 import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.tools.harness.Sandbox;
 import java.io.UncheckedIOException;
@@ -18,18 +25,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /** Controls nodes of this version through their RPC interfaces. */
 final class RpcControl implements ClusterControl {
+  private static final int DETACH_TIMEOUT_SECONDS = 10;
+
+  private final EventLoopGroup group = Transport.createGroup("detach", 1);
+  private final VolumeManager volumes;
   private final ClusterHarness harness;
   private final ClusterAdmin admin;
 
   RpcControl(LocalCluster cluster) {
     harness = new ClusterHarness(cluster, CALL_TIMEOUT);
     admin = harness.getAdmin();
+    Settings settings = cluster.getClientSettings();
+    volumes = new RemoteVolumeManager(settings, new RpcClient(group.next(), settings));
   }
 
   @Override
@@ -60,6 +76,33 @@ final class RpcControl implements ClusterControl {
   }
 
   @Override
+  public List<String> listWalVolumes(int brokerId) {
+    try {
+      return harness.findWritableWal(brokerId).map(status -> status.wal().volumeId()).stream()
+          .toList();
+    } catch (OperationException noLeader) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public void detachVolume(String volumeId, List<String> hostIds) {
+    for (CompletableFuture<Void> detach :
+        hostIds.stream().map(hostId -> volumes.forceDetachVolume(volumeId, hostId)).toList()) {
+      try {
+        detach.orTimeout(DETACH_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+      } catch (CompletionException e) {
+        // The controller deletes a volume once its WAL is uploaded.
+        if (!(e.getCause() instanceof VolumeException cause
+            && cause.getKind() == VolumeException.Kind.NOT_FOUND)) {
+          throw new OperationException(
+              "Cannot detach volumeId=" + volumeId + ": " + e.getCause(), e);
+        }
+      }
+    }
+  }
+
+  @Override
   public void setVolumeFault(VolumeFault fault, String scope, double probability) {
     callService(() -> harness.getVolumeService().setFaultProbability(fault, scope, probability));
   }
@@ -86,6 +129,7 @@ final class RpcControl implements ClusterControl {
   @Override
   public void close() {
     harness.close();
+    Transport.closeGroup(group);
   }
 
   private static void callService(Runnable call) {

@@ -32,10 +32,16 @@ final class ServiceFaults {
 
   private final SandboxCluster cluster;
   private final NetworkFaults networkFaults;
+  private final ProcessFaults processFaults;
   private final ClusterControl control;
   private final Set<String> activeFaults = ConcurrentHashMap.newKeySet();
 
-  ServiceFaults(SandboxCluster cluster, ClusterControl control, NetworkFaults networkFaults) {
+  ServiceFaults(
+      SandboxCluster cluster,
+      ClusterControl control,
+      NetworkFaults networkFaults,
+      ProcessFaults processFaults) {
+    this.processFaults = processFaults;
     this.cluster = cluster;
     this.networkFaults = networkFaults;
     this.control = control;
@@ -77,6 +83,8 @@ final class ServiceFaults {
             1,
             Availability.INTERRUPTED,
             _ -> injectVolumeFault(VolumeFault.STALL, FaultInjector.ALL_VOLUMES, 1)));
+    faultTypes.add(
+        new FaultType("foreign detach beside paused broker", 5, this::detachBesidePausedWriter));
     return faultTypes;
   }
 
@@ -94,6 +102,28 @@ final class ServiceFaults {
     Polling.sleepFor(TAKEOVER_DURATION);
     lateWrites.heal().run();
     return new ActiveFault(broker.toString(), reconnect::run);
+  }
+
+  /**
+   * Pauses a broker until a standby has fenced its WAL, and detaches its volumes from all other
+   * hosts, which drops their reservations. The broker resumes cut off from the controllers.
+   */
+  private @Nullable ActiveFault detachBesidePausedWriter(Random random)
+      throws IOException, InterruptedException {
+    LocalNode broker = chooseBroker(random);
+    List<String> volumeIds = control.listWalVolumes(broker.getId().id());
+    ActiveFault pause = volumeIds.isEmpty() ? null : processFaults.injectPause(broker);
+    if (pause == null) {
+      return null;
+    }
+    Runnable reconnect = networkFaults.isolateFromPeers(broker);
+    Polling.sleepFor(TAKEOVER_DURATION);
+    List<String> hostIds = NetworkFaults.listHosts(cluster.getNodes(Role.BROKER), broker);
+    for (String volumeId : volumeIds) {
+      retryUntilAccepted("a detach of " + volumeId, () -> control.detachVolume(volumeId, hostIds));
+    }
+    pause.heal().run();
+    return new ActiveFault(broker + " with volumes " + volumeIds, reconnect::run);
   }
 
   private @Nullable ActiveFault injectVolumeFault(

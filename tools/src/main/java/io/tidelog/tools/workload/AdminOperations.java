@@ -21,6 +21,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
@@ -29,6 +30,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -197,6 +199,43 @@ final class AdminOperations implements AutoCloseable {
                 state.activeProducers().stream()
                     .map(ProducerState::producerId)
                     .collect(Collectors.toSet()));
+  }
+
+  /** The partitions must be of one topic. Those without a known leader are omitted. */
+  Map<Node, List<TopicPartition>> groupByLeader(List<TopicPartition> partitions)
+      throws InterruptedException {
+    var partitionsByLeader = new HashMap<Node, List<TopicPartition>>();
+    Optional<TopicDescription> topic = describeTopic(partitions.getFirst().topic());
+    for (TopicPartition partition : partitions) {
+      topic
+          .map(description -> description.partitions().get(partition.partition()).leader())
+          .filter(leader -> !leader.isEmpty())
+          .ifPresent(
+              leader ->
+                  partitionsByLeader
+                      .computeIfAbsent(leader, _ -> new ArrayList<>())
+                      .add(partition));
+    }
+    return partitionsByLeader;
+  }
+
+  /**
+   * Requests a move to the broker at {@code brokerIndex} modulo their count, and ignores the
+   * result.
+   */
+  void startMove(TopicPartition partition, int brokerIndex) {
+    var _ =
+        admin
+            .describeCluster()
+            .nodes()
+            .thenApply(
+                brokers -> {
+                  int brokerId =
+                      List.copyOf(brokers).get(Math.floorMod(brokerIndex, brokers.size())).id();
+                  return admin.alterPartitionReassignments(
+                      Map.of(
+                          partition, Optional.of(new NewPartitionReassignment(List.of(brokerId)))));
+                });
   }
 
   void deleteRecords(TopicPartition partition, long beforeOffset) throws InterruptedException {

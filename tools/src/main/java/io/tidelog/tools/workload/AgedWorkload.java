@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntConsumer;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -39,7 +40,7 @@ public final class AgedWorkload {
   private static final Duration LIMIT_PERIOD = Duration.ofMinutes(5);
   private static final Duration PRODUCER_EXPIRY_MARGIN = Duration.ofSeconds(15);
   private static final int SHORT_LIVED_COUNT_PER_LIBRARY = 4;
-  private static final int POLICY_SCAN_OFFSET_COUNT = 2000;
+  private static final int MAX_SCAN_OFFSET_COUNT = 400;
 
   private final WorkloadContext context;
   private final AdminOperations admin;
@@ -63,19 +64,30 @@ public final class AgedWorkload {
   /** Returns the cluster's settings. {@code maxOutage} is at least {@link #RETRY_WINDOW}. */
   public static Map<String, String> createSettings(Duration maxOutage) {
     return Map.of(
-        "auto.create.topics.enable", "false",
-        "producer.id.expiration.ms", String.valueOf(getProducerExpiry(maxOutage).toMillis()),
-        "transactional.id.expiration.ms", String.valueOf(TRANSACTIONAL_ID_EXPIRY.toMillis()),
-        "transaction.state.max.bytes", "8192",
-        "offsets.retention.minutes", String.valueOf(getOffsetRetention(maxOutage).toMinutes()));
+        "auto.create.topics.enable",
+        "false",
+        "producer.id.expiration.ms",
+        String.valueOf(getProducerExpiry(maxOutage).toMillis()),
+        "producer.retry.window.ms",
+        String.valueOf(maxOutage.toMillis()),
+        "producer.state.max.bytes",
+        "640000",
+        "history.erase.deadline.ms",
+        "60000",
+        "transactional.id.expiration.ms",
+        String.valueOf(TRANSACTIONAL_ID_EXPIRY.toMillis()),
+        "transaction.state.max.bytes",
+        "8192",
+        "offsets.retention.minutes",
+        String.valueOf(getOffsetRetention(maxOutage).toMinutes()));
   }
 
   /** Returns the partitions that need a final read. */
-  List<TopicPartition> startClients() throws InterruptedException {
+  List<TopicPartition> startClients(IntConsumer deletionListener) throws InterruptedException {
     // The nodes' clocks may differ from the clients' by the resolution of a clock fault.
     Duration offsetRetention = getOffsetRetention(context.getClients().maxOutage()).minusSeconds(2);
     context.getHistory().addEvent(new Event.OffsetRetention(offsetRetention.toNanos()));
-    startRecreatedTopics();
+    startRecreatedTopics(deletionListener);
     var partitions = new ArrayList<>(startSparseWriters());
     partitions.addAll(startPurgingWriter());
     partitions.addAll(startBudgetWriter());
@@ -113,6 +125,7 @@ public final class AgedWorkload {
             "short-lived-" + library + "-" + index,
             new SparseWriter(
                 context,
+                admin,
                 library,
                 partitions,
                 Duration.ofMillis(150),
@@ -123,6 +136,7 @@ public final class AgedWorkload {
           "intermittent-" + library,
           new SparseWriter(
               context,
+              admin,
               library,
               partitions,
               idleDuration.dividedBy(partitions.size()),
@@ -170,14 +184,14 @@ public final class AgedWorkload {
     return partitions;
   }
 
-  private void startRecreatedTopics() throws InterruptedException {
+  private void startRecreatedTopics(IntConsumer deletionListener) throws InterruptedException {
     List<TopicPartition> plain = createTopic("recreated", 1, Map.of());
     List<TopicPartition> transactional = createTopic("recreated-transactional", 1, Map.of());
     for (TopicPartition partition : List.of(plain.getFirst(), transactional.getFirst())) {
       actors.startPeriodicTask(
           "recreate-" + partition,
           2000,
-          new RecreatedTopic(context, admin, partition)::recreateTopic);
+          new RecreatedTopic(context, admin, partition, deletionListener)::recreateTopic);
     }
     for (ClientLibrary library : List.of(JAVA, librdkafka)) {
       String name = "recreated-" + library;
@@ -216,11 +230,16 @@ public final class AgedWorkload {
         });
     for (TopicPartition partition : partitions) {
       context.getHistory().addEvent(new Event.KeyCompaction(partition));
+      // Only a scan that starts within the hot cache is served from it.
+      Random random = createRandom();
       var reader = new PartitionReader(context, admin, partition);
       actors.startPeriodicTask(
           "scan-" + partition,
-          1000,
-          () -> context.getHistory().addEvent(reader.scanRecords(POLICY_SCAN_OFFSET_COUNT)));
+          300,
+          () ->
+              context
+                  .getHistory()
+                  .addEvent(reader.scanRecords(random.nextInt(MAX_SCAN_OFFSET_COUNT))));
     }
     return partitions;
   }

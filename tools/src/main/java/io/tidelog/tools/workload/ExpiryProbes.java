@@ -3,6 +3,7 @@ package io.tidelog.tools.workload;
 import io.tidelog.tools.workload.AgedWorkload.Limit;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ final class ExpiryProbes {
    */
   private static final int LARGE_ID_COUNT = 200;
 
+  private static final int PROBED_PARTITION_COUNT = 4;
   private static final int LARGE_ID_LENGTH = 3000;
   private static final Duration LARGE_ID_INTERVAL =
       AgedWorkload.TRANSACTIONAL_ID_EXPIRY.multipliedBy(3);
@@ -28,14 +30,14 @@ final class ExpiryProbes {
   private final List<TopicPartition> partitions;
   private final Queue<String> idleGroups = new ArrayDeque<>();
   private final Map<String, Long> creationTimesNsByTransactionalId = new LinkedHashMap<>();
-  private Set<Long> producerIds = Set.of();
+  private final Map<TopicPartition, Set<Long>> producerIdsByPartition = new HashMap<>();
   private long nextLargeIdTimeNs = TimeUnit.SECONDS.toNanos(30);
 
   ExpiryProbes(
       WorkloadContext context, AdminOperations admin, List<TopicPartition> sparsePartitions) {
     this.context = context;
     this.admin = admin;
-    partitions = sparsePartitions.subList(0, 1);
+    partitions = sparsePartitions.subList(0, PROBED_PARTITION_COUNT);
   }
 
   void runStep() throws InterruptedException {
@@ -46,11 +48,14 @@ final class ExpiryProbes {
   }
 
   private void probeProducers() throws InterruptedException {
-    Set<Long> currentIds = admin.listProducerIds(partitions.getFirst()).orElse(producerIds);
-    if (!currentIds.containsAll(producerIds)) {
-      context.reportLimit(Limit.PRODUCER_EXPIRY);
+    for (TopicPartition partition : partitions) {
+      Set<Long> previousIds = producerIdsByPartition.getOrDefault(partition, Set.of());
+      Set<Long> currentIds = admin.listProducerIds(partition).orElse(previousIds);
+      if (!currentIds.containsAll(previousIds)) {
+        context.reportLimit(Limit.PRODUCER_EXPIRY);
+      }
+      producerIdsByPartition.put(partition, currentIds);
     }
-    producerIds = currentIds;
   }
 
   private void probeOffsets(String newGroup) throws InterruptedException {

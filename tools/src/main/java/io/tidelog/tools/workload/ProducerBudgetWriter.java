@@ -10,13 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -89,7 +85,7 @@ final class ProducerBudgetWriter implements Actor {
     }
     List<TopicPartition> partitions =
         List.of(checkedPartitions.get(++cohortCount % checkedPartitions.size()));
-    for (Node leader : groupByLeader(partitions).keySet()) {
+    for (Node leader : admin.groupByLeader(partitions).keySet()) {
       try (KafkaConnection connection = openConnection(leader)) {
         if (runCohort(connection, partitions.getFirst())) {
           lastFilledPeriod = period;
@@ -177,7 +173,8 @@ final class ProducerBudgetWriter implements Actor {
             .toList();
     int firstIndex = cohortCount * UNCHECKED_PARTITIONS_PER_COHORT % uncheckedPartitions.size();
     var errors = EnumSet.noneOf(Errors.class);
-    groupByLeader(
+    admin
+        .groupByLeader(
             uncheckedPartitions.subList(firstIndex, firstIndex + UNCHECKED_PARTITIONS_PER_COHORT))
         .forEach(
             (leader, partitions) -> {
@@ -192,24 +189,6 @@ final class ProducerBudgetWriter implements Actor {
               }
             });
     return errors.contains(Errors.NOT_ENOUGH_REPLICAS);
-  }
-
-  /** The partitions must be of one topic. Those without a known leader are omitted. */
-  private Map<Node, List<TopicPartition>> groupByLeader(List<TopicPartition> partitions)
-      throws InterruptedException {
-    var partitionsByLeader = new HashMap<Node, List<TopicPartition>>();
-    Optional<TopicDescription> topic = admin.describeTopic(partitions.getFirst().topic());
-    for (TopicPartition partition : partitions) {
-      topic
-          .map(description -> description.partitions().get(partition.partition()).leader())
-          .filter(leader -> !leader.isEmpty())
-          .ifPresent(
-              leader ->
-                  partitionsByLeader
-                      .computeIfAbsent(leader, _ -> new ArrayList<>())
-                      .add(partition));
-    }
-    return partitionsByLeader;
   }
 
   private static KafkaConnection openConnection(Node broker) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
@@ -20,10 +21,16 @@ final class RecreatedTopic {
   private final WorkloadContext context;
   private final AdminOperations admin;
   private final TopicPartition partition;
+  private final IntConsumer deletionListener;
   private final List<String> groups;
   private final Set<Uuid> deletedTopicIds = new HashSet<>();
 
-  RecreatedTopic(WorkloadContext context, AdminOperations admin, TopicPartition partition) {
+  RecreatedTopic(
+      WorkloadContext context,
+      AdminOperations admin,
+      TopicPartition partition,
+      IntConsumer deletionListener) {
+    this.deletionListener = deletionListener;
     this.context = context;
     this.admin = admin;
     this.partition = partition;
@@ -45,6 +52,12 @@ final class RecreatedTopic {
         .addEvent(new PartitionReader(context, admin, partition).scanRecords(Long.MAX_VALUE));
     // The scan needs a healthy owner. This delay lets a fault begin before the deletion.
     Thread.sleep(1000);
+    admin
+        .groupByLeader(partitions)
+        .keySet()
+        .forEach(leader -> deletionListener.accept(leader.id()));
+    // This change answers the leader's pending metadata poll, so the deletion needs another poll.
+    admin.setTopicConfig(partition.topic(), "retention.bytes", String.valueOf(Long.MAX_VALUE));
 
     long startNs = context.getTimeNs();
     context.waitUntil(partition + " is deleted", () -> admin.deleteTopic(topicId));

@@ -14,12 +14,17 @@ import org.apache.kafka.common.TopicPartition;
  * first batches for a partition. One more record follows each burst after {@link #FOLLOW_UP_DELAY}.
  */
 final class SparseWriter implements Actor {
-  private static final int MAX_BURST_RECORD_COUNT = 6;
+  private static final int MOVE_BURST_RECORD_COUNT = 12;
+  private static final int MAX_MOVE_LEAD_MS = 30;
+
+  /** One burst in this many coincides with a move of its partition. The others have one record. */
+  private static final int MOVE_PERIOD = 3;
 
   /** About the time until a takeover, so the follow-up can reach another leader than the burst. */
   private static final Duration FOLLOW_UP_DELAY = Duration.ofMillis(1800);
 
   private final WorkloadContext context;
+  private final AdminOperations admin;
   private final ClientLibrary library;
   private final List<TopicPartition> partitions;
   private final Duration interval;
@@ -31,12 +36,14 @@ final class SparseWriter implements Actor {
   /** Replaces its producer, and so its producer id, after {@code burstsPerProducer}. */
   SparseWriter(
       WorkloadContext context,
+      AdminOperations admin,
       ClientLibrary library,
       List<TopicPartition> partitions,
       Duration interval,
       int burstsPerProducer,
       Random random) {
     this.context = context;
+    this.admin = admin;
     this.library = library;
     this.partitions = new ArrayList<>(partitions);
     this.interval = interval;
@@ -53,10 +60,16 @@ final class SparseWriter implements Actor {
       producer = createProducer(context, library);
       burstCount = 0;
     }
-    for (int count = 1 + random.nextInt(MAX_BURST_RECORD_COUNT); count > 0; count--) {
-      producer.sendRecord(partitions.get(burstCount % partitions.size()));
-      Thread.sleep(1);
+    TopicPartition partition = partitions.get(burstCount % partitions.size());
+    if (random.nextInt(MOVE_PERIOD) == 0) {
+      admin.startMove(partition, random.nextInt());
+      Thread.sleep(random.nextInt(MAX_MOVE_LEAD_MS));
+      for (int count = 1; count < MOVE_BURST_RECORD_COUNT; count++) {
+        producer.sendRecord(partition);
+        Thread.sleep(1);
+      }
     }
+    producer.sendRecord(partition);
     int earlierBurstNumber = burstCount++ - (int) FOLLOW_UP_DELAY.dividedBy(interval);
     if (earlierBurstNumber >= 0) {
       producer.sendRecord(partitions.get(earlierBurstNumber % partitions.size()));

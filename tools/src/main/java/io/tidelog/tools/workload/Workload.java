@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
 import org.apache.kafka.common.TopicPartition;
 
 /** Drives real Java and librdkafka clients against a cluster, and records what they observe. */
@@ -72,10 +73,16 @@ public final class Workload {
     return workload;
   }
 
-  /** Adds the clients of {@link AgedWorkload}, for a cluster that has its settings. */
-  public void startAgedClients() throws InterruptedException {
+  /**
+   * Adds the clients of {@link AgedWorkload}, for a cluster that has its settings.
+   *
+   * @param deletionListener receives the id of a broker just before a topic that it leads is
+   *     deleted
+   */
+  public void startAgedClients(IntConsumer deletionListener) throws InterruptedException {
     checkedPartitions.addAll(
-        new AgedWorkload(context, admin, librdkafka, writers, createRandom()).startClients());
+        new AgedWorkload(context, admin, librdkafka, writers, createRandom())
+            .startClients(deletionListener));
   }
 
   /** Waits until every client has completed new work on every partition, or records a failure. */
