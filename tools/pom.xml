@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tidelog-tools</artifactId>
-  <description>The load generator, the history checker and the fault test. Also builds the archive</description>
+  <description>The load generator, the checker and the fault test. Also builds the archive</description>
 
   <dependencies>
     <dependency>

@@ -342,7 +342,7 @@ public final class BenchOptions {
         client, shape.hasGatewayProducers() ? Client.LIGHT : Client.JAVA);
   }
 
-  Traffic createWorkload(TopicLayout layout, int brokerCount) {
+  Traffic createTraffic(TopicLayout layout, int brokerCount) {
     RecordSizes sizes =
         recordBytes == null ? shape.getRecordSizes() : new RecordSizes(recordBytes, recordBytes);
     double defaultRate =

@@ -3,7 +3,7 @@ package io.tidelog.tools.bench;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.tools.bench.protocol.LightClientPool;
+import io.tidelog.tools.bench.protocol.ProtocolClientPool;
 import io.tidelog.tools.bench.traffic.Traffic;
 import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.TopicLayout;
@@ -68,26 +68,25 @@ public final class Benchmark {
               brokerCount,
               coordinator,
               listener);
-      Traffic workload = options.createWorkload(layout, brokerCount);
+      Traffic traffic = options.createTraffic(layout, brokerCount);
       List<BitSet> writtenIndexesByProcess =
           options.replayStart == null
-              ? coordinator.exchangePartitions(
-                  workload.writtenIndexes(), layout.getPartitionCount())
-              : Collections.nCopies(options.processCount, workload.writtenIndexes());
+              ? coordinator.exchangePartitions(traffic.writtenIndexes(), layout.getPartitionCount())
+              : Collections.nCopies(options.processCount, traffic.writtenIndexes());
       var share =
           new ProcessShare(writtenIndexesByProcess, options.processIndex, options.groupCount);
       checkFileLimit(
-          workload.producerCount() + options.groupCount * options.getConsumersPerGroup(share),
+          traffic.producerCount() + options.groupCount * options.getConsumersPerGroup(share),
           options.brokerIds.isEmpty() ? brokerCount : options.brokerIds.size());
       if (options.idleProducerCount > 0) {
         listener.onStep(
             "Writing to every partition with " + options.idleProducerCount + " producer ids");
-        LightClientPool.writeIdleProducers(
-            cluster, workload, options.idleProducerCount, options.lightThreadCount);
+        ProtocolClientPool.writeIdleProducers(
+            cluster, traffic, options.idleProducerCount, options.lightThreadCount);
       }
       coordinator.waitForProcesses("idle producers");
       BenchResult result =
-          new LoadRun(cluster, options, workload, share, runId, coordinator, listener)
+          new LoadRun(cluster, options, traffic, share, runId, coordinator, listener)
               .measureLoad(brokerCount, pidsByName);
       // A failed run keeps its topics for diagnosis.
       if (options.topicPrefix == null && options.processCount == 1 && result.verified()) {

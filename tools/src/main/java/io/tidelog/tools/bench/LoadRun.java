@@ -4,11 +4,11 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.tools.bench.client.ClientPool;
 import io.tidelog.tools.bench.client.StockClientFactory;
 import io.tidelog.tools.bench.client.StockClientPool;
-import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.DeliveryVerifier;
+import io.tidelog.tools.bench.measure.LoadViolations;
 import io.tidelog.tools.bench.measure.RecordDigests;
 import io.tidelog.tools.bench.measure.RunMetrics;
-import io.tidelog.tools.bench.measure.Violations;
-import io.tidelog.tools.bench.protocol.LightClientPool;
+import io.tidelog.tools.bench.protocol.ProtocolClientPool;
 import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
 import io.tidelog.tools.client.ClientLibrary;
@@ -37,13 +37,13 @@ final class LoadRun {
 
   private final ClusterClient cluster;
   private final BenchOptions options;
-  private final Traffic workload;
+  private final Traffic traffic;
   private final TopicLayout layout;
   private final RunCoordinator coordinator;
   private final Benchmark.Listener listener;
   private final RunMetrics metrics;
   private final RunVerifier verifier;
-  private final List<GroupLedger> groups;
+  private final List<DeliveryVerifier> groups;
 
   private final boolean isReplay;
   private final int consumersPerGroup;
@@ -53,22 +53,23 @@ final class LoadRun {
   LoadRun(
       ClusterClient cluster,
       BenchOptions options,
-      Traffic workload,
+      Traffic traffic,
       ProcessShare share,
       String runId,
       RunCoordinator coordinator,
       Benchmark.Listener listener) {
     this.cluster = cluster;
     this.options = options;
-    this.workload = workload;
+    this.traffic = traffic;
     this.coordinator = coordinator;
     this.listener = listener;
-    layout = workload.layout();
+    layout = traffic.layout();
     consumersPerGroup = options.getConsumersPerGroup(share);
     isReplay = options.replayStart != null;
     warmupSeconds = isReplay ? 0 : options.warmupSeconds;
     metrics =
-        RunMetrics.createMetrics(layout.getPartitionCount(), options.groupCount, new Violations());
+        RunMetrics.createMetrics(
+            layout.getPartitionCount(), options.groupCount, new LoadViolations());
     // Without groups, the end offsets are still verified.
     List<Integer> consumedIndexes =
         IntStream.range(0, Math.max(1, options.groupCount))
@@ -99,14 +100,14 @@ final class LoadRun {
         IntStream.range(0, options.groupCount)
             .mapToObj(
                 index ->
-                    new GroupLedger(
+                    new DeliveryVerifier(
                         "bench-"
                             + runId
                             + "-group-"
                             + index
                             + (options.processCount > 1 ? "-" + options.processIndex : ""),
                         index,
-                        workload,
+                        traffic,
                         metrics,
                         share.listConsumedIndexes(index),
                         startOffsets))
@@ -119,7 +120,7 @@ final class LoadRun {
   BenchResult measureLoad(int brokerCount, Map<String, Supplier<List<Long>>> pidsByName) {
     var assignment =
         new ClientPool.Assignment(
-            workload,
+            traffic,
             metrics,
             groups,
             consumersPerGroup,
@@ -130,7 +131,7 @@ final class LoadRun {
     try (ClientPool clients = createClients(assignment)) {
       listener.onStep(
           "Starting "
-              + workload.producerCount()
+              + traffic.producerCount()
               + " producers and "
               + groups.size()
               + " consumer groups");
@@ -146,7 +147,7 @@ final class LoadRun {
         metrics
             .violations()
             .addViolation(
-                Violations.Kind.FAILED_SEND,
+                LoadViolations.Kind.FAILED_SEND,
                 "sends are outstanding after --timeout " + options.timeoutSeconds);
       }
       acknowledged = coordinator.sumDigests(metrics.acknowledged());
@@ -165,7 +166,7 @@ final class LoadRun {
     } catch (OperationException e) {
       metrics
           .violations()
-          .addViolation(Violations.Kind.CLIENT_ERROR, String.valueOf(e.getMessage()));
+          .addViolation(LoadViolations.Kind.CLIENT_ERROR, String.valueOf(e.getMessage()));
     }
     return createResult(brokerCount, timeline);
   }
@@ -174,7 +175,7 @@ final class LoadRun {
     boolean manualAssignment = options.manualAssignment || options.processCount > 1 || isReplay;
     return switch (options.getClient()) {
       case LIGHT ->
-          new LightClientPool(
+          new ProtocolClientPool(
               cluster,
               assignment,
               options.lightThreadCount,
@@ -242,14 +243,14 @@ final class LoadRun {
     return !isReplay
         || (startTimeNs.isPresent()
             && metrics.deliveries().getTotalBytes()
-                <= workload.getBytesPerSecond(0)
+                <= traffic.getBytesPerSecond(0)
                     * (System.nanoTime() - startTimeNs.getAsLong())
                     / 1e9);
   }
 
   private BenchResult createResult(int brokerCount, Timeline timeline) {
     double seconds = timeline.getMeasuredSeconds();
-    List<Long> deliveredCounts = groups.stream().map(GroupLedger::getDeliveredCount).toList();
+    List<Long> deliveredCounts = groups.stream().map(DeliveryVerifier::getDeliveredCount).toList();
     long sizeBytes = isReplay ? timeline.getMeasuredOutBytes() : timeline.getMeasuredInBytes();
     long recordCount =
         isReplay
@@ -260,10 +261,10 @@ final class LoadRun {
             ? 0
             : IntStream.range(0, options.durationSeconds)
                 .mapToDouble(
-                    second -> workload.getBytesPerSecond((warmupSeconds + second) * SECOND_NS))
+                    second -> traffic.getBytesPerSecond((warmupSeconds + second) * SECOND_NS))
                 .average()
                 .orElseThrow();
-    Map<Violations.Kind, Long> violationCounts = metrics.violations().getCounts();
+    Map<LoadViolations.Kind, Long> violationCounts = metrics.violations().getCounts();
     return new BenchResult(
         BenchResult.FORMAT_VERSION,
         isReplay ? "replay" : options.shape.toString(),
@@ -271,7 +272,7 @@ final class LoadRun {
         brokerCount,
         layout.getTopics().size(),
         layout.getPartitionCount(),
-        workload.producerCount(),
+        traffic.producerCount(),
         seconds,
         offeredBytesPerSecond / 1e6,
         timeline.getMeasuredInBytes() / 1e6 / seconds,
@@ -283,7 +284,7 @@ final class LoadRun {
         timeline.getCpuUsage(sizeBytes, recordCount),
         metrics.acknowledged().getTotalRecordCount(),
         deliveredCounts,
-        groups.stream().mapToLong(GroupLedger::getRedeliveredCount).sum(),
+        groups.stream().mapToLong(DeliveryVerifier::getRedeliveredCount).sum(),
         violationCounts.isEmpty(),
         violationCounts,
         metrics.violations().getExamples(),

@@ -1,8 +1,8 @@
 package io.tidelog.tools.bench;
 
-import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.DeliveryVerifier;
+import io.tidelog.tools.bench.measure.LoadViolations;
 import io.tidelog.tools.bench.measure.RecordDigests;
-import io.tidelog.tools.bench.measure.Violations;
 import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.TopicLayout;
 import java.util.List;
@@ -20,8 +20,8 @@ import org.apache.kafka.common.TopicPartition;
 record RunVerifier(
     ClusterClient cluster,
     TopicLayout layout,
-    Violations violations,
-    List<GroupLedger> groups,
+    LoadViolations violations,
+    List<DeliveryVerifier> groups,
     List<Integer> partitionIndexes,
     long[] initialEndOffsets) {
   boolean haveGroupsReachedEnd(RecordDigests acknowledged) {
@@ -36,7 +36,7 @@ record RunVerifier(
   }
 
   void verifyCommits() {
-    for (GroupLedger group : groups) {
+    for (DeliveryVerifier group : groups) {
       Map<TopicPartition, Long> committed =
           cluster.readCommittedOffsets(
               group.getGroupId(),
@@ -51,7 +51,7 @@ record RunVerifier(
   void verifyRecords(RecordDigests acknowledged) {
     long[] endOffsets = cluster.listOffsets(layout, partitionIndexes, OffsetSpec.latest());
     // A failed send may have been stored, and already fails the run of its process.
-    boolean hasFailedSend = violations.getCounts().containsKey(Violations.Kind.FAILED_SEND);
+    boolean hasFailedSend = violations.getCounts().containsKey(LoadViolations.Kind.FAILED_SEND);
     for (int index : partitionIndexes) {
       long expectedEndOffset = getExpectedEndOffset(index, acknowledged);
       boolean mayHaveMore =
@@ -60,13 +60,13 @@ record RunVerifier(
           || (endOffsets[index] > expectedEndOffset && !mayHaveMore)) {
         violations.addViolation(
             endOffsets[index] < expectedEndOffset
-                ? Violations.Kind.UNDELIVERED
-                : Violations.Kind.DUPLICATED,
+                ? LoadViolations.Kind.UNDELIVERED
+                : LoadViolations.Kind.DUPLICATED,
             "%s ends at offset %d, expected %d"
                 .formatted(layout.getPartition(index), endOffsets[index], expectedEndOffset));
       }
     }
-    for (GroupLedger group : groups) {
+    for (DeliveryVerifier group : groups) {
       for (int index : group.getConsumedIndexes()) {
         group.verifyPosition(index, getExpectedEndOffset(index, acknowledged));
         group.verifyContent(index, acknowledged);

@@ -2,10 +2,10 @@ package io.tidelog.tools.bench;
 
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.tools.bench.client.StockProducer;
-import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.DeliveryVerifier;
+import io.tidelog.tools.bench.measure.LoadViolations;
 import io.tidelog.tools.bench.measure.RecordDigests;
 import io.tidelog.tools.bench.measure.RunMetrics;
-import io.tidelog.tools.bench.measure.Violations;
 import io.tidelog.tools.bench.traffic.Payload;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.RecordSizes;
@@ -39,7 +39,7 @@ public final class VerifiedRecords {
   private final Duration timeout;
   private final TopicLayout layout = new TopicLayout();
   private final List<Integer> partitionIndexes;
-  private final Traffic workload;
+  private final Traffic traffic;
   private final RunMetrics metrics;
   private final long[] startOffsets;
   private final AtomicLong totalSentCount = new AtomicLong();
@@ -55,10 +55,10 @@ public final class VerifiedRecords {
             (topic, lastIndex) ->
                 layout.addTopic(topic, Uuid.randomUuid(), Collections.nCopies(lastIndex + 1, -1)));
     partitionIndexes = partitions.stream().map(layout::getIndex).toList();
-    workload =
+    traffic =
         Traffic.createUnscheduled(
             layout, new RecordSizes(VALUE_SIZE_BYTES, VALUE_SIZE_BYTES), payload);
-    metrics = RunMetrics.createMetrics(layout.getPartitionCount(), 1, new Violations());
+    metrics = RunMetrics.createMetrics(layout.getPartitionCount(), 1, new LoadViolations());
     startOffsets = new long[layout.getPartitionCount()];
   }
 
@@ -83,8 +83,8 @@ public final class VerifiedRecords {
    */
   public void writeRecords(LongPredicate shouldSend) {
     ProducerClient client = ClientLibrary.JAVA.createProducer(config);
-    var producer = new StockProducer(client, workload, metrics);
-    var generator = new RecordGenerator(workload);
+    var producer = new StockProducer(client, traffic, metrics);
+    var generator = new RecordGenerator(traffic);
     try {
       for (long count = 0;
           shouldSend.test(count) && metrics.violations().getExamples().isEmpty();
@@ -104,7 +104,7 @@ public final class VerifiedRecords {
   /** Throws OperationException unless no send failed and each record is read at its offset. */
   public void verifyRecords() {
     requireNoViolation("A send failed");
-    var group = new GroupLedger("reader", 0, workload, metrics, partitionIndexes, startOffsets);
+    var group = new DeliveryVerifier("reader", 0, traffic, metrics, partitionIndexes, startOffsets);
     long startNs = System.nanoTime();
     try (ConsumerClient consumer = ClientLibrary.JAVA.createConsumer(config)) {
       consumer.assignPositions(group.getPositions());

@@ -1,6 +1,6 @@
 package io.tidelog.tools.checker;
 
-/** The ways in which a history can violate the guarantees. */
+/** The ways in which a trace can violate the guarantees. */
 public enum Anomaly {
   /** A record that was acknowledged is absent from the final log. */
   LOST_WRITE,

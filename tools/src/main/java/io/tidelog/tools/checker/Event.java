@@ -3,7 +3,7 @@ package io.tidelog.tools.checker;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 
-/** An operation or observation of a client. Times are from {@link ClientHistory#getTimeNs}. */
+/** An operation or observation of a client. Times are from {@link ClientTrace#getTimeNs}. */
 public sealed interface Event {
   /** The transaction id of an operation outside any transaction. */
   long NO_TRANSACTION = -1;

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Everything that a history says about the content of one partition.
+ * Everything that a trace says about the content of one partition.
  *
  * @param sends in the order of their value ids
  * @param valuesByOffset the final log, and below its start what clients had observed there

@@ -5,7 +5,7 @@ import io.tidelog.tools.bench.BenchResult;
 import io.tidelog.tools.bench.Benchmark;
 import io.tidelog.tools.bench.ResultFormatter;
 import io.tidelog.tools.checker.Anomaly;
-import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.ClientTrace;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,16 +38,16 @@ final class BackgroundLoad implements Benchmark.Listener {
     CompletableFuture.anyOf(firstSample, result).join();
   }
 
-  /** Ends the load, adds its violations to {@code history}, and returns its report. */
-  String finishLoad(ClientHistory history) {
+  /** Ends the load, adds its violations to {@code trace}, and returns its report. */
+  String finishLoad(ClientTrace trace) {
     stopRequested = true;
     try {
       BenchResult outcome = result.join();
       outcome
           .violationExamples()
-          .forEach(example -> history.addFailure(Anomaly.UNVERIFIED_LOAD, example));
+          .forEach(example -> trace.addFailure(Anomaly.UNVERIFIED_LOAD, example));
       if (outcome.inMbPerSecond() < MIN_MB_PER_SECOND) {
-        history.addFailure(
+        trace.addFailure(
             Anomaly.INVALID_RUN,
             "the load had inMbPerSecond="
                 + outcome.inMbPerSecond()
@@ -56,7 +56,7 @@ final class BackgroundLoad implements Benchmark.Listener {
       }
       return ResultFormatter.formatResult(outcome);
     } catch (CompletionException e) {
-      history.addFailure(Anomaly.UNVERIFIED_LOAD, e.toString());
+      trace.addFailure(Anomaly.UNVERIFIED_LOAD, e.toString());
       return "";
     }
   }

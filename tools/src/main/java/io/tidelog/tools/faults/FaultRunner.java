@@ -5,7 +5,7 @@ import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.OptionChecks;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.tools.checker.Anomaly;
-import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.ClientTrace;
 import io.tidelog.tools.checker.Event;
 import io.tidelog.tools.client.Deadline;
 import io.tidelog.tools.faults.FaultTestOptions.Profile;
@@ -50,7 +50,7 @@ final class FaultRunner {
   private final SandboxCluster cluster;
   private final ClusterControl control;
   private final FaultTestOptions options;
-  private final ClientHistory history = new ClientHistory();
+  private final ClientTrace trace = new ClientTrace();
   private final NodeMonitor monitor;
   private final NetworkFaults networkFaults;
   private final ProcessFaults processFaults;
@@ -72,14 +72,14 @@ final class FaultRunner {
     this.options = options;
     this.output = output;
     this.faultLog = faultLog;
-    monitor = new NodeMonitor(cluster.getNodes(), history);
+    monitor = new NodeMonitor(cluster.getNodes(), trace);
     networkFaults = new NetworkFaults(cluster);
     processFaults = new ProcessFaults(cluster, monitor, networkFaults);
-    ownershipChanges = new OwnershipChanges(cluster, control, history);
+    ownershipChanges = new OwnershipChanges(cluster, control, trace);
   }
 
   /** Runs until both the fault count and the duration are reached, or progress ends. */
-  ClientHistory runTest(WorkloadOptions workloadOptions) throws IOException, InterruptedException {
+  ClientTrace runTest(WorkloadOptions workloadOptions) throws IOException, InterruptedException {
     List<FaultType> faultTypes = listFaultTypes();
     cluster.getCluster().startCluster();
     try (var monitorThread = Executors.newSingleThreadScheduledExecutor()) {
@@ -93,7 +93,7 @@ final class FaultRunner {
           options.profile == Profile.LOAD ? new BackgroundLoad(cluster.getBootstrap()) : null;
       Workload workload =
           Workload.startWorkload(
-              cluster.getBootstrap(), history, workloadOptions, options.getMaxOutage());
+              cluster.getBootstrap(), trace, workloadOptions, options.getMaxOutage());
       if (options.profile == Profile.AGED) {
         workload.startAgedClients(this::pauseOwnerOfDeletedTopic);
       }
@@ -103,7 +103,7 @@ final class FaultRunner {
       // With default settings, retention and compaction take minutes, and never leave brokers idle.
       boolean checksMaintenance = recovered && load == null;
       if (load != null) {
-        output.print(load.finishLoad(history));
+        output.print(load.finishLoad(trace));
       }
       if (checksMaintenance) {
         workload.waitForCleanup();
@@ -117,7 +117,7 @@ final class FaultRunner {
       }
       monitor.reportLoggedHalts();
     }
-    return history;
+    return trace;
   }
 
   private List<FaultType> listFaultTypes() {
@@ -164,17 +164,17 @@ final class FaultRunner {
         } else {
           runLongFault(longTypes.get(round % longTypes.size()), seeds, shortFaults, workload);
         }
-        long healTimeNs = history.getTimeNs();
+        long healTimeNs = trace.getTimeNs();
         recovered = waitForRecovery(workload);
         output.printf(
             Locale.ROOT,
             "%4d s: %d faults, %d moves, %d drains, %d failures; recovered in %.1f s%n",
-            TimeUnit.NANOSECONDS.toSeconds(history.getTimeNs()),
+            TimeUnit.NANOSECONDS.toSeconds(trace.getTimeNs()),
             faultCount.get(),
             ownershipChanges.getRequestedMoveCount(),
             monitor.getRetirementCount(),
-            history.getEvents(Event.Failure.class).size(),
-            (double) (history.getTimeNs() - healTimeNs) / 1e9);
+            trace.getEvents(Event.Failure.class).size(),
+            (double) (trace.getTimeNs() - healTimeNs) / 1e9);
       }
     }
     return recovered;
@@ -183,14 +183,14 @@ final class FaultRunner {
   private boolean isUnfinished() {
     return !hasFailedCommand
         && (faultCount.get() < options.faultCount
-            || history.getTimeNs() < TimeUnit.SECONDS.toNanos(options.durationSeconds));
+            || trace.getTimeNs() < TimeUnit.SECONDS.toNanos(options.durationSeconds));
   }
 
   private void measureIdleMove() {
     try {
-      new IdleMove(cluster, history).moveAllPartitions();
+      new IdleMove(cluster, trace).moveAllPartitions();
     } catch (OperationException e) {
-      history.addFailure(Anomaly.NO_PROGRESS, e + "; " + describeCluster());
+      trace.addFailure(Anomaly.NO_PROGRESS, e + "; " + describeCluster());
     }
   }
 
@@ -198,24 +198,24 @@ final class FaultRunner {
     try {
       output.print(control.runCommand("history", "verify", "--read-data"));
     } catch (OperationException e) {
-      history.addFailure(Anomaly.CORRUPT_HISTORY, String.valueOf(e.getMessage()));
+      trace.addFailure(Anomaly.CORRUPT_HISTORY, String.valueOf(e.getMessage()));
     }
   }
 
   private void runFaultFreePeriod() throws InterruptedException {
-    long startNs = history.getTimeNs();
+    long startNs = trace.getTimeNs();
     Thread.sleep(FAULT_FREE_DURATION);
-    history.addEvent(new Event.FaultFreePeriod(startNs, history.getTimeNs()));
+    trace.addEvent(new Event.FaultFreePeriod(startNs, trace.getTimeNs()));
   }
 
   private void runShortFaults(List<FaultType> faultTypes, Random seeds) {
-    roundEndNs = history.getTimeNs() + ROUND_DURATION_NS;
+    roundEndNs = trace.getTimeNs() + ROUND_DURATION_NS;
     try (var threads = Executors.newCachedThreadPool()) {
       for (int count = FaultType.chooseElement(seeds, THREAD_COUNTS); count > 0; count--) {
         var random = new Random(seeds.nextLong());
         threads.execute(
             () -> {
-              while (history.getTimeNs() < roundEndNs && isUnfinished()) {
+              while (trace.getTimeNs() < roundEndNs && isUnfinished()) {
                 Polling.sleepFor(Duration.ofMillis(random.nextInt(300)));
                 runShortFault(
                     FaultType.chooseElement(random, faultTypes), new Random(random.nextLong()));
@@ -236,7 +236,7 @@ final class FaultRunner {
   /** Returns once the broker is paused. A random pause rarely falls into the short deletion. */
   private void pauseOwnerOfDeletedTopic(int brokerId) {
     FaultType faultType = processFaults.createOwnerPause(brokerId);
-    if (history.getTimeNs() < roundEndNs && isUnfinished() && isSelected(faultType)) {
+    if (trace.getTimeNs() < roundEndNs && isUnfinished() && isSelected(faultType)) {
       var paused = new CompletableFuture<Void>();
       Thread.startVirtualThread(
           () -> {
@@ -271,7 +271,7 @@ final class FaultRunner {
                   - ROUND_DURATION_NS;
           if (faultType.availability() == FaultType.Availability.RESTORED
               && !workload.waitForProgress()) {
-            history.addFailure(
+            trace.addFailure(
                 Anomaly.NO_PROGRESS,
                 "clients do not resume during " + faultType.name() + "; " + describeCluster());
           }
@@ -286,7 +286,7 @@ final class FaultRunner {
     runCommand(
         faultType.name(),
         () -> {
-          long startNs = history.getTimeNs();
+          long startNs = trace.getTimeNs();
           ActiveFault fault = faultType.injector().injectFault(random);
           if (fault != null) {
             faultCount.incrementAndGet();
@@ -294,9 +294,8 @@ final class FaultRunner {
             whileActive.run();
             fault.heal().run();
             logFault("heal", faultType, fault);
-            history.addEvent(
-                new Event.Fault(
-                    faultType.name(), fault.description(), startNs, history.getTimeNs()));
+            trace.addEvent(
+                new Event.Fault(faultType.name(), fault.description(), startNs, trace.getTimeNs()));
           }
         });
   }
@@ -307,7 +306,7 @@ final class FaultRunner {
       command.run();
     } catch (IOException | InterruptedException | RuntimeException e) {
       hasFailedCommand = true;
-      history.addFailure(Anomaly.INVALID_RUN, description + " failed: " + e);
+      trace.addFailure(Anomaly.INVALID_RUN, description + " failed: " + e);
     }
   }
 
@@ -316,7 +315,7 @@ final class FaultRunner {
         Locale.ROOT,
         "%s %.3f s %s %s: %s%n",
         Instant.now(),
-        (double) history.getTimeNs() / 1e9,
+        (double) trace.getTimeNs() / 1e9,
         step,
         faultType.name(),
         fault.description());
@@ -334,7 +333,7 @@ final class FaultRunner {
                 });
     if (!recovered) {
       pendingNodes.removeIf(LocalNode::isReady);
-      history.addFailure(
+      trace.addFailure(
           Anomaly.NO_PROGRESS,
           "the run ends early; nodes that are not ready: "
               + pendingNodes

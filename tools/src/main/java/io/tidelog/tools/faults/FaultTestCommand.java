@@ -2,8 +2,8 @@ package io.tidelog.tools.faults;
 
 import io.tidelog.cli.TidelogCommand;
 import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.tools.checker.ClientHistory;
-import io.tidelog.tools.checker.HistoryReport;
+import io.tidelog.tools.checker.ClientTrace;
+import io.tidelog.tools.checker.TraceReport;
 import io.tidelog.tools.harness.Sandbox;
 import io.tidelog.tools.workload.WorkloadOptions;
 import java.io.IOException;
@@ -32,7 +32,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       names = "--output",
       paramLabel = "DIR",
       required = true,
-      description = "A new directory for the report, the plot, the history and the logs.")
+      description = "A new directory for the report, the plot, the trace and the logs.")
   private Path outputDirectory;
 
   @Mixin private FaultTestOptions testOptions;
@@ -77,10 +77,10 @@ public final class FaultTestCommand implements Callable<Integer> {
             testOptions.launcher == null
                 ? new RpcControl(cluster.getCluster())
                 : new LauncherControl(cluster, testOptions.launcher)) {
-      ClientHistory history =
+      ClientTrace trace =
           new FaultRunner(cluster, control, testOptions, output, faultLog).runTest(options);
       cluster.getCluster().stopCluster();
-      return HistoryReport.writeReport(history, outputDirectory, output) ? 0 : 1;
+      return TraceReport.writeReport(trace, outputDirectory, output) ? 0 : 1;
     }
   }
 }

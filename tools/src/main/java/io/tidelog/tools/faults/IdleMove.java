@@ -7,7 +7,7 @@ import io.tidelog.cli.local.LocalNode;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.protocol.TopicCommand;
-import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.ClientTrace;
 import io.tidelog.tools.checker.Event;
 import io.tidelog.tools.workload.Workload;
 import java.time.Duration;
@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * Moves every partition of a cluster without clients, and counts the bytes that the router delivers
  * to brokers meanwhile. A copy of the history would be among them, whatever its source.
  */
-record IdleMove(SandboxCluster cluster, ClientHistory history) {
+record IdleMove(SandboxCluster cluster, ClientTrace trace) {
   /** Longer than the flush and the compaction that follow the last write, or a move. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
 
@@ -47,7 +47,7 @@ record IdleMove(SandboxCluster cluster, ClientHistory history) {
             return partitions.stream().allMatch(partition -> hasMoved(partition, current));
           });
       Polling.sleepFor(SETTLING_DURATION);
-      history.addEvent(new Event.IdleMove(partitions.size(), countReceivedBytes() - startBytes));
+      trace.addEvent(new Event.IdleMove(partitions.size(), countReceivedBytes() - startBytes));
     }
   }
 

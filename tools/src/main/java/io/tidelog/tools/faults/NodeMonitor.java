@@ -5,7 +5,7 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
 import io.tidelog.tools.checker.Anomaly;
-import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.ClientTrace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 final class NodeMonitor {
   private final List<LocalNode> nodes;
-  private final ClientHistory history;
+  private final ClientTrace trace;
 
   @GuardedBy("this")
   private final Set<NodeId> claimedIds = new HashSet<>();
@@ -29,9 +29,9 @@ final class NodeMonitor {
   @GuardedBy("this")
   private int retirementCount;
 
-  NodeMonitor(List<LocalNode> nodes, ClientHistory history) {
+  NodeMonitor(List<LocalNode> nodes, ClientTrace trace) {
     this.nodes = nodes;
-    this.history = history;
+    this.trace = trace;
   }
 
   /** Returns whether the caller now has the exclusive right to stop the node's process. */
@@ -58,7 +58,7 @@ final class NodeMonitor {
         // Ratis stops by design when its disk is full.
         if (lines.get(index).contains("Halting after")
             && !lines.get(index + 1).contains("Ratis has stopped")) {
-          history.addFailure(
+          trace.addFailure(
               Anomaly.NODE_CRASH, node + ": " + lines.get(index) + ": " + lines.get(index + 1));
         }
       }
@@ -72,7 +72,7 @@ final class NodeMonitor {
         if (hasRetired(node)) {
           retirementCount++;
         } else {
-          history.addFailure(Anomaly.NODE_CRASH, node + " exited:\n" + node.readLogTail() + "\n");
+          trace.addFailure(Anomaly.NODE_CRASH, node + " exited:\n" + node.readLogTail() + "\n");
         }
         node.startProcess();
       }

@@ -6,7 +6,7 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
 import io.tidelog.tools.checker.Anomaly;
-import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.ClientTrace;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -28,15 +28,15 @@ final class OwnershipChanges implements AutoCloseable {
 
   private final SandboxCluster cluster;
   private final ClusterControl control;
-  private final ClientHistory history;
+  private final ClientTrace trace;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final AtomicInteger requestedMoveCount = new AtomicInteger();
   private volatile boolean suspended;
 
-  OwnershipChanges(SandboxCluster cluster, ClusterControl control, ClientHistory history) {
+  OwnershipChanges(SandboxCluster cluster, ClusterControl control, ClientTrace trace) {
     this.cluster = cluster;
     this.control = control;
-    this.history = history;
+    this.trace = trace;
   }
 
   void startChanges(Random seeds) {
@@ -74,11 +74,11 @@ final class OwnershipChanges implements AutoCloseable {
       } catch (OperationException e) {
         LOG.info("A {} was refused or timed out: {}", name, e.getMessage());
       } catch (RuntimeException e) {
-        history.addFailure(Anomaly.INVALID_RUN, "a " + name + " failed with " + e);
+        trace.addFailure(Anomaly.INVALID_RUN, "a " + name + " failed with " + e);
       }
     }
     if (!accepted) {
-      history.addFailure(Anomaly.INVALID_RUN, "the cluster accepted no " + name);
+      trace.addFailure(Anomaly.INVALID_RUN, "the cluster accepted no " + name);
     }
   }
 

@@ -32,7 +32,7 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
   /** Each stock library has one in this many of the topics and partitions. */
   private static final int STOCK_SHARE_DIVISOR = 30;
 
-  BenchOptions createOptions(Part part, int generatorIndex) {
+  BenchOptions createOptions(ScenarioRole part, int generatorIndex) {
     var arguments = new ArrayList<String>();
     int replayAgeSeconds =
         (int)
@@ -55,7 +55,7 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
         plan.scaleSeconds(Phase.END.getStartSecond()),
         // A shortened run keeps the retention, so that a paused consumer does not fall below it.
         1000 * Math.max(retentionSeconds, plan.scaleSeconds(retentionSeconds)));
-    if (part == Part.JAVA || part == Part.LIBRDKAFKA) {
+    if (part == ScenarioRole.JAVA || part == ScenarioRole.LIBRDKAFKA) {
       addArguments(
           arguments,
           "--client %s --topic-prefix %s --topics %d --partitions %d --topic-skew 0",
@@ -71,14 +71,14 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
       addArguments(
           arguments,
           "--client light --topic-prefix %s --topics %d --partitions %d --consumers 1",
-          TOPIC_PREFIX + Part.LIGHT,
+          TOPIC_PREFIX + ScenarioRole.LIGHT,
           topicCount - 2 * stockTopicCount,
           plan.partitionCount() - 2 * stockPartitionCount);
       addArguments(
           arguments, "--processes %d --process-index %d", plan.generatorCount(), generatorIndex);
     }
     double generatorMbPerSecond = plan.peakMbPerSecond() / plan.generatorCount();
-    if (part == Part.REPLAY) {
+    if (part == ScenarioRole.REPLAY) {
       addArguments(
           arguments,
           "--groups 1 --rate %f --replay-from %s --duration %d",
@@ -89,8 +89,8 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
     addArguments(
         arguments,
         "--start-time %s",
-        plan.getTime(part == Part.REPLAY ? Phase.REPLAY.getStartSecond() : 0));
-    if (part == Part.LIGHT) {
+        plan.getTime(part == ScenarioRole.REPLAY ? Phase.REPLAY.getStartSecond() : 0));
+    if (part == ScenarioRole.LIGHT) {
       addArguments(
           arguments,
           "--producers %d --rate %f",

@@ -58,7 +58,8 @@ final class MarkdownReport {
       List<Sample> samples = run.listClusterSamples(interval);
       if (samples.size() > 1) {
         double inMbPerSecond =
-            run.computeRate(Part.listWriters(), interval, BenchResult.Sample::inMbPerSecond);
+            run.computeRate(
+                ScenarioRole.listWriters(), interval, BenchResult.Sample::inMbPerSecond);
         double cores = computeCounterRate(samples, CPU_SECONDS);
         int leaderId = samples.getLast().leaderId();
         appendLine(
@@ -66,8 +67,10 @@ final class MarkdownReport {
             phase.getTitle(),
             samples.getLast().brokerCount(),
             inMbPerSecond,
-            run.computeRate(Part.listWriters(), interval, BenchResult.Sample::outMbPerSecond),
-            run.computeRate(List.of(Part.REPLAY), interval, BenchResult.Sample::outMbPerSecond),
+            run.computeRate(
+                ScenarioRole.listWriters(), interval, BenchResult.Sample::outMbPerSecond),
+            run.computeRate(
+                List.of(ScenarioRole.REPLAY), interval, BenchResult.Sample::outMbPerSecond),
             computeCounterRate(samples, PRODUCE_REQUESTS),
             computeCounterRate(samples, FETCH_RESPONSES),
             1e3
@@ -83,7 +86,7 @@ final class MarkdownReport {
   }
 
   private void appendLatencies() {
-    for (Part part : Part.listWriters()) {
+    for (ScenarioRole part : ScenarioRole.listWriters()) {
       appendHeader(
           "Phase, " + part + " clients",
           "Round trip p50 / p99 ms",
@@ -182,7 +185,7 @@ final class MarkdownReport {
 
   private void appendVerification() {
     appendHeader("Part", "Processes", "Acknowledged records", "Delivered records");
-    for (Part part : Part.listLoads()) {
+    for (ScenarioRole part : ScenarioRole.listLoads()) {
       List<BenchResult> results = run.getResults(part);
       appendLine(
           "| %s | %d | %,d | %,d |",

@@ -186,7 +186,10 @@ final class Operator {
               .sorted(
                   Comparator.comparing(
                           (TopicView topic) ->
-                              topic.topic().name().startsWith(Loads.TOPIC_PREFIX + Part.LIGHT))
+                              topic
+                                  .topic()
+                                  .name()
+                                  .startsWith(Loads.TOPIC_PREFIX + ScenarioRole.LIGHT))
                       .thenComparing(topic -> topic.topic().name(), Comparator.reverseOrder()))
               .toList();
       Stream<Partition> ownedPartitions =

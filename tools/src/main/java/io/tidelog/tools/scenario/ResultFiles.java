@@ -24,7 +24,7 @@ record ResultFiles(Path directory) {
     }
   }
 
-  void writeResult(Part part, int index, Object result) {
+  void writeResult(ScenarioRole part, int index, Object result) {
     Path file = directory.resolve(part + "-" + index + ".json.gz");
     try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
       MAPPER.writeValue(output, result);
@@ -33,7 +33,7 @@ record ResultFiles(Path directory) {
     }
   }
 
-  <T> List<T> readResults(Part part, Class<T> type) {
+  <T> List<T> readResults(ScenarioRole part, Class<T> type) {
     var results = new ArrayList<T>();
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file :

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /** The results of all parts of a run, selected by wall-clock time. */
-record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) {
+record RunResults(ClusterRecording cluster, Map<ScenarioRole, List<BenchResult>> loads) {
 
   /** The times after {@code startMs}, up to and including {@code endMs}. */
   record Interval(long startMs, long endMs) {
@@ -23,7 +23,8 @@ record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) 
   }
 
   static RunResults readResults(ResultFiles files) {
-    List<ClusterRecording> recordings = files.readResults(Part.OPERATOR, ClusterRecording.class);
+    List<ClusterRecording> recordings =
+        files.readResults(ScenarioRole.OPERATOR, ClusterRecording.class);
     if (recordings.size() != 1) {
       throw new ConfigurationException(
           files.directory()
@@ -31,8 +32,9 @@ record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) 
               + recordings.size()
               + " files named operator-0.json.gz, expected 1.");
     }
-    var loads = new EnumMap<Part, List<BenchResult>>(Part.class);
-    Part.listLoads().forEach(part -> loads.put(part, files.readResults(part, BenchResult.class)));
+    var loads = new EnumMap<ScenarioRole, List<BenchResult>>(ScenarioRole.class);
+    ScenarioRole.listLoads()
+        .forEach(part -> loads.put(part, files.readResults(part, BenchResult.class)));
     return new RunResults(recordings.getFirst(), loads);
   }
 
@@ -47,14 +49,14 @@ record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) 
         cluster.plan().getTime(phase.getNext().getStartSecond()).toEpochMilli());
   }
 
-  List<BenchResult> getResults(Part part) {
+  List<BenchResult> getResults(ScenarioRole part) {
     return loads.getOrDefault(part, List.of());
   }
 
   /**
    * A sample covers the second before its time, and belongs to the interval that holds most of it.
    */
-  List<BenchResult.Sample> listLoadSamples(Part part, Interval interval) {
+  List<BenchResult.Sample> listLoadSamples(ScenarioRole part, Interval interval) {
     return getResults(part).stream()
         .flatMap(result -> result.timeline().stream())
         .filter(sample -> interval.containsTime(sample.wallTimeMs() - 500))
@@ -69,7 +71,7 @@ record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) 
 
   /** Returns the sum over the parts' processes of the mean of a per-second rate. */
   double computeRate(
-      List<Part> parts, Interval interval, ToDoubleFunction<BenchResult.Sample> getRate) {
+      List<ScenarioRole> parts, Interval interval, ToDoubleFunction<BenchResult.Sample> getRate) {
     return parts.stream()
             .flatMap(part -> listLoadSamples(part, interval).stream())
             .mapToDouble(getRate)
@@ -80,9 +82,11 @@ record RunResults(ClusterRecording cluster, Map<Part, List<BenchResult>> loads) 
   /** Returns the failed steps, the missing results and the failed verifications. */
   List<String> listFailures() {
     var failures = new ArrayList<>(cluster.failures());
-    for (Part part : Part.listLoads()) {
+    for (ScenarioRole part : ScenarioRole.listLoads()) {
       int expectedCount =
-          part == Part.LIGHT || part == Part.REPLAY ? cluster.plan().generatorCount() : 1;
+          part == ScenarioRole.LIGHT || part == ScenarioRole.REPLAY
+              ? cluster.plan().generatorCount()
+              : 1;
       if (getResults(part).size() != expectedCount) {
         failures.add(
             "Part %s has %d results, expected %d"

@@ -72,7 +72,7 @@ public final class ScenarioCommand implements Callable<Integer> {
       split = ",",
       description =
           "What this process runs: ${COMPLETION-CANDIDATES}. Default: all, and then the report")
-  private @Nullable Set<Part> parts;
+  private @Nullable Set<ScenarioRole> parts;
 
   @Option(
       names = "--generators",
@@ -139,10 +139,10 @@ public final class ScenarioCommand implements Callable<Integer> {
             ? StatusCollector.collectRemoteStatus(target.loadSettings(), false).bootstrap()
             : localCluster.getBootstrap();
     var selectedParts =
-        EnumSet.copyOf(Objects.requireNonNullElse(parts, EnumSet.allOf(Part.class)));
-    if (selectedParts.remove(Part.TOPICS)) {
+        EnumSet.copyOf(Objects.requireNonNullElse(parts, EnumSet.allOf(ScenarioRole.class)));
+    if (selectedParts.remove(ScenarioRole.TOPICS)) {
       Loads loads = createLoads(createPlan(Instant.EPOCH));
-      Part.listWriters()
+      ScenarioRole.listWriters()
           .forEach(
               part ->
                   Benchmark.createTopics(
@@ -169,9 +169,9 @@ public final class ScenarioCommand implements Callable<Integer> {
   }
 
   /** Returns whether the part passed. The other parts continue if it does not. */
-  private boolean runPart(Part part, Plan plan, String bootstrap, ResultFiles files) {
+  private boolean runPart(ScenarioRole part, Plan plan, String bootstrap, ResultFiles files) {
     try {
-      if (part == Part.OPERATOR) {
+      if (part == ScenarioRole.OPERATOR) {
         ClusterRecording recording =
             new Operator(plan, target.loadSettings(), target.findLocalCluster()).runTimetable();
         files.writeResult(part, 0, recording);
@@ -222,16 +222,20 @@ public final class ScenarioCommand implements Callable<Integer> {
         parts != null || generatorCount == 1,
         "--generators needs --part, because each generator is a process.");
     checkOption(
-        parts == null || startTime != null || printsTimetable || parts.equals(Set.of(Part.TOPICS)),
+        parts == null
+            || startTime != null
+            || printsTimetable
+            || parts.equals(Set.of(ScenarioRole.TOPICS)),
         "--part needs --start-time, so that the parts share one timetable.");
     checkOption(
         startTime == null || startTime.isAfter(Instant.now()),
         "Invalid --start-time " + startTime + ": it has passed.");
     Loads loads = createLoads(createPlan(Instant.EPOCH));
-    Part.listLoads().forEach(part -> loads.createOptions(part, generatorIndex).validateOptions());
+    ScenarioRole.listLoads()
+        .forEach(part -> loads.createOptions(part, generatorIndex).validateOptions());
   }
 
-  private record PartProgressPrinter(Part part) implements Benchmark.Listener {
+  private record PartProgressPrinter(ScenarioRole part) implements Benchmark.Listener {
     @Override
     public void onStep(String description) {
       System.err.println(part + ": " + description);

@@ -57,15 +57,16 @@ final class TimelinePlot {
         0,
         "Throughput, MB/s",
         List.of(
-            createRateSeries("in", Part.listWriters(), BenchResult.Sample::inMbPerSecond),
-            createRateSeries("out", Part.listWriters(), BenchResult.Sample::outMbPerSecond),
-            createRateSeries("replay", List.of(Part.REPLAY), BenchResult.Sample::outMbPerSecond)));
+            createRateSeries("in", ScenarioRole.listWriters(), BenchResult.Sample::inMbPerSecond),
+            createRateSeries("out", ScenarioRole.listWriters(), BenchResult.Sample::outMbPerSecond),
+            createRateSeries(
+                "replay", List.of(ScenarioRole.REPLAY), BenchResult.Sample::outMbPerSecond)));
     drawPanel(
         1,
         "Acknowledgement p99, ms",
         List.of(
-            createLatencySeries("Java", Part.JAVA),
-            createLatencySeries("librdkafka", Part.LIBRDKAFKA)),
+            createLatencySeries("Java", ScenarioRole.JAVA),
+            createLatencySeries("librdkafka", ScenarioRole.LIBRDKAFKA)),
         new double[] {1, 20, 100, 1000, 10_000},
         value -> Math.clamp(Math.log10(value) / 4.5, 0, 1));
     drawLinearPanel(
@@ -86,11 +87,11 @@ final class TimelinePlot {
   }
 
   private Series createRateSeries(
-      String label, List<Part> parts, ToDoubleFunction<BenchResult.Sample> getRate) {
+      String label, List<ScenarioRole> parts, ToDoubleFunction<BenchResult.Sample> getRate) {
     return createSeries(label, interval -> run.computeRate(parts, interval, getRate));
   }
 
-  private Series createLatencySeries(String label, Part part) {
+  private Series createLatencySeries(String label, ScenarioRole part) {
     return createSeries(
         label,
         interval ->

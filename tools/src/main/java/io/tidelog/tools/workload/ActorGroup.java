@@ -1,7 +1,7 @@
 package io.tidelog.tools.workload;
 
 import io.tidelog.tools.checker.Anomaly;
-import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.ClientTrace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +21,12 @@ final class ActorGroup {
   private static final Logger LOG = LoggerFactory.getLogger(ActorGroup.class);
   private static final long ERROR_BACKOFF_MS = 500;
 
-  private final ClientHistory history;
+  private final ClientTrace trace;
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean stopped;
 
-  ActorGroup(ClientHistory history) {
-    this.history = history;
+  ActorGroup(ClientTrace trace) {
+    this.trace = trace;
   }
 
   void startActor(String name, Actor actor) {
@@ -67,7 +67,7 @@ final class ActorGroup {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     for (Thread thread : threads) {
       if (!thread.join(Duration.ofNanos(deadlineNs - System.nanoTime()))) {
-        history.addFailure(Anomaly.NO_PROGRESS, thread.getName() + " did not stop");
+        trace.addFailure(Anomaly.NO_PROGRESS, thread.getName() + " did not stop");
       }
     }
   }
@@ -77,7 +77,7 @@ final class ActorGroup {
       step.run();
     } catch (RuntimeException | LinkageError e) {
       LOG.warn("{} failed", name, e);
-      history.addFailure(Anomaly.CLIENT_ERROR, name + ": " + e);
+      trace.addFailure(Anomaly.CLIENT_ERROR, name + ": " + e);
       Thread.sleep(ERROR_BACKOFF_MS);
     }
   }

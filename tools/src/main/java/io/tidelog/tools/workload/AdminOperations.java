@@ -123,7 +123,7 @@ final class AdminOperations implements AutoCloseable {
                 context.getTimeNs()));
       }
     }
-    queries.forEach(context.getHistory()::addEvent);
+    queries.forEach(context.getTrace()::addEvent);
     return queries;
   }
 
@@ -152,7 +152,7 @@ final class AdminOperations implements AutoCloseable {
                         offset == null ? -1 : offset.offset(),
                         startNs,
                         context.getTimeNs())));
-    fetches.forEach(context.getHistory()::addEvent);
+    fetches.forEach(context.getTrace()::addEvent);
     return fetches;
   }
 
@@ -250,7 +250,7 @@ final class AdminOperations implements AutoCloseable {
       }
     } finally {
       context
-          .getHistory()
+          .getTrace()
           .addEvent(new Deletion(partition, beforeOffset, startNs, context.getTimeNs(), outcome));
     }
   }

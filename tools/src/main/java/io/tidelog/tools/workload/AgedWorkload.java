@@ -86,7 +86,7 @@ public final class AgedWorkload {
   List<TopicPartition> startClients(IntConsumer deletionListener) throws InterruptedException {
     // The nodes' clocks may differ from the clients' by the resolution of a clock fault.
     Duration offsetRetention = getOffsetRetention(context.getClients().maxOutage()).minusSeconds(2);
-    context.getHistory().addEvent(new Event.OffsetRetention(offsetRetention.toNanos()));
+    context.getTrace().addEvent(new Event.OffsetRetention(offsetRetention.toNanos()));
     startRecreatedTopics(deletionListener);
     var partitions = new ArrayList<>(startSparseWriters());
     partitions.addAll(startPurgingWriter());
@@ -110,7 +110,7 @@ public final class AgedWorkload {
     long minCount =
         context.getTimeNs() / LIMIT_PERIOD.plus(context.getClients().maxOutage()).toNanos();
     for (Limit limit : Limit.values()) {
-      context.getHistory().addEvent(new Event.LimitExpectation(limit.name(), minCount));
+      context.getTrace().addEvent(new Event.LimitExpectation(limit.name(), minCount));
     }
   }
 
@@ -229,7 +229,7 @@ public final class AgedWorkload {
           admin.setTopicConfig(topic, "cleanup.policy", "compact");
         });
     for (TopicPartition partition : partitions) {
-      context.getHistory().addEvent(new Event.KeyCompaction(partition));
+      context.getTrace().addEvent(new Event.KeyCompaction(partition));
       // Only a scan that starts within the hot cache is served from it.
       Random random = createRandom();
       var reader = new PartitionReader(context, admin, partition);
@@ -238,7 +238,7 @@ public final class AgedWorkload {
           300,
           () ->
               context
-                  .getHistory()
+                  .getTrace()
                   .addEvent(reader.scanRecords(random.nextInt(MAX_SCAN_OFFSET_COUNT))));
     }
     return partitions;

@@ -1,7 +1,7 @@
 package io.tidelog.tools.workload;
 
-import io.tidelog.tools.checker.ClientHistory;
-import io.tidelog.tools.checker.HistoryReport;
+import io.tidelog.tools.checker.ClientTrace;
+import io.tidelog.tools.checker.TraceReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--output",
       paramLabel = "DIR",
       required = true,
-      description = "The directory for the report, the plot and the history.")
+      description = "The directory for the report, the plot and the trace.")
   private Path outputDirectory;
 
   @Mixin private WorkloadOptions options;
@@ -50,8 +50,8 @@ public final class CheckCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     options.validateOptions();
     Files.createDirectories(outputDirectory);
-    var history = new ClientHistory();
-    Workload workload = Workload.startWorkload(bootstrap, history, options, Duration.ZERO);
+    var trace = new ClientTrace();
+    Workload workload = Workload.startWorkload(bootstrap, trace, options, Duration.ZERO);
     specification
         .commandLine()
         .getOut()
@@ -59,7 +59,7 @@ public final class CheckCommand implements Callable<Integer> {
     Thread.sleep(Duration.ofSeconds(durationSeconds));
     var _ = workload.waitForProgress();
     workload.finishRun();
-    return HistoryReport.writeReport(history, outputDirectory, specification.commandLine().getOut())
+    return TraceReport.writeReport(trace, outputDirectory, specification.commandLine().getOut())
         ? 0
         : 1;
   }

@@ -38,10 +38,9 @@ final class CleanupTopics {
     sizeLimitedPartitions = context.createPartitions("size-limited", 1);
     expiringPartitions = context.createPartitions("expiring", 1);
     compactedPartitions.forEach(
-        partition -> context.getHistory().addEvent(new Event.KeyCompaction(partition)));
+        partition -> context.getTrace().addEvent(new Event.KeyCompaction(partition)));
     sizeLimitedPartitions.forEach(
-        partition ->
-            context.getHistory().addEvent(new Event.SizeLimit(partition, RETENTION_BYTES)));
+        partition -> context.getTrace().addEvent(new Event.SizeLimit(partition, RETENTION_BYTES)));
   }
 
   /** Returns whether all topics are known to exist. */
@@ -75,7 +74,7 @@ final class CleanupTopics {
     expiringPartitions.forEach(
         partition ->
             context
-                .getHistory()
+                .getTrace()
                 .addEvent(
                     new Event.Expiration(
                         partition, maxValueId + marginIdCount, context.getTimeNs())));
@@ -96,7 +95,7 @@ final class CleanupTopics {
       List<Event.Entry> entries =
           new PartitionReader(context, admin, partition).scanRecords(Long.MAX_VALUE).entries();
       long storedCount =
-          context.getHistory().getEvents(Event.Send.class).stream()
+          context.getTrace().getEvents(Event.Send.class).stream()
               .filter(send -> send.partition().equals(partition) && send.offset() >= 0)
               .filter(send -> !entries.isEmpty() && send.offset() <= entries.getLast().offset())
               .count();

@@ -67,7 +67,7 @@ record PartitionReader(WorkloadContext context, AdminOperations admin, TopicPart
         false,
         record ->
             context
-                .getHistory()
+                .getTrace()
                 .addEvent(
                     new Event.AppendTime(
                         partition,

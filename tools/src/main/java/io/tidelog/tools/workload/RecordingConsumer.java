@@ -11,7 +11,7 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * A consumer whose polls enter the history, each with the position at which it had to continue.
+ * A consumer whose polls enter the trace, each with the position at which it had to continue.
  * Confined to one thread.
  */
 final class RecordingConsumer implements AutoCloseable {

@@ -14,7 +14,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.jspecify.annotations.Nullable;
 
-/** A producer whose sends enter the history. Confined to one thread. */
+/** A producer whose sends enter the trace. Confined to one thread. */
 record RecordingProducer(
     WorkloadContext context,
     String name,
@@ -58,7 +58,7 @@ record RecordingProducer(
                   offset));
           if (error != null && mustSucceed) {
             context
-                .getHistory()
+                .getTrace()
                 .addFailure(
                     Anomaly.CLIENT_ERROR, name + " failed to send to " + partition + ": " + error);
           }
@@ -77,7 +77,7 @@ record RecordingProducer(
     error.ifPresent(
         errorName ->
             context
-                .getHistory()
+                .getTrace()
                 .addFailure(Anomaly.CLIENT_ERROR, name + " has the fatal error " + errorName));
     return error.isPresent();
   }

@@ -38,7 +38,7 @@ final class RecreatedTopic {
         IntStream.range(0, GROUP_COUNT)
             .mapToObj(index -> partition.topic() + "-group-" + index)
             .toList();
-    context.getHistory().addEvent(new Event.TopicDeletion(partition, 0));
+    context.getTrace().addEvent(new Event.TopicDeletion(partition, 0));
   }
 
   void recreateTopic() throws InterruptedException {
@@ -48,7 +48,7 @@ final class RecreatedTopic {
       var _ = admin.commitOffset(group, partitions, context.allocateValueId());
     }
     context
-        .getHistory()
+        .getTrace()
         .addEvent(new PartitionReader(context, admin, partition).scanRecords(Long.MAX_VALUE));
     // The scan needs a healthy owner. This delay lets a fault begin before the deletion.
     Thread.sleep(1000);
@@ -62,7 +62,7 @@ final class RecreatedTopic {
     long startNs = context.getTimeNs();
     context.waitUntil(partition + " is deleted", () -> admin.deleteTopic(topicId));
     deletedTopicIds.add(topicId);
-    context.getHistory().addEvent(new Event.TopicDeletion(partition, context.getTimeNs()));
+    context.getTrace().addEvent(new Event.TopicDeletion(partition, context.getTimeNs()));
     for (String group : groups) {
       context.addOffsetCommit(
           group, Map.of(partition, -1L), Event.NO_TRANSACTION, startNs, Outcome.SUCCEEDED);

@@ -35,7 +35,7 @@ final class TimeRetentionObserver implements Actor {
     long expiryNs = previousStepNs + RETENTION.minus(CLOCK_TOLERANCE).toNanos();
     previousStepNs = context.getTimeNs();
     context
-        .getHistory()
+        .getTrace()
         .addEvent(new Event.Expiration(partition, context.allocateValueId(), expiryNs));
     for (OffsetQuery query : admin.queryOffsets(List.of(partition))) {
       if (query.earliestOffset() > earliestOffset) {
@@ -58,7 +58,7 @@ final class TimeRetentionObserver implements Actor {
             });
     if (!expired) {
       context
-          .getHistory()
+          .getTrace()
           .addFailure(
               Anomaly.NO_PROGRESS,
               "retention of %s stopped at earliestOffset=%d, expected %d"

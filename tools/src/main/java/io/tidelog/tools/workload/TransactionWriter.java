@@ -101,7 +101,7 @@ final class TransactionWriter implements Actor {
         outcome = commitTransaction(producer);
       }
     } finally {
-      context.getHistory().addEvent(new Transaction(transactionId, commitRequestNs, outcome));
+      context.getTrace().addEvent(new Transaction(transactionId, commitRequestNs, outcome));
       context.addOffsetCommit(
           context.qualifyName(name),
           Map.of(offsetPartition, transactionId),

@@ -4,7 +4,7 @@ import static io.tidelog.tools.client.ClientLibrary.JAVA;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.tools.checker.Anomaly;
-import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.ClientTrace;
 import io.tidelog.tools.checker.Event.FinalRead;
 import io.tidelog.tools.checker.Event.Subscription;
 import io.tidelog.tools.client.ClientLibrary;
@@ -32,7 +32,7 @@ public final class Workload {
   private static final int LONG_REQUEST_TIMEOUT_MS = 10_000;
 
   private final WorkloadContext context;
-  private final ClientHistory history;
+  private final ClientTrace trace;
   private final Librdkafka librdkafka;
   private final Random seeds;
   private final AdminOperations admin;
@@ -41,15 +41,15 @@ public final class Workload {
   private final ActorGroup readers;
   private final List<TopicPartition> checkedPartitions = new CopyOnWriteArrayList<>();
 
-  private Workload(ClientFactory clients, ClientHistory history, WorkloadOptions options) {
-    this.history = history;
+  private Workload(ClientFactory clients, ClientTrace trace, WorkloadOptions options) {
+    this.trace = trace;
     librdkafka = options.loadLibrdkafka();
-    context = new WorkloadContext(clients, history);
+    context = new WorkloadContext(clients, trace);
     seeds = new Random(options.getSeed());
     admin = new AdminOperations(context);
     cleanupTopics = new CleanupTopics(context, admin);
-    writers = new ActorGroup(history);
-    readers = new ActorGroup(history);
+    writers = new ActorGroup(trace);
+    readers = new ActorGroup(trace);
     checkedPartitions.addAll(context.getAllPartitions());
     checkedPartitions.addAll(cleanupTopics.getAllPartitions());
   }
@@ -60,9 +60,9 @@ public final class Workload {
    * @param maxOutage how much longer than by default the producers retry
    */
   public static Workload startWorkload(
-      String bootstrap, ClientHistory history, WorkloadOptions options, Duration maxOutage)
+      String bootstrap, ClientTrace trace, WorkloadOptions options, Duration maxOutage)
       throws InterruptedException {
-    var workload = new Workload(new ClientFactory(bootstrap, maxOutage), history, options);
+    var workload = new Workload(new ClientFactory(bootstrap, maxOutage), trace, options);
     workload.createTopics();
     workload.startGroups();
     workload.startAssignedReaders();
@@ -91,7 +91,7 @@ public final class Workload {
     if (context.pollUntil(() -> context.listActivitiesBehind(valueId).isEmpty())) {
       return true;
     }
-    history.addFailure(
+    trace.addFailure(
         Anomaly.NO_PROGRESS,
         "stalled for "
             + PROGRESS_TIMEOUT.toSeconds()
@@ -103,7 +103,7 @@ public final class Workload {
   /** Records a failure unless retention and key compaction remove records. */
   public void waitForCleanup() throws InterruptedException {
     if (!context.pollUntil(cleanupTopics::isCleaned)) {
-      history.addFailure(Anomaly.NO_PROGRESS, "retention or key compaction has removed nothing");
+      trace.addFailure(Anomaly.NO_PROGRESS, "retention or key compaction has removed nothing");
     }
   }
 
@@ -111,7 +111,7 @@ public final class Workload {
   public void finishRun() throws InterruptedException {
     writers.stopActors(PROGRESS_TIMEOUT.plus(context.getClients().maxOutage()));
     Map<TopicPartition, Long> lastOffsets = new ConcurrentHashMap<>();
-    var finalReaders = new ActorGroup(history);
+    var finalReaders = new ActorGroup(trace);
     for (TopicPartition partition : checkedPartitions) {
       finalReaders.startLoop(
           "final-read-" + partition,
@@ -119,12 +119,12 @@ public final class Workload {
           () -> {
             List<FinalRead> reads =
                 new PartitionReader(context, admin, partition).readInBothModes();
-            reads.forEach(history::addEvent);
+            reads.forEach(trace::addEvent);
             reads.getLast().entries().forEach(entry -> lastOffsets.put(partition, entry.offset()));
           });
     }
     finalReaders.stopActors(PROGRESS_TIMEOUT.multipliedBy(3));
-    List<Subscription> subscriptions = history.getEvents(Subscription.class);
+    List<Subscription> subscriptions = trace.getEvents(Subscription.class);
     // The checker reports whatever a subscriber has still not received.
     var _ =
         context.pollUntil(

@@ -1,6 +1,6 @@
 package io.tidelog.tools.workload;
 
-import io.tidelog.tools.checker.ClientHistory;
+import io.tidelog.tools.checker.ClientTrace;
 import io.tidelog.tools.checker.Event;
 import io.tidelog.tools.checker.Event.OffsetCommit;
 import io.tidelog.tools.checker.Event.Outcome;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
-/** What the clients of one run share: its topics, its history and their progress. Thread-safe. */
+/** What the clients of one run share: its topics, its trace and their progress. Thread-safe. */
 final class WorkloadContext {
   /** A predicate that may block. */
   interface Condition {
@@ -37,7 +37,7 @@ final class WorkloadContext {
   private record Reader(String name, TopicPartition partition) {}
 
   private final ClientFactory clients;
-  private final ClientHistory history;
+  private final ClientTrace trace;
   private final String namePrefix = "check-" + UUID.randomUUID().toString().substring(0, 8) + "-";
   private final List<TopicPartition> plainPartitions = createPartitions("plain", 8);
   private final List<TopicPartition> trimmedPartitions = createPartitions("trimmed", 3);
@@ -46,17 +46,17 @@ final class WorkloadContext {
   private final Map<String, Long> progressByActivity = new ConcurrentHashMap<>();
   private final Map<Reader, Long> highestOffsets = new ConcurrentHashMap<>();
 
-  WorkloadContext(ClientFactory clients, ClientHistory history) {
+  WorkloadContext(ClientFactory clients, ClientTrace trace) {
     this.clients = clients;
-    this.history = history;
+    this.trace = trace;
   }
 
-  ClientHistory getHistory() {
-    return history;
+  ClientTrace getTrace() {
+    return trace;
   }
 
   long getTimeNs() {
-    return history.getTimeNs();
+    return trace.getTimeNs();
   }
 
   /** Returns a topic name, group id or transactional id that no other run uses. */
@@ -126,23 +126,23 @@ final class WorkloadContext {
   }
 
   void addSubscription(String reader, List<TopicPartition> partitions) {
-    history.addEvent(new Subscription(reader, partitions));
+    trace.addEvent(new Subscription(reader, partitions));
     expectProgress(reader, partitions);
   }
 
   void reportLimit(AgedWorkload.Limit limit) {
-    history.addEvent(new Event.LimitReached(limit.name(), getTimeNs()));
+    trace.addEvent(new Event.LimitReached(limit.name(), getTimeNs()));
   }
 
   void addSend(Send send) {
-    history.addEvent(send);
+    trace.addEvent(send);
     if (send.outcome() == Outcome.SUCCEEDED) {
       updateExpectedProgress(send.producer(), send.partition(), send.valueId());
     }
   }
 
   void addPoll(Poll poll) {
-    history.addEvent(poll);
+    trace.addEvent(poll);
     updateExpectedProgress(poll.reader(), poll.partition(), poll.entries().getLast().valueId());
     highestOffsets.merge(
         new Reader(poll.reader(), poll.partition()), poll.entries().getLast().offset(), Math::max);
@@ -164,7 +164,7 @@ final class WorkloadContext {
         TimeUnit.NANOSECONDS.toMillis(endNs - startNs) >= ClientFactory.REQUEST_TIMEOUT_MS;
     offsets.forEach(
         (partition, offset) ->
-            history.addEvent(
+            trace.addEvent(
                 new OffsetCommit(
                     group, partition, offset, transactionId, startNs, endNs, outcome, resent)));
   }

@@ -8,8 +8,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.tools.bench.measure.LoadViolations.Kind;
 import io.tidelog.tools.bench.measure.RecordDigests;
-import io.tidelog.tools.bench.measure.Violations.Kind;
 import io.tidelog.tools.bench.nullserver.NullServer;
 import io.tidelog.tools.bench.nullserver.RequestStatistics;
 import io.tidelog.tools.client.ClusterClient;

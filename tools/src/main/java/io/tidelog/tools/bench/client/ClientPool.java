@@ -1,6 +1,6 @@
 package io.tidelog.tools.bench.client;
 
-import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.DeliveryVerifier;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
@@ -17,9 +17,9 @@ public interface ClientPool extends AutoCloseable {
    * @param mayConsume false while the consumers must wait, to limit the rate of a replay
    */
   record Assignment(
-      Traffic workload,
+      Traffic traffic,
       RunMetrics metrics,
-      List<GroupLedger> groups,
+      List<DeliveryVerifier> groups,
       int consumersPerGroup,
       int commitIntervalMs,
       BooleanSupplier mayConsume) {
@@ -27,10 +27,10 @@ public interface ClientPool extends AutoCloseable {
      * Returns the partitions of each consumer under manual assignment. Each broker's partitions are
      * spread over as many consumers as possible.
      */
-    public List<List<Integer>> dividePartitions(GroupLedger group) {
+    public List<List<Integer>> dividePartitions(DeliveryVerifier group) {
       List<Integer> indexes =
           group.getConsumedIndexes().stream()
-              .sorted(Comparator.comparingInt(workload.layout()::getInitialLeaderId))
+              .sorted(Comparator.comparingInt(traffic.layout()::getInitialLeaderId))
               .toList();
       return IntStream.range(0, Math.min(consumersPerGroup, indexes.size()))
           .mapToObj(

@@ -21,16 +21,16 @@ public record StockClientFactory(ClientLibrary library, Map<String, Object> user
   private static final Map<String, Object> LIBRDKAFKA_DEFAULTS =
       Map.of("socket.nagle.disable", true, "log_level", 2);
 
-  ProducerClient createProducer(Traffic workload) {
+  ProducerClient createProducer(Traffic traffic) {
     Map<String, Object> config = createDefaults();
     config.putAll(
-        Map.of("linger.ms", workload.lingerMs(), "compression.type", workload.compression().name));
-    int maxRequestBytes = workload.recordSizes().maxBytes() + 1024;
+        Map.of("linger.ms", traffic.lingerMs(), "compression.type", traffic.compression().name));
+    int maxRequestBytes = traffic.recordSizes().maxBytes() + 1024;
     if (library instanceof Librdkafka) {
       config.put("enable.idempotence", true);
       config.put("message.max.bytes", Math.max(1_000_000, maxRequestBytes));
     } else {
-      config.put("batch.size", workload.batchBytes());
+      config.put("batch.size", traffic.batchBytes());
       config.put("buffer.memory", JAVA_BUFFER_BYTES);
       config.put("max.request.size", Math.max(1 << 20, maxRequestBytes));
     }

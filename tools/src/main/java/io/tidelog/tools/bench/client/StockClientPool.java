@@ -1,7 +1,7 @@
 package io.tidelog.tools.bench.client;
 
 import io.tidelog.cli.admin.OperationException;
-import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.DeliveryVerifier;
 import io.tidelog.tools.bench.traffic.ArrivalSchedule;
 import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.client.ClusterClient;
@@ -46,10 +46,10 @@ public final class StockClientPool implements ClientPool {
   public void startClients() {
     try {
       assignment.groups().forEach(this::startGroup);
-      for (int index = 0; index < assignment.workload().producerCount(); index++) {
-        producers.add(factory.createProducer(assignment.workload()));
+      for (int index = 0; index < assignment.traffic().producerCount(); index++) {
+        producers.add(factory.createProducer(assignment.traffic()));
       }
-      List<String> topics = assignment.workload().layout().getTopicNames();
+      List<String> topics = assignment.traffic().layout().getTopicNames();
       Deadline deadline = cluster.startStep("Loading metadata");
       producers.parallelStream()
           .forEach(
@@ -72,7 +72,7 @@ public final class StockClientPool implements ClientPool {
                         == expectedCount);
   }
 
-  private void startGroup(GroupLedger group) {
+  private void startGroup(DeliveryVerifier group) {
     if (!manualAssignment) {
       cluster.commitOffsets(group.getGroupId(), group.getPositions());
     }
@@ -92,11 +92,11 @@ public final class StockClientPool implements ClientPool {
   @Override
   public void startLoad(LoadPeriod period) {
     for (ProducerClient producer : producers) {
-      var schedule = new ArrivalSchedule(assignment.workload(), 1.0 / producers.size(), period);
+      var schedule = new ArrivalSchedule(assignment.traffic(), 1.0 / producers.size(), period);
       sendTasks.add(
           producerThreads.submit(
               () ->
-                  new StockProducer(producer, assignment.workload(), assignment.metrics())
+                  new StockProducer(producer, assignment.traffic(), assignment.metrics())
                       .sendRecords(schedule)));
     }
   }

@@ -2,7 +2,7 @@ package io.tidelog.tools.bench.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.DeliveryVerifier;
 import io.tidelog.tools.client.ConsumerClient;
 import io.tidelog.tools.client.Deadline;
 import io.tidelog.tools.client.TopicLayout;
@@ -30,18 +30,19 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
   private final ConsumerClient client;
   private final ClientPool.Assignment assignment;
   private final TopicLayout layout;
-  private final GroupLedger ledger;
+  private final DeliveryVerifier verifier;
   private volatile @Nullable Set<TopicPartition> assignedPartitions;
   private volatile boolean stopped;
   private boolean commitInFlight;
   private long commitDueNs = System.nanoTime();
   private OptionalLong firstCommitAttemptNs = OptionalLong.empty();
 
-  StockConsumer(ConsumerClient client, ClientPool.Assignment assignment, GroupLedger ledger) {
+  StockConsumer(
+      ConsumerClient client, ClientPool.Assignment assignment, DeliveryVerifier verifier) {
     this.client = client;
     this.assignment = assignment;
-    this.ledger = ledger;
-    layout = assignment.workload().layout();
+    this.verifier = verifier;
+    layout = assignment.traffic().layout();
   }
 
   void joinGroup() {
@@ -76,7 +77,7 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
         startCommitIfDue(System.nanoTime());
       }
     } catch (RuntimeException e) {
-      ledger.recordError(e);
+      verifier.recordError(e);
     }
   }
 
@@ -100,7 +101,7 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
         (partition, records) -> {
           int partitionIndex = layout.getIndex(partition);
           for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-            ledger.recordDelivery(
+            verifier.recordDelivery(
                 partitionIndex, record.offset(), record.key(), record.value(), nowNs);
           }
         });
@@ -120,7 +121,7 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
             firstCommitAttemptNs = OptionalLong.of(firstAttemptNs);
             commitDueNs = nowNs + TimeUnit.MILLISECONDS.toNanos(RETRY_BACKOFF_MS);
           } else {
-            ledger.recordCommit(offsets, firstAttemptNs);
+            verifier.recordCommit(offsets, firstAttemptNs);
             firstCommitAttemptNs = OptionalLong.empty();
             commitDueNs = nowNs + TimeUnit.MILLISECONDS.toNanos(assignment.commitIntervalMs());
           }
@@ -132,6 +133,6 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
         .collect(
             Collectors.toMap(
                 partition -> partition,
-                partition -> ledger.getNextOffset(layout.getIndex(partition))));
+                partition -> verifier.getNextOffset(layout.getIndex(partition))));
   }
 }

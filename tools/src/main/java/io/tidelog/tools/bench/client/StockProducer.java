@@ -1,6 +1,6 @@
 package io.tidelog.tools.bench.client;
 
-import io.tidelog.tools.bench.measure.ProducerLedger;
+import io.tidelog.tools.bench.measure.AcknowledgementVerifier;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.ArrivalSchedule;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
@@ -16,18 +16,18 @@ public final class StockProducer {
   private static final Duration FLUSH_POLL_TIMEOUT = Duration.ofMillis(50);
 
   private final ProducerClient client;
-  private final Traffic workload;
-  private final ProducerLedger ledger;
+  private final Traffic traffic;
+  private final AcknowledgementVerifier verifier;
 
-  public StockProducer(ProducerClient client, Traffic workload, RunMetrics metrics) {
+  public StockProducer(ProducerClient client, Traffic traffic, RunMetrics metrics) {
     this.client = client;
-    this.workload = workload;
-    ledger = new ProducerLedger(workload.layout(), metrics);
+    this.traffic = traffic;
+    verifier = new AcknowledgementVerifier(traffic.layout(), metrics);
   }
 
   /** Sends on schedule, and then waits for the pending sends. An interrupt ends it. */
   void sendRecords(ArrivalSchedule schedule) {
-    var generator = new RecordGenerator(workload);
+    var generator = new RecordGenerator(traffic);
     Thread thread = Thread.currentThread();
     long sendNumber = 0;
     try {
@@ -42,7 +42,7 @@ public final class StockProducer {
         }
       }
     } catch (RuntimeException e) {
-      ledger.recordFailure(generator.getPartitionIndex(), e);
+      verifier.recordFailure(generator.getPartitionIndex(), e);
     }
     while (!thread.isInterrupted() && !client.waitForCallbacks(FLUSH_POLL_TIMEOUT)) {}
   }
@@ -52,7 +52,7 @@ public final class StockProducer {
     int partitionIndex = generator.getPartitionIndex();
     int checksum = generator.getChecksum();
     int sizeBytes = generator.getSizeBytes();
-    TopicLayout.TopicRange topic = workload.layout().getTopic(partitionIndex);
+    TopicLayout.TopicRange topic = traffic.layout().getTopic(partitionIndex);
     byte[] value =
         sizeBytes == generator.getValue().length
             ? generator.getValue()
@@ -62,7 +62,7 @@ public final class StockProducer {
             topic.name(), partitionIndex - topic.firstIndex(), generator.getKey(), value),
         (offset, error) -> {
           if (error == null) {
-            ledger.recordAcknowledgement(
+            verifier.recordAcknowledgement(
                 partitionIndex,
                 sendNumber,
                 offset,
@@ -71,7 +71,7 @@ public final class StockProducer {
                 intendedTimeNs,
                 System.nanoTime());
           } else {
-            ledger.recordFailure(partitionIndex, error);
+            verifier.recordFailure(partitionIndex, error);
           }
         });
   }

@@ -2,7 +2,7 @@ package io.tidelog.tools.bench.measure;
 
 /** What the clients of one process report to. Thread-safe. */
 public record RunMetrics(
-    Violations violations,
+    LoadViolations violations,
     RecordDigests acknowledged,
     LatencyRecorder acknowledgements,
     LatencyRecorder deliveries,
@@ -10,7 +10,7 @@ public record RunMetrics(
     PauseTracker consumerPauses,
     PauseTracker commitPauses) {
   public static RunMetrics createMetrics(
-      int partitionCount, int groupCount, Violations violations) {
+      int partitionCount, int groupCount, LoadViolations violations) {
     return new RunMetrics(
         violations,
         new RecordDigests(partitionCount),

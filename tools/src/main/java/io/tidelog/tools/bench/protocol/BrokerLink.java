@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class BrokerLink {
   private final EventLoop loop;
-  private final LeaderDirectory directory;
+  private final LeaderCache directory;
   private final int brokerId;
   private @Nullable BrokerConnection connection;
 
-  BrokerLink(EventLoop loop, LeaderDirectory directory, int brokerId) {
+  BrokerLink(EventLoop loop, LeaderCache directory, int brokerId) {
     this.loop = loop;
     this.directory = directory;
     this.brokerId = brokerId;
@@ -30,7 +30,7 @@ final class BrokerLink {
           address == null
               ? null
               : new BrokerConnection(
-                  loop, address, LeaderDirectory.REQUEST_TIMEOUT, this::onSlowRequest);
+                  loop, address, LeaderCache.REQUEST_TIMEOUT, this::onSlowRequest);
     }
     return connection;
   }

@@ -13,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** Feeds the light producers of one event loop. Its methods may be called from any thread. */
+/**
+ * Feeds the protocol-level producers of one event loop. Its methods may be called from any thread.
+ */
 final class ProducerDriver {
   /** Above this, records wait, and their latency still counts from their intended time. */
   private static final long MAX_BUFFERED_BYTES = 64 << 20;
@@ -24,27 +26,27 @@ final class ProducerDriver {
   private static final int MAX_RECORDS_PER_TASK = 1000;
 
   private final EventLoop loop;
-  private final Traffic workload;
+  private final Traffic traffic;
   private final RecordGenerator generator;
-  private final List<LightProducer> producers;
+  private final List<ProtocolProducer> producers;
   private final SplittableRandom random = new SplittableRandom();
 
   private long bufferedBytes;
 
   ProducerDriver(
       EventLoop loop,
-      LeaderDirectory directory,
-      Traffic workload,
+      LeaderCache directory,
+      Traffic traffic,
       RunMetrics metrics,
       int producerCount) {
     this.loop = loop;
-    this.workload = workload;
-    generator = new RecordGenerator(workload);
+    this.traffic = traffic;
+    generator = new RecordGenerator(traffic);
     producers =
         Stream.generate(
                 () ->
-                    new LightProducer(
-                        loop, directory, workload, metrics, change -> bufferedBytes += change))
+                    new ProtocolProducer(
+                        loop, directory, traffic, metrics, change -> bufferedBytes += change))
             .limit(producerCount)
             .toList();
   }
@@ -67,7 +69,7 @@ final class ProducerDriver {
    */
   CompletableFuture<Void> sendLoad(LoadPeriod period) {
     var schedule =
-        new ArrivalSchedule(workload, (double) producers.size() / workload.producerCount(), period);
+        new ArrivalSchedule(traffic, (double) producers.size() / traffic.producerCount(), period);
     var completion = new CompletableFuture<Void>();
     loop.execute(() -> sendDueRecords(schedule, completion));
     return completion;
@@ -78,8 +80,8 @@ final class ProducerDriver {
     var completion = new CompletableFuture<Void>();
     loop.execute(
         () -> {
-          for (LightProducer producer : producers) {
-            for (int partitionIndex : workload.writtenIndexes().stream().toArray()) {
+          for (ProtocolProducer producer : producers) {
+            for (int partitionIndex : traffic.writtenIndexes().stream().toArray()) {
               long nowNs = System.nanoTime();
               generator.generateRecord(nowNs, partitionIndex, TelemetryRecord.MIN_SIZE_BYTES);
               producer.appendRecord(generator, nowNs);

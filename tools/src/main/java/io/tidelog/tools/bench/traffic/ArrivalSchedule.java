@@ -4,22 +4,22 @@ import java.util.Random;
 import java.util.SplittableRandom;
 
 /**
- * The intended send times of a share of the workload: a Poisson process that does not depend on the
+ * The intended send times of a share of the traffic: a Poisson process that does not depend on the
  * server's responses. Times are rounded to ticks of 1 ms with a random phase, so that a sender
  * wakes at most 1,000 times a second. Not thread-safe.
  */
 public final class ArrivalSchedule {
   private static final long TICK_NS = 1_000_000;
 
-  private final Traffic workload;
+  private final Traffic traffic;
   private final double share;
   private final LoadPeriod period;
   private final SplittableRandom random = new SplittableRandom(new Random().nextLong());
   private final long phaseNs = random.nextLong(TICK_NS);
   private double elapsedNs;
 
-  public ArrivalSchedule(Traffic workload, double share, LoadPeriod period) {
-    this.workload = workload;
+  public ArrivalSchedule(Traffic traffic, double share, LoadPeriod period) {
+    this.traffic = traffic;
     this.share = share;
     this.period = period;
     drawNextArrival();
@@ -39,7 +39,7 @@ public final class ArrivalSchedule {
     elapsedNs +=
         random.nextExponential()
             * 1e9
-            * workload.recordSizes().getMeanBytes()
-            / (workload.getBytesPerSecond((long) elapsedNs) * share);
+            * traffic.recordSizes().getMeanBytes()
+            / (traffic.getBytesPerSecond((long) elapsedNs) * share);
   }
 }

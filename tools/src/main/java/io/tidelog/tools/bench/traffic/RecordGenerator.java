@@ -13,7 +13,7 @@ public final class RecordGenerator {
   private static final int KEY_COUNT = 2_000_000;
   private static final int KEY_DIGIT_COUNT = 7;
 
-  private final Traffic workload;
+  private final Traffic traffic;
   private final SplittableRandom random = new SplittableRandom(new Random().nextLong());
   private final double[] cumulativeWeights;
   private final byte[] key = "vehicle-0000000".getBytes(StandardCharsets.US_ASCII);
@@ -22,12 +22,12 @@ public final class RecordGenerator {
   private int sizeBytes;
   private int checksum;
 
-  public RecordGenerator(Traffic workload) {
-    this.workload = workload;
-    value = new byte[workload.recordSizes().maxBytes()];
+  public RecordGenerator(Traffic traffic) {
+    this.traffic = traffic;
+    value = new byte[traffic.recordSizes().maxBytes()];
     cumulativeWeights =
-        IntStream.rangeClosed(1, workload.layout().getTopics().size())
-            .mapToDouble(rank -> Math.pow(rank, -workload.topicSkew()))
+        IntStream.rangeClosed(1, traffic.layout().getTopics().size())
+            .mapToDouble(rank -> Math.pow(rank, -traffic.topicSkew()))
             .toArray();
     for (int index = 1; index < cumulativeWeights.length; index++) {
       cumulativeWeights[index] += cumulativeWeights[index - 1];
@@ -38,8 +38,8 @@ public final class RecordGenerator {
     int drawnIndex;
     do {
       drawnIndex = drawKey();
-    } while (!workload.writtenIndexes().get(drawnIndex));
-    generateRecord(intendedTimeNs, drawnIndex, workload.recordSizes().drawSize(random));
+    } while (!traffic.writtenIndexes().get(drawnIndex));
+    generateRecord(intendedTimeNs, drawnIndex, traffic.recordSizes().drawSize(random));
   }
 
   /** Draws a topic and a key, and returns the partition index that the Java client would choose. */
@@ -53,7 +53,7 @@ public final class RecordGenerator {
         Arrays.binarySearch(
             cumulativeWeights, random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]));
     TopicLayout.TopicRange topic =
-        workload.layout().getTopics().get(searchResult < 0 ? -searchResult - 1 : searchResult);
+        traffic.layout().getTopics().get(searchResult < 0 ? -searchResult - 1 : searchResult);
     return topic.firstIndex() + Utils.toPositive(Utils.murmur2(key)) % topic.partitionCount();
   }
 
@@ -62,7 +62,7 @@ public final class RecordGenerator {
     this.sizeBytes = sizeBytes;
     checksum =
         TelemetryRecord.writeValue(
-            key, value, sizeBytes, workload, partitionIndex, intendedTimeNs, random);
+            key, value, sizeBytes, traffic, partitionIndex, intendedTimeNs, random);
   }
 
   public byte[] getKey() {

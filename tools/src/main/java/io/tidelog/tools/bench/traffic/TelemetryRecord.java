@@ -32,17 +32,17 @@ public final class TelemetryRecord {
       byte[] key,
       byte[] value,
       int sizeBytes,
-      Traffic workload,
+      Traffic traffic,
       int partitionIndex,
       long intendedTimeNs,
       RandomGenerator random) {
     ByteBuffer buffer = ByteBuffer.wrap(value, 0, sizeBytes);
     buffer
-        .putInt(SOURCE_ID_OFFSET, workload.sourceId())
+        .putInt(SOURCE_ID_OFFSET, traffic.sourceId())
         .putInt(PARTITION_INDEX_OFFSET, partitionIndex)
         .putLong(INTENDED_TIME_OFFSET, intendedTimeNs)
         .putInt(NONCE_OFFSET, random.nextInt());
-    workload.payload().writeContent(buffer.position(MIN_SIZE_BYTES), random);
+    traffic.payload().writeContent(buffer.position(MIN_SIZE_BYTES), random);
     int checksum = computeChecksum(ByteBuffer.wrap(key), buffer.rewind());
     buffer.putInt(0, checksum);
     return checksum;

@@ -1,7 +1,7 @@
 package io.tidelog.tools.bench.measure;
 
+import io.tidelog.tools.bench.measure.LoadViolations.Kind;
 import io.tidelog.tools.bench.measure.RecordDigests.Field;
-import io.tidelog.tools.bench.measure.Violations.Kind;
 import io.tidelog.tools.bench.traffic.TelemetryRecord;
 import io.tidelog.tools.bench.traffic.Traffic;
 import java.nio.ByteBuffer;
@@ -15,10 +15,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and records what the consumers of one group receive and commit. Thread-safe. */
-public final class GroupLedger {
+public final class DeliveryVerifier {
   private final String groupId;
   private final int groupIndex;
-  private final Traffic workload;
+  private final Traffic traffic;
   private final RunMetrics metrics;
   private final List<Integer> consumedIndexes;
   private final RecordDigests delivered;
@@ -26,17 +26,17 @@ public final class GroupLedger {
   private final AtomicLongArray committedOffsets;
   private final AtomicLong redeliveredCount = new AtomicLong();
 
-  public GroupLedger(
+  public DeliveryVerifier(
       String groupId,
       int groupIndex,
-      Traffic workload,
+      Traffic traffic,
       RunMetrics metrics,
       List<Integer> consumedIndexes,
       long[] startOffsets) {
     this.consumedIndexes = consumedIndexes;
     this.groupId = groupId;
     this.groupIndex = groupIndex;
-    this.workload = workload;
+    this.traffic = traffic;
     this.metrics = metrics;
     delivered = new RecordDigests(startOffsets.length);
     nextOffsets = new AtomicLongArray(startOffsets);
@@ -59,7 +59,7 @@ public final class GroupLedger {
   /** Returns the next offset of every consumed partition. */
   public Map<TopicPartition, Long> getPositions() {
     return consumedIndexes.stream()
-        .collect(Collectors.toMap(workload.layout()::getPartition, this::getNextOffset));
+        .collect(Collectors.toMap(traffic.layout()::getPartition, this::getNextOffset));
   }
 
   public long getDeliveredCount() {
@@ -91,7 +91,7 @@ public final class GroupLedger {
     } else {
       delivered.addRecord(partitionIndex, offset, TelemetryRecord.getChecksum(value));
       metrics.deliveries().addBytes(value.remaining());
-      if (TelemetryRecord.getSourceId(value) == workload.sourceId()) {
+      if (TelemetryRecord.getSourceId(value) == traffic.sourceId()) {
         long intendedTimeNs = TelemetryRecord.getIntendedTimeNs(value);
         metrics.deliveries().recordLatency(nowNs - intendedTimeNs);
         metrics
@@ -106,7 +106,7 @@ public final class GroupLedger {
   public void recordCommit(Map<TopicPartition, Long> offsets, long startTimeNs) {
     offsets.forEach(
         (partition, committed) ->
-            committedOffsets.set(workload.layout().getIndex(partition), committed));
+            committedOffsets.set(traffic.layout().getIndex(partition), committed));
     metrics.commitPauses().recordCompletion(groupIndex, startTimeNs, System.nanoTime());
   }
 
@@ -158,7 +158,7 @@ public final class GroupLedger {
             "group "
                 + groupId
                 + ", "
-                + workload.layout().getPartition(partitionIndex)
+                + traffic.layout().getPartition(partitionIndex)
                 + ": "
                 + description);
   }

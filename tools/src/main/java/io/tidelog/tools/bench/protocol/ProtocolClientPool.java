@@ -6,9 +6,9 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.common.Address;
 import io.tidelog.rpc.Transport;
 import io.tidelog.tools.bench.client.ClientPool;
-import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.DeliveryVerifier;
+import io.tidelog.tools.bench.measure.LoadViolations;
 import io.tidelog.tools.bench.measure.RunMetrics;
-import io.tidelog.tools.bench.measure.Violations;
 import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
 import io.tidelog.tools.client.ClusterClient;
@@ -31,7 +31,7 @@ import org.apache.kafka.common.utils.Utils;
  * Protocol-level producers and consumers on a few event loops. Offsets are committed through the
  * admin client.
  */
-public final class LightClientPool implements ClientPool {
+public final class ProtocolClientPool implements ClientPool {
   private static final int IDLE_PRODUCER_BATCH_BYTES = 1024;
 
   private final ClusterClient cluster;
@@ -39,12 +39,12 @@ public final class LightClientPool implements ClientPool {
   private final Duration fetchInterval;
   private final EventLoopGroup eventLoops;
   private final List<EventLoop> loops;
-  private final LeaderDirectory directory;
+  private final LeaderCache directory;
   private final List<ProducerDriver> drivers = new ArrayList<>();
   private final ScheduledExecutorService committers;
   private CompletableFuture<Void> load = CompletableFuture.completedFuture(null);
 
-  public LightClientPool(
+  public ProtocolClientPool(
       ClusterClient cluster, Assignment assignment, int threadCount, Duration fetchInterval) {
     this.fetchInterval = fetchInterval;
     this.cluster = cluster;
@@ -57,7 +57,7 @@ public final class LightClientPool implements ClientPool {
             .map(String::strip)
             .map(url -> new Address(Utils.getHost(url), Utils.getPort(url)))
             .toList();
-    directory = new LeaderDirectory(eventLoops.next(), bootstrap, assignment.workload());
+    directory = new LeaderCache(eventLoops.next(), bootstrap, assignment.traffic());
     committers =
         Executors.newScheduledThreadPool(
             Math.min(assignment.groups().size(), 16),
@@ -66,31 +66,31 @@ public final class LightClientPool implements ClientPool {
 
   /** Leaves the state of {@code producerIdCount} more producers in every partition. */
   public static void writeIdleProducers(
-      ClusterClient cluster, Traffic workload, int producerIdCount, int threadCount) {
-    int partitionCount = workload.layout().getPartitionCount();
-    var violations = new Violations();
-    var idleWorkload =
+      ClusterClient cluster, Traffic traffic, int producerIdCount, int threadCount) {
+    int partitionCount = traffic.layout().getPartitionCount();
+    var violations = new LoadViolations();
+    var idleTraffic =
         new Traffic(
-            ~workload.sourceId(),
-            workload.layout(),
-            workload.writtenIndexes(),
-            workload.recordSizes(),
-            workload.payload(),
+            ~traffic.sourceId(),
+            traffic.layout(),
+            traffic.writtenIndexes(),
+            traffic.recordSizes(),
+            traffic.payload(),
             0,
-            workload.bytesPerSecondFromSecond(),
+            traffic.bytesPerSecondFromSecond(),
             threadCount,
             IDLE_PRODUCER_BATCH_BYTES,
             0,
             CompressionType.NONE);
     var assignment =
         new Assignment(
-            idleWorkload,
+            idleTraffic,
             RunMetrics.createMetrics(partitionCount, 0, violations),
             List.of(),
             1,
             1,
             () -> true);
-    try (var pool = new LightClientPool(cluster, assignment, threadCount, Duration.ZERO)) {
+    try (var pool = new ProtocolClientPool(cluster, assignment, threadCount, Duration.ZERO)) {
       pool.startClients();
       for (int remainingCount = producerIdCount;
           remainingCount > 0;
@@ -110,24 +110,24 @@ public final class LightClientPool implements ClientPool {
   @Override
   public void startClients() {
     cluster.startStep("Loading metadata").waitUntil(directory::loadLeaders);
-    int producerCount = assignment.workload().producerCount();
+    int producerCount = assignment.traffic().producerCount();
     for (int index = 0; index < Math.min(loops.size(), producerCount); index++) {
       drivers.add(
           new ProducerDriver(
               loops.get(index),
               directory,
-              assignment.workload(),
+              assignment.traffic(),
               assignment.metrics(),
               Math.ceilDiv(producerCount - index, loops.size())));
     }
     waitForDrivers("Initializing the producers", drivers, ProducerDriver::initProducers);
     int consumerCount = 0;
-    for (GroupLedger group : assignment.groups()) {
+    for (DeliveryVerifier group : assignment.groups()) {
       for (List<Integer> partitionIndexes : assignment.dividePartitions(group)) {
         EventLoop loop = loops.get(loops.size() - 1 - consumerCount++ % loops.size());
         loop.execute(
             () ->
-                new LightConsumer(loop, directory, assignment, group, fetchInterval)
+                new ProtocolConsumer(loop, directory, assignment, group, fetchInterval)
                     .assignPartitions(partitionIndexes));
       }
       var _ =
@@ -172,7 +172,7 @@ public final class LightClientPool implements ClientPool {
                     selectedDrivers.stream().map(action).toArray(CompletableFuture[]::new)));
   }
 
-  private void commitPositions(GroupLedger group) {
+  private void commitPositions(DeliveryVerifier group) {
     long startTimeNs = System.nanoTime();
     Map<TopicPartition, Long> offsets = group.getPositions();
     try {

@@ -22,25 +22,25 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Checks a finished run and reports it. */
-public final class HistoryReport {
-  private HistoryReport() {}
+public final class TraceReport {
+  private TraceReport() {}
 
   /** Writes report.txt, latency.svg and history.txt.gz, and returns whether the run is valid. */
-  public static boolean writeReport(ClientHistory history, Path directory, PrintWriter output)
+  public static boolean writeReport(ClientTrace trace, Path directory, PrintWriter output)
       throws IOException {
-    Violations violations = HistoryChecker.checkHistory(history);
-    String report = formatSummary(history) + violations + "\n";
+    Violations violations = TraceChecker.checkTrace(trace);
+    String report = formatSummary(trace) + violations + "\n";
     Files.writeString(directory.resolve("report.txt"), report);
-    Files.writeString(directory.resolve("latency.svg"), HistoryPlot.renderSvg(history));
-    history.writeEvents(directory.resolve("history.txt.gz"));
-    output.println(report + "The report, the plot and the history are in " + directory);
+    Files.writeString(directory.resolve("latency.svg"), TracePlot.renderSvg(trace));
+    trace.writeEvents(directory.resolve("history.txt.gz"));
+    output.println(report + "The report, the plot and the trace are in " + directory);
     output.flush();
     return violations.getAnomalies().isEmpty();
   }
 
-  private static String formatSummary(ClientHistory history) {
-    List<Send> sends = history.getEvents(Send.class);
-    List<Fault> faults = history.getEvents(Fault.class);
+  private static String formatSummary(ClientTrace trace) {
+    List<Send> sends = trace.getEvents(Send.class);
+    List<Fault> faults = trace.getEvents(Fault.class);
     var faultEnds = new RunningMaximum();
     faults.forEach(fault -> faultEnds.addObservation(fault.startNs(), fault.endNs()));
     long duringFaultCount =
@@ -64,24 +64,24 @@ public final class HistoryReport {
         Limits reached: %s
         %s\
         """,
-        TimeUnit.NANOSECONDS.toSeconds(history.getTimeNs()),
+        TimeUnit.NANOSECONDS.toSeconds(trace.getTimeNs()),
         faults.size(),
         countBy(faults, Fault::type),
         countBy(sends, Send::outcome),
         duringFaultCount,
-        history.getEvents(Poll.class).stream().mapToLong(poll -> poll.entries().size()).sum(),
-        countBy(history.getEvents(Transaction.class), Transaction::outcome),
-        countBy(history.getEvents(OffsetCommit.class), OffsetCommit::outcome),
-        history.getEvents(OffsetFetch.class).size(),
-        history.getEvents(OffsetQuery.class).size(),
-        history.getEvents(Deletion.class).size(),
-        history.getEvents(Event.FinalRead.class).stream()
+        trace.getEvents(Poll.class).stream().mapToLong(poll -> poll.entries().size()).sum(),
+        countBy(trace.getEvents(Transaction.class), Transaction::outcome),
+        countBy(trace.getEvents(OffsetCommit.class), OffsetCommit::outcome),
+        trace.getEvents(OffsetFetch.class).size(),
+        trace.getEvents(OffsetQuery.class).size(),
+        trace.getEvents(Deletion.class).size(),
+        trace.getEvents(Event.FinalRead.class).stream()
             .filter(read -> !read.committedOnly())
             .mapToLong(read -> read.entries().size())
             .sum(),
-        history.countStoredBytes(),
-        countBy(history.getEvents(Event.LimitReached.class), Event.LimitReached::limit),
-        history.getEvents(Event.IdleMove.class).stream()
+        trace.countStoredBytes(),
+        countBy(trace.getEvents(Event.LimitReached.class), Event.LimitReached::limit),
+        trace.getEvents(Event.IdleMove.class).stream()
             .map(
                 move ->
                     "Brokers received "

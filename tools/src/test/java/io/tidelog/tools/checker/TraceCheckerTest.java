@@ -44,16 +44,16 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
-/** Shows, for each anomaly, a history that has it, and the closest legal history. */
-class HistoryCheckerTest {
+/** Shows, for each anomaly, a trace that has it, and the closest legal trace. */
+class TraceCheckerTest {
   private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
   private static final long SECOND_NS = 1_000_000_000;
 
-  private final ClientHistory history = new ClientHistory();
+  private final ClientTrace trace = new ClientTrace();
 
   /** Adds a send by a producer of its own, concurrent with all others of this method. */
   private void addSend(long valueId, Outcome outcome, long offset) {
-    history.addEvent(
+    trace.addEvent(
         new Send(
             "producer-" + valueId,
             true,
@@ -79,18 +79,18 @@ class HistoryCheckerTest {
     IntStream.range(0, 2)
         .forEach(
             offset ->
-                history.addEvent(
+                trace.addEvent(
                     new Send(
                         "producer", true, PARTITION, 100 + offset, 7, 0, 10, SUCCEEDED, offset)));
-    history.addEvent(new Transaction(7, 50, outcome));
-    history.addEvent(new FinalRead(PARTITION, false, 0, 3, createEntries(0, 100, 1, 101)));
-    history.addEvent(new FinalRead(PARTITION, true, 0, 3, createEntries(visibleOffsetsAndValues)));
+    trace.addEvent(new Transaction(7, 50, outcome));
+    trace.addEvent(new FinalRead(PARTITION, false, 0, 3, createEntries(0, 100, 1, 101)));
+    trace.addEvent(new FinalRead(PARTITION, true, 0, 3, createEntries(visibleOffsetsAndValues)));
   }
 
   private void addFinalLog(long... offsetsAndValues) {
     List<Entry> entries = createEntries(offsetsAndValues);
     for (boolean committedOnly : List.of(false, true)) {
-      history.addEvent(
+      trace.addEvent(
           new FinalRead(
               PARTITION,
               committedOnly,
@@ -101,12 +101,12 @@ class HistoryCheckerTest {
   }
 
   private void addPoll(long position, long... offsetsAndValues) {
-    history.addEvent(
+    trace.addEvent(
         new Poll("reader", PARTITION, true, 20, position, createEntries(offsetsAndValues)));
   }
 
   private void addCommit(long offset, long startNs, Outcome outcome) {
-    history.addEvent(
+    trace.addEvent(
         new OffsetCommit(
             "group",
             PARTITION,
@@ -119,7 +119,7 @@ class HistoryCheckerTest {
   }
 
   private void addFetch(long offset, long startNs) {
-    history.addEvent(new OffsetFetch("group", PARTITION, offset, startNs, startNs + 1));
+    trace.addEvent(new OffsetFetch("group", PARTITION, offset, startNs, startNs + 1));
   }
 
   private static List<Entry> createEntries(long... offsetsAndValues) {
@@ -129,7 +129,7 @@ class HistoryCheckerTest {
   }
 
   private void assertAnomalies(Anomaly... expected) {
-    Violations violations = HistoryChecker.checkHistory(history);
+    Violations violations = TraceChecker.checkTrace(trace);
     assertEquals(Set.of(expected), violations.getAnomalies(), violations::toString);
   }
 
@@ -174,7 +174,7 @@ class HistoryCheckerTest {
   @Test
   void detectsReorderedSendsOfOneProducer() {
     addSend(100, SUCCEEDED, 1);
-    history.addEvent(
+    trace.addEvent(
         new Send("producer-100", true, PARTITION, 101, Event.NO_TRANSACTION, 1, 10, SUCCEEDED, 0));
     addFinalLog(0, 101, 1, 100);
     assertAnomalies(REORDERED_WRITE);
@@ -183,7 +183,7 @@ class HistoryCheckerTest {
   @Test
   void detectsSendStoredBeforeAnEarlierAcknowledgement() {
     addSend(100, SUCCEEDED, 1);
-    history.addEvent(
+    trace.addEvent(
         new Send("other", false, PARTITION, 101, Event.NO_TRANSACTION, 11, 12, UNKNOWN, -1));
     addFinalLog(0, 101, 1, 100);
     assertAnomalies(REORDERED_WRITE);
@@ -225,7 +225,7 @@ class HistoryCheckerTest {
   @Test
   void detectsRecordThatSubscriberNeverReceived() {
     addValidLog();
-    history.addEvent(new Subscription("reader", List.of(PARTITION)));
+    trace.addEvent(new Subscription("reader", List.of(PARTITION)));
     addPoll(-1, 1, 101, 2, 102);
     assertAnomalies(UNSEEN_WRITE);
     addPoll(-1, 0, 100);
@@ -302,7 +302,7 @@ class HistoryCheckerTest {
   void detectsRecordsWithoutTheOffsetOfTheirTransaction() {
     addTransaction(UNKNOWN, 0, 100, 1, 101);
     addTransactionalCommit();
-    history.addEvent(new Poll("reader", PARTITION, true, 90, 0, createEntries(0, 100)));
+    trace.addEvent(new Poll("reader", PARTITION, true, 90, 0, createEntries(0, 100)));
     addFetch(1, 80);
     addFetch(2, 100);
     assertAnomalies();
@@ -313,38 +313,38 @@ class HistoryCheckerTest {
   /** Commits offset 1, and then offset 2 in the transaction of {@link #addTransaction}. */
   private void addTransactionalCommit() {
     addCommit(1, 0, SUCCEEDED);
-    history.addEvent(new OffsetCommit("group", PARTITION, 2, 7, 10, 60, UNKNOWN, false));
+    trace.addEvent(new OffsetCommit("group", PARTITION, 2, 7, 10, 60, UNKNOWN, false));
   }
 
   @Test
   void acceptsRetentionAfterTheFinalRead() {
     addValidLog();
-    history.addEvent(new Event.Expiration(PARTITION, 100, 20));
-    history.addEvent(new OffsetQuery(PARTITION, 0, 3, 30, 40));
-    history.addEvent(new OffsetQuery(PARTITION, 1, 3, 50, 60));
+    trace.addEvent(new Event.Expiration(PARTITION, 100, 20));
+    trace.addEvent(new OffsetQuery(PARTITION, 0, 3, 30, 40));
+    trace.addEvent(new OffsetQuery(PARTITION, 1, 3, 50, 60));
     assertAnomalies();
   }
 
   @Test
   void detectsExpiredRecordThatReappears() {
     addLogWithoutFirstRecord();
-    history.addEvent(new Event.Expiration(PARTITION, 100, 20));
-    history.addEvent(new OffsetQuery(PARTITION, 1, 2, 30, 40));
-    history.addEvent(new OffsetQuery(PARTITION, 0, 2, 35, 45));
+    trace.addEvent(new Event.Expiration(PARTITION, 100, 20));
+    trace.addEvent(new OffsetQuery(PARTITION, 1, 2, 30, 40));
+    trace.addEvent(new OffsetQuery(PARTITION, 0, 2, 35, 45));
     assertAnomalies();
-    history.addEvent(new OffsetQuery(PARTITION, 0, 2, 50, 60));
+    trace.addEvent(new OffsetQuery(PARTITION, 0, 2, 50, 60));
     assertAnomalies(WRONG_START_OFFSET);
   }
 
   @Test
   void detectsRequestWithoutResponseDuringMoves() {
     addValidLog();
-    history.addEvent(new FaultFreePeriod(0, 12 * SECOND_NS));
-    history.addEvent(
+    trace.addEvent(new FaultFreePeriod(0, 12 * SECOND_NS));
+    trace.addEvent(
         new Send(
             "no-retries", false, PARTITION, 103, Event.NO_TRANSACTION, 0, SECOND_NS, FAILED, -1));
     assertAnomalies();
-    history.addEvent(
+    trace.addEvent(
         new Send(
             "no-retries",
             false,
@@ -361,9 +361,9 @@ class HistoryCheckerTest {
   @Test
   void detectsStaleEndOffset() {
     addValidLog();
-    history.addEvent(new OffsetQuery(PARTITION, 0, 2, 9, 12));
+    trace.addEvent(new OffsetQuery(PARTITION, 0, 2, 9, 12));
     assertAnomalies();
-    history.addEvent(new OffsetQuery(PARTITION, 0, 2, 11, 12));
+    trace.addEvent(new OffsetQuery(PARTITION, 0, 2, 11, 12));
     assertAnomalies(WRONG_END_OFFSET);
   }
 
@@ -371,15 +371,15 @@ class HistoryCheckerTest {
   void detectsUnrequestedAndRevertedDeletion() {
     addLogWithoutFirstRecord();
     assertAnomalies(WRONG_START_OFFSET);
-    history.addEvent(new Deletion(PARTITION, 1, 20, 30, SUCCEEDED));
+    trace.addEvent(new Deletion(PARTITION, 1, 20, 30, SUCCEEDED));
     assertAnomalies();
-    history.addEvent(new OffsetQuery(PARTITION, 0, 2, 40, 50));
+    trace.addEvent(new OffsetQuery(PARTITION, 0, 2, 40, 50));
     assertAnomalies(WRONG_START_OFFSET);
   }
 
   @Test
   void detectsSlowSendOnlyWithoutFaults() {
-    history.addEvent(
+    trace.addEvent(
         new Send(
             "producer",
             true,
@@ -391,24 +391,24 @@ class HistoryCheckerTest {
             SUCCEEDED,
             0));
     addFinalLog(0, 100);
-    history.addEvent(new FaultFreePeriod(0, 4 * SECOND_NS));
+    trace.addEvent(new FaultFreePeriod(0, 4 * SECOND_NS));
     assertAnomalies();
-    history.addEvent(new FaultFreePeriod(0, 10 * SECOND_NS));
+    trace.addEvent(new FaultFreePeriod(0, 10 * SECOND_NS));
     assertAnomalies(SLOW_MOVE);
   }
 
   @Test
   void reportsUnreadPartitionsAndRecordedFailures() {
     addSend(100, SUCCEEDED, 0);
-    history.addFailure(NODE_CRASH, "broker-0");
-    history.addFailure(CLIENT_ERROR, "OffsetOutOfRangeException");
+    trace.addFailure(NODE_CRASH, "broker-0");
+    trace.addFailure(CLIENT_ERROR, "OffsetOutOfRangeException");
     assertAnomalies(NO_PROGRESS, NODE_CRASH, CLIENT_ERROR);
   }
 
   @Test
   void acceptsSizeRetentionThatKeepsTheLimit() {
     addLogWithoutFirstRecord();
-    history.addEvent(new Event.SizeLimit(PARTITION, Values.createValue(101).length));
+    trace.addEvent(new Event.SizeLimit(PARTITION, Values.createValue(101).length));
     assertAnomalies();
   }
 
@@ -417,21 +417,21 @@ class HistoryCheckerTest {
     addLogWithoutFirstRecord();
     int maxRetainedBytes =
         Values.createValue(101).length + RetentionBounds.MAX_RECORD_OVERHEAD_BYTES;
-    history.addEvent(new Event.SizeLimit(PARTITION, maxRetainedBytes + 1));
+    trace.addEvent(new Event.SizeLimit(PARTITION, maxRetainedBytes + 1));
     assertAnomalies(WRONG_START_OFFSET);
   }
 
   @Test
   void acceptsDeletionOfExpiredRecord() {
     addLogWithoutFirstRecord();
-    history.addEvent(new Event.Expiration(PARTITION, 100, 20));
+    trace.addEvent(new Event.Expiration(PARTITION, 100, 20));
     assertAnomalies();
   }
 
   @Test
   void detectsDeletionOfUnexpiredRecord() {
     addLogWithoutFirstRecord();
-    history.addEvent(new Event.Expiration(PARTITION, 99, 20));
+    trace.addEvent(new Event.Expiration(PARTITION, 99, 20));
     assertAnomalies(WRONG_START_OFFSET);
   }
 
@@ -467,15 +467,15 @@ class HistoryCheckerTest {
 
   @Test
   void detectsAbortedRecordThatReplacesCommittedOne() {
-    history.addEvent(new Send("producer", true, PARTITION, 116, 7, 0, 10, SUCCEEDED, 4));
-    history.addEvent(new Transaction(7, 50, FAILED));
+    trace.addEvent(new Send("producer", true, PARTITION, 116, 7, 0, 10, SUCCEEDED, 4));
+    trace.addEvent(new Transaction(7, 50, FAILED));
     addCompactedLog(4, 116);
     assertAnomalies(ABORTED_READ);
   }
 
   /** The values 100, 108 and 116 share a key. 110 is the tombstone of 102. */
   private void addCompactedLog(long... remainingOffsetsAndValues) {
-    history.addEvent(new Event.KeyCompaction(PARTITION));
+    trace.addEvent(new Event.KeyCompaction(PARTITION));
     addSend(100, SUCCEEDED, 0);
     addSend(108, SUCCEEDED, 1);
     addSend(102, SUCCEEDED, 2);
@@ -486,9 +486,9 @@ class HistoryCheckerTest {
   @Test
   void detectsMoveThatTransfersTheRecords() {
     addValidLog();
-    history.addEvent(new Event.IdleMove(1, history.countStoredBytes() / 10));
+    trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes() / 10));
     assertAnomalies();
-    history.addEvent(new Event.IdleMove(1, history.countStoredBytes()));
+    trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes()));
     assertAnomalies(Anomaly.COPIED_HISTORY);
   }
 
@@ -505,17 +505,17 @@ class HistoryCheckerTest {
   private void addDeletedTopic() {
     addSend(100, SUCCEEDED, 0);
     addScan(20, 1, 0, 100);
-    history.addEvent(new Event.TopicDeletion(PARTITION, 30));
+    trace.addEvent(new Event.TopicDeletion(PARTITION, 30));
   }
 
   private void addScan(long startNs, long endOffset, long... offsetsAndValues) {
-    history.addEvent(
+    trace.addEvent(
         new Event.Scan(
             PARTITION, 0, endOffset, createEntries(offsetsAndValues), startNs, startNs + 5));
   }
 
   private void addAcknowledgedSend(long valueId, long offset, long startNs, long endNs) {
-    history.addEvent(
+    trace.addEvent(
         new Send(
             "producer",
             true,
@@ -568,7 +568,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsOffsetThatExpiresBeforeItsRetention() {
-    history.addEvent(new Event.OffsetRetention(100));
+    trace.addEvent(new Event.OffsetRetention(100));
     addCommit(1, 10, SUCCEEDED);
     addFetch(-1, 109);
     assertAnomalies();
@@ -589,11 +589,11 @@ class HistoryCheckerTest {
 
   @Test
   void detectsAppendTimeThatDecreasesUnderOneLeader() {
-    history.addEvent(new Event.AppendTime(PARTITION, 0, 1, 1000));
-    history.addEvent(new Event.AppendTime(PARTITION, 1, 2, 900));
-    history.addEvent(new Event.AppendTime(PARTITION, 2, 2, 900));
+    trace.addEvent(new Event.AppendTime(PARTITION, 0, 1, 1000));
+    trace.addEvent(new Event.AppendTime(PARTITION, 1, 2, 900));
+    trace.addEvent(new Event.AppendTime(PARTITION, 2, 2, 900));
     assertAnomalies();
-    history.addEvent(new Event.AppendTime(PARTITION, 3, 2, 899));
+    trace.addEvent(new Event.AppendTime(PARTITION, 3, 2, 899));
     assertAnomalies(Anomaly.WRONG_TIMESTAMP);
   }
 
@@ -606,10 +606,10 @@ class HistoryCheckerTest {
 
   @Test
   void rejectsRunThatReachesALimitTooRarely() {
-    history.addEvent(new Event.LimitExpectation("expiry", 2));
-    history.addEvent(new Event.LimitReached("expiry", 10));
+    trace.addEvent(new Event.LimitExpectation("expiry", 2));
+    trace.addEvent(new Event.LimitReached("expiry", 10));
     assertAnomalies(Anomaly.INVALID_RUN);
-    history.addEvent(new Event.LimitReached("expiry", 20));
+    trace.addEvent(new Event.LimitReached("expiry", 20));
     assertAnomalies();
   }
 }

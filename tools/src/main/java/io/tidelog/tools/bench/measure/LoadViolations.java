@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Counts the failed checks of a run, and keeps a few examples of each kind. Thread-safe. */
-public final class Violations {
+public final class LoadViolations {
   /** What a check found. */
   public enum Kind {
     /** A send failed or got no response in time; its outcome is unknown. */

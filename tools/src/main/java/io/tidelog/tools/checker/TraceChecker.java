@@ -27,8 +27,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
-/** Checks a history against the guarantees. It knows only what Kafka clients can observe. */
-public final class HistoryChecker {
+/** Checks a trace against the guarantees. It knows only what Kafka clients can observe. */
+public final class TraceChecker {
   private record Position(String group, TopicPartition partition) {}
 
   private static final long MAX_MOVE_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
@@ -36,20 +36,20 @@ public final class HistoryChecker {
   /** A move may transfer producer state and heartbeats, which are far below this share. */
   private static final double MAX_MOVED_HISTORY_RATIO = 0.25;
 
-  private final ClientHistory history;
+  private final ClientTrace trace;
   private final Violations violations = new Violations();
   private final Map<Long, Transaction> transactionsById;
 
-  private HistoryChecker(ClientHistory history) {
-    this.history = history;
+  private TraceChecker(ClientTrace trace) {
+    this.trace = trace;
     transactionsById =
-        history.getEvents(Transaction.class).stream()
+        trace.getEvents(Transaction.class).stream()
             .collect(Collectors.toMap(Transaction::transactionId, transaction -> transaction));
   }
 
-  public static Violations checkHistory(ClientHistory history) {
-    var checker = new HistoryChecker(history);
-    for (Failure failure : history.getEvents(Failure.class)) {
+  public static Violations checkTrace(ClientTrace trace) {
+    var checker = new TraceChecker(trace);
+    for (Failure failure : trace.getEvents(Failure.class)) {
       checker.violations.addViolation(
           failure.anomaly(), "%s at timeNs=%d", failure.description(), failure.timeNs());
     }
@@ -109,7 +109,7 @@ public final class HistoryChecker {
     var deletionsByPartition = groupEvents(Deletion.class, Deletion::partition);
     var limitsByPartition = groupEvents(SizeLimit.class, SizeLimit::partition);
     var expirationsByPartition = groupEvents(Expiration.class, Expiration::partition);
-    List<Subscription> subscriptions = history.getEvents(Subscription.class);
+    List<Subscription> subscriptions = trace.getEvents(Subscription.class);
     for (ObservedLog log : logs) {
       new WriteChecks(log, violations).runChecks(WriteChecks.hasTransactions(log.sends()));
       var readChecks = new ReadChecks(log, violations);
@@ -137,7 +137,7 @@ public final class HistoryChecker {
     var transactionChecks = new TransactionChecks(transactionsById, violations);
     transactionChecks.checkLogs(logs);
     long retentionNs =
-        history.getEvents(Event.OffsetRetention.class).stream()
+        trace.getEvents(Event.OffsetRetention.class).stream()
             .mapToLong(Event.OffsetRetention::retentionNs)
             .min()
             .orElse(Long.MAX_VALUE);
@@ -167,7 +167,7 @@ public final class HistoryChecker {
 
   private void checkLimitsWereReached() {
     var observationsByLimit = groupEvents(Event.LimitReached.class, Event.LimitReached::limit);
-    for (Event.LimitExpectation expectation : history.getEvents(Event.LimitExpectation.class)) {
+    for (Event.LimitExpectation expectation : trace.getEvents(Event.LimitExpectation.class)) {
       int count = observationsByLimit.getOrDefault(expectation.limit(), List.of()).size();
       if (count < expectation.minCount()) {
         violations.addViolation(Anomaly.INVALID_RUN, "%s was reached %d times", expectation, count);
@@ -176,8 +176,8 @@ public final class HistoryChecker {
   }
 
   private void checkMoveTraffic() {
-    for (IdleMove move : history.getEvents(IdleMove.class)) {
-      long storedBytes = history.countStoredBytes();
+    for (IdleMove move : trace.getEvents(IdleMove.class)) {
+      long storedBytes = trace.countStoredBytes();
       if ((double) move.receivedBytes() > MAX_MOVED_HISTORY_RATIO * (double) storedBytes) {
         violations.addViolation(Anomaly.COPIED_HISTORY, "%s of storedBytes=%d", move, storedBytes);
       }
@@ -188,8 +188,8 @@ public final class HistoryChecker {
   private void checkMoveDelays() {
     var recreatedPartitions =
         groupEvents(Event.TopicDeletion.class, Event.TopicDeletion::partition).keySet();
-    for (FaultFreePeriod period : history.getEvents(FaultFreePeriod.class)) {
-      for (Send send : history.getEvents(Send.class)) {
+    for (FaultFreePeriod period : trace.getEvents(FaultFreePeriod.class)) {
+      for (Send send : trace.getEvents(Send.class)) {
         long deadlineNs = send.startNs() + MAX_MOVE_DELAY_NS;
         if (send.transactionId() == Event.NO_TRANSACTION
             && !recreatedPartitions.contains(send.partition())
@@ -204,7 +204,7 @@ public final class HistoryChecker {
   }
 
   private <T extends Event, K> Map<K, List<T>> groupEvents(Class<T> type, Function<T, K> getKey) {
-    return history.getEvents(type).stream()
+    return trace.getEvents(type).stream()
         .collect(groupingBy(getKey, LinkedHashMap::new, Collectors.toList()));
   }
 }

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Draws acknowledgement latency and one row per fault type over a common time axis, as SVG. */
-final class HistoryPlot {
+final class TracePlot {
   private static final int LEFT_MARGIN = 230;
   private static final int PLOT_WIDTH = 1500;
   private static final int DECADE_HEIGHT = 50;
@@ -24,19 +24,19 @@ final class HistoryPlot {
   private final StringBuilder svg = new StringBuilder();
   private final double durationNs;
 
-  private HistoryPlot(double durationNs) {
+  private TracePlot(double durationNs) {
     this.durationNs = durationNs;
   }
 
-  static String renderSvg(ClientHistory history) {
+  static String renderSvg(ClientTrace trace) {
     List<Send> sends =
-        history.getEvents(Send.class).stream()
+        trace.getEvents(Send.class).stream()
             .filter(send -> send.outcome() == Outcome.SUCCEEDED)
             .toList();
     Map<String, List<Fault>> faultsByType =
-        history.getEvents(Fault.class).stream()
+        trace.getEvents(Fault.class).stream()
             .collect(Collectors.groupingBy(Fault::type, TreeMap::new, Collectors.toList()));
-    var plot = new HistoryPlot((double) sends.stream().mapToLong(Send::endNs).max().orElse(1));
+    var plot = new TracePlot((double) sends.stream().mapToLong(Send::endNs).max().orElse(1));
     int height = LATENCY_BOTTOM + (faultsByType.size() + 3) * ROW_HEIGHT;
     plot.appendElement(
         "<svg xmlns='http://www.w3.org/2000/svg' width='%d' height='%d' font-family='sans-serif' font-size='11'><rect width='100%%' height='100%%' fill='white'/>",

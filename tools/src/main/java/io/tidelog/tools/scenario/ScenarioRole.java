@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** The jobs of the scenario, which may run on different machines. */
-public enum Part {
+public enum ScenarioRole {
   /** Creates the topics and ends. */
   TOPICS,
   /** Samples the cluster, reassigns partitions and drains brokers. */
@@ -17,12 +17,12 @@ public enum Part {
   LIBRDKAFKA;
 
   /** Returns the parts that produce records. */
-  static List<Part> listWriters() {
+  static List<ScenarioRole> listWriters() {
     return List.of(LIGHT, JAVA, LIBRDKAFKA);
   }
 
   /** Returns the parts that run the load generator. */
-  static List<Part> listLoads() {
+  static List<ScenarioRole> listLoads() {
     return List.of(JAVA, LIBRDKAFKA, LIGHT, REPLAY);
   }
 

@@ -4,14 +4,14 @@ import io.tidelog.tools.client.TopicLayout;
 import java.util.Arrays;
 
 /** Checks and records the acknowledgements of one producer. Confined to its I/O thread. */
-public final class ProducerLedger {
+public final class AcknowledgementVerifier {
   private final TopicLayout layout;
   private final RunMetrics metrics;
 
   /** For each partition, the highest acknowledged send number, then its offset. */
   private final long[] lastNumbersAndOffsets;
 
-  public ProducerLedger(TopicLayout layout, RunMetrics metrics) {
+  public AcknowledgementVerifier(TopicLayout layout, RunMetrics metrics) {
     this.layout = layout;
     this.metrics = metrics;
     lastNumbersAndOffsets = new long[2 * layout.getPartitionCount()];
@@ -45,7 +45,7 @@ public final class ProducerLedger {
     metrics
         .violations()
         .addViolation(
-            Violations.Kind.FAILED_SEND, layout.getPartition(partitionIndex) + ": " + error);
+            LoadViolations.Kind.FAILED_SEND, layout.getPartition(partitionIndex) + ": " + error);
   }
 
   private void checkOrder(int partitionIndex, long sendNumber, long offset) {
@@ -56,7 +56,7 @@ public final class ProducerLedger {
       metrics
           .violations()
           .addViolation(
-              Violations.Kind.REORDERED,
+              LoadViolations.Kind.REORDERED,
               "%s: send %d has offset %d, but send %d has offset %d"
                   .formatted(
                       layout.getPartition(partitionIndex),

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
 import io.tidelog.tools.bench.client.ClientPool;
-import io.tidelog.tools.bench.measure.GroupLedger;
+import io.tidelog.tools.bench.measure.DeliveryVerifier;
 import io.tidelog.tools.client.TopicLayout;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * A consumer of fixed partitions that fetches as the Java client does: one incremental request in
  * flight per broker, with that client's default limits. Confined to its event loop.
  */
-final class LightConsumer {
+final class ProtocolConsumer {
   private static final int MAX_WAIT_MS = 500;
   private static final int MAX_BYTES = 50 << 20;
   private static final int MAX_PARTITION_BYTES = 1 << 20;
@@ -104,7 +104,7 @@ final class LightConsumer {
             .add(
                 new FetchRequestData.FetchPartition()
                     .setPartition(partitionIndex - topic.firstIndex())
-                    .setFetchOffset(ledger.getNextOffset(partitionIndex))
+                    .setFetchOffset(verifier.getNextOffset(partitionIndex))
                     .setPartitionMaxBytes(
                         fetchIntervalNs == 0 ? MAX_PARTITION_BYTES : 2 * MAX_PARTITION_BYTES)
                     .setCurrentLeaderEpoch(
@@ -154,7 +154,7 @@ final class LightConsumer {
         }
         sendFetch();
       } catch (RuntimeException e) {
-        ledger.recordError(e);
+        verifier.recordError(e);
       }
     }
 
@@ -174,7 +174,7 @@ final class LightConsumer {
       removePartition(partitionIndex);
       Errors error = Errors.forCode(response.errorCode());
       if (!(error.exception() instanceof RetriableException)) {
-        ledger.recordError(layout.getPartition(partitionIndex) + ": " + error);
+        verifier.recordError(layout.getPartition(partitionIndex) + ": " + error);
       } else if (directory.applyHint(
           partitionIndex,
           response.currentLeader().leaderId(),
@@ -188,33 +188,33 @@ final class LightConsumer {
   }
 
   private final EventLoop loop;
-  private final LeaderDirectory directory;
+  private final LeaderCache directory;
   private final ClientPool.Assignment assignment;
   private final TopicLayout layout;
-  private final GroupLedger ledger;
+  private final DeliveryVerifier verifier;
   private final long fetchIntervalNs;
   private final BufferSupplier buffers = BufferSupplier.create();
   private final Int2ObjectHashMap<Session> sessionByBroker = new Int2ObjectHashMap<>();
 
-  LightConsumer(
+  ProtocolConsumer(
       EventLoop loop,
-      LeaderDirectory directory,
+      LeaderCache directory,
       ClientPool.Assignment assignment,
-      GroupLedger ledger,
+      DeliveryVerifier verifier,
       Duration fetchInterval) {
     fetchIntervalNs = fetchInterval.toNanos();
     this.loop = loop;
     this.directory = directory;
     this.assignment = assignment;
-    this.layout = assignment.workload().layout();
-    this.ledger = ledger;
+    this.layout = assignment.traffic().layout();
+    this.verifier = verifier;
   }
 
   /** Adds each partition to the session of its current leader. */
   void assignPartitions(List<Integer> partitionIndexes) {
     var leaderlessIndexes = new ArrayList<Integer>();
     for (int partitionIndex : partitionIndexes) {
-      LeaderDirectory.Leader leader = directory.getLeader(partitionIndex);
+      LeaderCache.Leader leader = directory.getLeader(partitionIndex);
       if (leader.brokerId() < 0) {
         leaderlessIndexes.add(partitionIndex);
       } else {
@@ -233,12 +233,12 @@ final class LightConsumer {
     var _ =
         loop.schedule(
             () -> assignPartitions(partitionIndexes),
-            LeaderDirectory.RETRY_BACKOFF_MS,
+            LeaderCache.RETRY_BACKOFF_MS,
             TimeUnit.MILLISECONDS);
   }
 
   private void deliverRecords(int partitionIndex, MemoryRecords records, long nowNs) {
-    long fetchOffset = ledger.getNextOffset(partitionIndex);
+    long fetchOffset = verifier.getNextOffset(partitionIndex);
     for (MutableRecordBatch batch : records.batches()) {
       batch.ensureValid();
       try (var iterator = batch.streamingIterator(buffers)) {
@@ -246,7 +246,7 @@ final class LightConsumer {
           var record = iterator.next();
           // The first batch may begin before the fetch offset.
           if (record.offset() >= fetchOffset) {
-            ledger.recordDelivery(
+            verifier.recordDelivery(
                 partitionIndex, record.offset(), record.key(), record.value(), nowNs);
           }
         }

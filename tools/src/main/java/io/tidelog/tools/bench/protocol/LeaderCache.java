@@ -21,8 +21,11 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** The brokers and partition leaders that all light clients of a process share. Thread-safe. */
-final class LeaderDirectory {
+/**
+ * The brokers and partition leaders that all protocol-level clients of a process share.
+ * Thread-safe.
+ */
+final class LeaderCache {
   /** A partition's leader; {@code brokerId} is -1 if it has none. */
   record Leader(int brokerId, int epoch) {}
 
@@ -43,12 +46,12 @@ final class LeaderDirectory {
   private volatile Map<Integer, Address> addressByBroker = Map.of();
   private @Nullable BrokerConnection connection;
 
-  LeaderDirectory(EventLoop loop, List<Address> bootstrap, Traffic workload) {
+  LeaderCache(EventLoop loop, List<Address> bootstrap, Traffic traffic) {
     this.loop = loop;
     this.bootstrap = bootstrap;
-    layout = workload.layout();
+    layout = traffic.layout();
     initialLeaderIds =
-        workload.writtenIndexes().stream()
+        traffic.writtenIndexes().stream()
             .mapToObj(layout::getInitialLeaderId)
             .collect(Collectors.toSet());
     leaders =

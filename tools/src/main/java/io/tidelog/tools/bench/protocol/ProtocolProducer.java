@@ -3,7 +3,7 @@ package io.tidelog.tools.bench.protocol;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
-import io.tidelog.tools.bench.measure.ProducerLedger;
+import io.tidelog.tools.bench.measure.AcknowledgementVerifier;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.Traffic;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * lingered, one request takes the next batch of each of its partitions. Unlike that client, it
  * visits only the partitions that have data. Confined to its event loop.
  */
-final class LightProducer {
+final class ProtocolProducer {
   private static final int MAX_IN_FLIGHT = 5;
   private static final int MAX_REQUEST_BYTES = 1 << 20;
 
@@ -47,7 +47,7 @@ final class LightProducer {
     int inFlightCount;
 
     /** The leader of the batches in flight; all must return before the next one goes elsewhere. */
-    LeaderDirectory.Leader leader = new LeaderDirectory.Leader(-1, -1);
+    LeaderCache.Leader leader = new LeaderCache.Leader(-1, -1);
 
     /** Whether a sender's queue or a retry timer holds this partition. */
     boolean scheduled;
@@ -117,10 +117,10 @@ final class LightProducer {
       var request =
           new ProduceRequestData()
               .setAcks((short) -1)
-              .setTimeoutMs((int) LeaderDirectory.REQUEST_TIMEOUT.toMillis());
+              .setTimeoutMs((int) LeaderCache.REQUEST_TIMEOUT.toMillis());
       var identity = new Object();
       var sentQueues = new ArrayList<PartitionQueue>();
-      int maxBytes = workload.batchBytes() == 0 ? 1 : MAX_REQUEST_BYTES;
+      int maxBytes = traffic.batchBytes() == 0 ? 1 : MAX_REQUEST_BYTES;
       for (int sizeBytes = 0; sizeBytes < maxBytes && !readyQueues.isEmpty(); ) {
         PartitionQueue queue = readyQueues.removeFirst();
         queue.scheduled = false;
@@ -137,7 +137,7 @@ final class LightProducer {
       sentQueues.sort(Comparator.comparingInt(queue -> queue.partitionIndex));
       TopicProduceData topicData = null;
       for (PartitionQueue queue : sentQueues) {
-        TopicLayout.TopicRange topic = workload.layout().getTopic(queue.partitionIndex);
+        TopicLayout.TopicRange topic = traffic.layout().getTopic(queue.partitionIndex);
         if (topicData == null || !topicData.name().equals(topic.name())) {
           topicData = new TopicProduceData().setName(topic.name()).setTopicId(topic.id());
           request.topicData().add(topicData);
@@ -165,11 +165,11 @@ final class LightProducer {
   }
 
   private final EventLoop loop;
-  private final LeaderDirectory directory;
-  private final Traffic workload;
+  private final LeaderCache directory;
+  private final Traffic traffic;
   private final Compression compression;
   private final RunMetrics metrics;
-  private ProducerLedger ledger;
+  private AcknowledgementVerifier verifier;
   private final LongConsumer bufferedBytesListener;
   private final Int2ObjectHashMap<Sender> senderByBroker = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<PartitionQueue> queueByPartition = new Int2ObjectHashMap<>();
@@ -178,20 +178,20 @@ final class LightProducer {
   private short producerEpoch;
 
   /** {@code bufferedBytesListener} receives each change of the unacknowledged value bytes. */
-  LightProducer(
+  ProtocolProducer(
       EventLoop loop,
-      LeaderDirectory directory,
-      Traffic workload,
+      LeaderCache directory,
+      Traffic traffic,
       RunMetrics metrics,
       LongConsumer bufferedBytesListener) {
     this.loop = loop;
     this.directory = directory;
-    this.workload = workload;
+    this.traffic = traffic;
     this.metrics = metrics;
     this.bufferedBytesListener = bufferedBytesListener;
-    compression = Compression.of(workload.compression()).build();
-    ledger = new ProducerLedger(workload.layout(), metrics);
-    nextSendNumbers = new long[workload.layout().getPartitionCount()];
+    compression = Compression.of(traffic.compression()).build();
+    verifier = new AcknowledgementVerifier(traffic.layout(), metrics);
+    nextSendNumbers = new long[traffic.layout().getPartitionCount()];
   }
 
   /**
@@ -219,13 +219,13 @@ final class LightProducer {
                 producerId = response.producerId();
                 producerEpoch = response.producerEpoch();
                 Arrays.fill(nextSendNumbers, 0);
-                ledger = new ProducerLedger(workload.layout(), metrics);
+                verifier = new AcknowledgementVerifier(traffic.layout(), metrics);
                 result.complete(null);
               } else if (error.exception() instanceof RetriableException) {
                 var _ =
                     loop.schedule(
                         () -> initProducerId(result),
-                        LeaderDirectory.RETRY_BACKOFF_MS,
+                        LeaderCache.RETRY_BACKOFF_MS,
                         TimeUnit.MILLISECONDS);
               } else {
                 result.completeExceptionally(error.exception());
@@ -237,7 +237,7 @@ final class LightProducer {
     int partitionIndex = record.getPartitionIndex();
     PartitionQueue queue = queueByPartition.computeIfAbsent(partitionIndex, PartitionQueue::new);
     if (queue.batches.isEmpty()
-        || !queue.batches.getLast().hasRoomFor(record.getSizeBytes(), workload.batchBytes())) {
+        || !queue.batches.getLast().hasRoomFor(record.getSizeBytes(), traffic.batchBytes())) {
       queue.batches.add(
           new ProducerBatch(
               producerId, producerEpoch, nextSendNumbers[partitionIndex], compression, record));
@@ -245,7 +245,7 @@ final class LightProducer {
     nextSendNumbers[partitionIndex]++;
     queue.batches.getLast().appendRecord(record, intendedTimeNs);
     bufferedBytesListener.accept(record.getSizeBytes());
-    scheduleQueue(queue, workload.lingerMs());
+    scheduleQueue(queue, traffic.lingerMs());
   }
 
   /**
@@ -263,7 +263,7 @@ final class LightProducer {
     if (queue.inFlightCount == 0) {
       queue.leader = directory.getLeader(queue.partitionIndex);
       if (queue.leader.brokerId() < 0) {
-        queue.retryDelayMs = LeaderDirectory.RETRY_BACKOFF_MS;
+        queue.retryDelayMs = LeaderCache.RETRY_BACKOFF_MS;
       }
       if (queue.retryDelayMs >= 0) {
         scheduleRetry(queue);
@@ -300,7 +300,7 @@ final class LightProducer {
       return;
     }
     for (ProduceResponseData.TopicProduceResponse topic : response.responses()) {
-      int firstIndex = workload.layout().getTopic(topic.name(), topic.topicId()).firstIndex();
+      int firstIndex = traffic.layout().getTopic(topic.name(), topic.topicId()).firstIndex();
       for (PartitionProduceResponse partition : topic.partitionResponses()) {
         completeBatch(
             requireNonNull(queueByPartition.get(firstIndex + partition.index())),
@@ -328,13 +328,13 @@ final class LightProducer {
               response.currentLeader().leaderId(),
               response.currentLeader().leaderEpoch(),
               queue.leader.epoch());
-      queue.retryDelayMs = hasNewLeader ? 0 : LeaderDirectory.RETRY_BACKOFF_MS;
+      queue.retryDelayMs = hasNewLeader ? 0 : LeaderCache.RETRY_BACKOFF_MS;
     } else if (!followsFailedBatch) {
       // As for the Java client, a duplicate sequence is a success whose baseOffset may be -1.
       if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
-        batch.recordAcknowledgements(ledger, queue.partitionIndex, response.baseOffset(), nowNs);
+        batch.recordAcknowledgements(verifier, queue.partitionIndex, response.baseOffset(), nowNs);
       } else {
-        ledger.recordFailure(queue.partitionIndex, error);
+        verifier.recordFailure(queue.partitionIndex, error);
       }
       queue.batches.remove(batch);
       bufferedBytesListener.accept(-batch.getValueBytes());

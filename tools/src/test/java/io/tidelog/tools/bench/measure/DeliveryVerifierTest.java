@@ -2,7 +2,7 @@ package io.tidelog.tools.bench.measure;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tidelog.tools.bench.measure.Violations.Kind;
+import io.tidelog.tools.bench.measure.LoadViolations.Kind;
 import io.tidelog.tools.bench.traffic.Payload;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.RecordSizes;
@@ -15,23 +15,23 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-final class GroupLedgerTest {
-  private final RunMetrics metrics = RunMetrics.createMetrics(2, 1, new Violations());
+final class DeliveryVerifierTest {
+  private final RunMetrics metrics = RunMetrics.createMetrics(2, 1, new LoadViolations());
   private RecordGenerator generator;
-  private GroupLedger ledger;
+  private DeliveryVerifier verifier;
 
   @BeforeEach
-  void createLedger() {
+  void createVerifier() {
     var layout = new TopicLayout();
     layout.addTopic("t", Uuid.ONE_UUID, List.of(0, 0));
-    var workload = Traffic.createUnscheduled(layout, new RecordSizes(100, 100), Payload.DIGITS);
-    generator = new RecordGenerator(workload);
+    var traffic = Traffic.createUnscheduled(layout, new RecordSizes(100, 100), Payload.DIGITS);
+    generator = new RecordGenerator(traffic);
     generator.generateRecord(0, 0, 100);
-    ledger = new GroupLedger("g", 0, workload, metrics, List.of(0, 1), new long[2]);
+    verifier = new DeliveryVerifier("g", 0, traffic, metrics, List.of(0, 1), new long[2]);
   }
 
   private void deliverRecord(int partitionIndex, long offset) {
-    ledger.recordDelivery(
+    verifier.recordDelivery(
         partitionIndex,
         offset,
         ByteBuffer.wrap(generator.getKey()),
@@ -44,7 +44,7 @@ final class GroupLedgerTest {
     deliverRecord(0, 0);
     deliverRecord(0, 0);
     deliverRecord(0, 2);
-    assertEquals(1, ledger.getRedeliveredCount());
+    assertEquals(1, verifier.getRedeliveredCount());
     assertEquals(Map.of(Kind.OFFSET_GAP, 1L), metrics.violations().getCounts());
   }
 
@@ -62,7 +62,7 @@ final class GroupLedgerTest {
     for (int checksumError : List.of(0, 1)) {
       var acknowledged = new RecordDigests(2);
       acknowledged.addRecord(0, -1, generator.getChecksum() + checksumError);
-      ledger.verifyContent(0, acknowledged);
+      verifier.verifyContent(0, acknowledged);
       assertEquals(checksumError, metrics.violations().getCounts().getOrDefault(Kind.MOVED, 0L));
     }
   }

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The events of one run, in the order in which they ended. Thread-safe. */
-public final class ClientHistory {
-  private static final Logger LOG = LoggerFactory.getLogger(ClientHistory.class);
+public final class ClientTrace {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientTrace.class);
 
   private final long originNs = System.nanoTime();
 
