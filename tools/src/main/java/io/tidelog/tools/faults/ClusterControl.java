@@ -2,6 +2,7 @@ package io.tidelog.tools.faults;
 
 import io.tidelog.emulator.object.ObjectFault;
 import io.tidelog.emulator.volume.model.VolumeFault;
+import io.tidelog.tools.harness.Sandbox;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,9 @@ interface ClusterControl extends AutoCloseable {
 
   void requestMoves(Set<TopicPartition> partitions, int brokerId);
 
-  /** Does nothing while an earlier drain is unfinished. */
+  /**
+   * Starts no drain while another is unfinished, and cancels that one if it has {@code brokerId}.
+   */
   void requestDrain(int brokerId);
 
   /** Returns the volumes that the broker writes, or none if they cannot be determined now. */
@@ -34,7 +37,11 @@ interface ClusterControl extends AutoCloseable {
   void setObjectFault(ObjectFault fault, double probability);
 
   /** Runs a {@code tidelog} command on the cluster, and returns its output. */
-  String runCommand(String... arguments);
+  default String runCommand(String... arguments) {
+    return Sandbox.runCommand(createCommand(arguments).toArray());
+  }
+
+  List<String> createCommand(String... arguments);
 
   /** Returns the cluster's state, for the report of a failure. */
   String describeCluster();

@@ -54,6 +54,7 @@ final class FaultRunner {
   private final NodeMonitor monitor;
   private final NetworkFaults networkFaults;
   private final ProcessFaults processFaults;
+  private final ControllerDiskFaults diskFaults;
   private final OwnershipChanges ownershipChanges;
   private final PrintWriter output;
   private final PrintWriter faultLog;
@@ -75,6 +76,7 @@ final class FaultRunner {
     monitor = new NodeMonitor(cluster.getNodes(), trace);
     networkFaults = new NetworkFaults(cluster);
     processFaults = new ProcessFaults(cluster, monitor, networkFaults);
+    diskFaults = new ControllerDiskFaults(cluster, control, monitor);
     ownershipChanges = new OwnershipChanges(cluster, control, trace);
   }
 
@@ -126,6 +128,7 @@ final class FaultRunner {
     List<FaultType> faultTypes =
         Stream.of(
                 processFaults.listFaultTypes(),
+                diskFaults.listFaultTypes(),
                 networkFaults.listFaultTypes(),
                 clockFaults.listFaultTypes(),
                 new ServiceFaults(cluster, control, networkFaults, processFaults).listFaultTypes())
@@ -157,7 +160,7 @@ final class FaultRunner {
       ownershipChanges.startChanges(seeds);
       runFaultFreePeriod();
       for (int round = 0; recovered && isUnfinished(); round++) {
-        processFaults.saveControllerDisks();
+        diskFaults.startRound();
         Runnable shortFaults = () -> runShortFaults(weightedTypes, seeds);
         if (options.longFaultSeconds == 0) {
           shortFaults.run();
@@ -261,24 +264,27 @@ final class FaultRunner {
   private void runLongFault(
       FaultType faultType, Random random, Runnable shortFaults, Workload workload) {
     ownershipChanges.setSuspended(true);
-    runFault(
-        faultType,
-        random,
-        () -> {
-          long overlapStartNs =
-              System.nanoTime()
-                  + TimeUnit.SECONDS.toNanos(options.longFaultSeconds)
-                  - ROUND_DURATION_NS;
-          if (faultType.availability() == FaultType.Availability.RESTORED
-              && !workload.waitForProgress()) {
-            trace.addFailure(
-                Anomaly.NO_PROGRESS,
-                "clients do not resume during " + faultType.name() + "; " + describeCluster());
-          }
-          Deadline.sleepUntil(overlapStartNs);
-          ownershipChanges.setSuspended(false);
-          shortFaults.run();
-        });
+    try (var shortFaultThread = Executors.newSingleThreadExecutor()) {
+      runFault(
+          faultType,
+          random,
+          () -> {
+            long overlapStartNs =
+                System.nanoTime()
+                    + TimeUnit.SECONDS.toNanos(options.longFaultSeconds)
+                    - ROUND_DURATION_NS;
+            if (faultType.availability() == FaultType.Availability.RESTORED
+                && !workload.waitForProgress()) {
+              trace.addFailure(
+                  Anomaly.NO_PROGRESS,
+                  "clients do not resume during " + faultType.name() + "; " + describeCluster());
+            }
+            Deadline.sleepUntil(overlapStartNs);
+            ownershipChanges.setSuspended(false);
+            shortFaultThread.execute(shortFaults);
+            Deadline.sleepUntil(System.nanoTime() + ROUND_DURATION_NS);
+          });
+    }
     ownershipChanges.setSuspended(false);
   }
 

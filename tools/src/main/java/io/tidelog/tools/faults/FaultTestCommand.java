@@ -65,12 +65,7 @@ public final class FaultTestCommand implements Callable<Integer> {
   private int runTest() throws IOException, InterruptedException, ExecutionException {
     options.validateOptions();
     PrintWriter output = specification.commandLine().getOut();
-    var cluster =
-        new SandboxCluster(
-            outputDirectory.resolve("cluster"),
-            testOptions.loadSettings(),
-            testOptions.profile != FaultTestOptions.Profile.LOAD,
-            testOptions.faketimeLibrary);
+    var cluster = new SandboxCluster(outputDirectory.resolve("cluster"), testOptions);
     try (var faultLog =
             new PrintWriter(Files.newBufferedWriter(outputDirectory.resolve("faults.log")), true);
         ClusterControl control =

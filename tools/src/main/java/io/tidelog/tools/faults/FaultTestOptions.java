@@ -63,6 +63,12 @@ final class FaultTestOptions {
   Map<String, String> overrides = new HashMap<>();
 
   @Option(
+      names = "--controllers",
+      paramLabel = "N",
+      description = "3 or 5 (default: ${DEFAULT-VALUE}).")
+  int controllerCount = 3;
+
+  @Option(
       names = "--long-faults",
       paramLabel = "SECONDS",
       description =
@@ -83,6 +89,9 @@ final class FaultTestOptions {
   Path faketimeLibrary = Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1");
 
   void validateOptions() {
+    OptionChecks.checkOption(
+        controllerCount == 3 || controllerCount == 5,
+        "Invalid --controllers " + controllerCount + ": expected 3 or 5.");
     OptionChecks.checkRange("--long-faults", longFaultSeconds, 0, 600);
     OptionChecks.checkOption(
         longFaultSeconds == 0 || profile != Profile.LOAD,

@@ -26,7 +26,16 @@ record FaultType(String name, int weight, @Nullable Availability availability, I
   }
 
   /** A fault that is in effect until {@code heal} has run. */
-  record ActiveFault(String description, Action heal) {}
+  record ActiveFault(String description, Action heal) {
+    ActiveFault withFinalStep(Action step) {
+      return new ActiveFault(
+          description,
+          () -> {
+            heal.run();
+            step.run();
+          });
+    }
+  }
 
   /** Injects a fault with randomly chosen targets. */
   interface Injector {

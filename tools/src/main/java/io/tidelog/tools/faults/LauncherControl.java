@@ -125,11 +125,11 @@ final class LauncherControl implements ClusterControl {
   }
 
   @Override
-  public String runCommand(String... arguments) {
-    var command = new ArrayList<Object>(List.of(arguments));
-    command.addFirst(LAUNCHER_LINK);
+  public List<String> createCommand(String... arguments) {
+    var command = new ArrayList<>(List.of(arguments));
+    command.addFirst(LAUNCHER_LINK.toString());
     command.add("--config=" + CLIENT_CONFIG);
-    return Sandbox.runCommand(command.toArray());
+    return command;
   }
 
   @Override

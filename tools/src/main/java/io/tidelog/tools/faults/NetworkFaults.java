@@ -51,7 +51,12 @@ final class NetworkFaults {
                 "drop packets from broker to clients",
                 2,
                 Availability.RESTORED,
-                this::dropPacketsToClients),
+                random -> dropPacketsToClients(List.of(cluster.chooseNode(random, Role.BROKER)))),
+            new FaultType(
+                "drop packets from all brokers to clients",
+                1,
+                Availability.INTERRUPTED,
+                _ -> dropPacketsToClients(cluster.getNodes(Role.BROKER))),
             new FaultType(
                 "partition broker from brokers",
                 2,
@@ -94,11 +99,11 @@ final class NetworkFaults {
         broker, listHosts(cluster.getNodes(Role.BROKER, Role.CONTROLLER), broker));
   }
 
-  private ActiveFault dropPacketsToClients(Random random) {
-    String host = cluster.chooseNode(random, Role.BROKER).toString();
+  private ActiveFault dropPacketsToClients(List<LocalNode> brokers) {
+    List<String> hosts = brokers.stream().map(LocalNode::toString).toList();
     return new ActiveFault(
-        host,
-        cluster.getNetwork().dropPackets(List.of(host), List.of(VirtualNetwork.CLIENTS))::run);
+        hosts.toString(),
+        cluster.getNetwork().dropPackets(hosts, List.of(VirtualNetwork.CLIENTS))::run);
   }
 
   private ActiveFault isolateFromBrokers(Random random) {

@@ -6,7 +6,6 @@ import io.tidelog.cli.local.LocalNode;
 import io.tidelog.tools.faults.FaultType.Action;
 import io.tidelog.tools.faults.FaultType.ActiveFault;
 import io.tidelog.tools.faults.FaultType.Availability;
-import io.tidelog.tools.harness.Sandbox;
 import io.tidelog.tools.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,10 +17,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** Faults that stop a process or damage its disk. */
+/** Faults that stop a process or fill its disk. */
 final class ProcessFaults {
   /** Injects a fault into a claimed node, and returns the action that heals it. */
   private interface NodeFault {
@@ -34,9 +32,6 @@ final class ProcessFaults {
   private final SandboxCluster cluster;
   private final NodeMonitor monitor;
   private final NetworkFaults networkFaults;
-
-  /** A quorum cannot survive the loss of a second disk before the first has been replaced. */
-  private final AtomicBoolean controllerDiskLost = new AtomicBoolean();
 
   ProcessFaults(SandboxCluster cluster, NodeMonitor monitor, NetworkFaults networkFaults) {
     this.networkFaults = networkFaults;
@@ -78,10 +73,6 @@ final class ProcessFaults {
     }
     faultTypes.add(new FaultType("kill many nodes", 1, this::killManyNodes));
     faultTypes.add(
-        new FaultType("empty disk controller", 2, random -> replaceControllerDisk(random, false)));
-    faultTypes.add(
-        new FaultType("older disk controller", 2, random -> replaceControllerDisk(random, true)));
-    faultTypes.add(
         new FaultType(
             "power loss broker",
             3,
@@ -96,19 +87,6 @@ final class ProcessFaults {
     faultTypes.add(
         createFaultType("brief pauses broker", 4, Role.BROKER, ProcessFaults::pauseRepeatedly));
     return faultTypes;
-  }
-
-  /**
-   * Copies the disks that a later fault restores. No fault may be active, and all must be ready.
-   */
-  void saveControllerDisks() throws IOException {
-    controllerDiskLost.set(false);
-    for (LocalNode node : cluster.getNodes(Role.CONTROLLER)) {
-      Utils.delete(getSavedDisk(node).toFile());
-      node.pauseProcess();
-      Sandbox.runCommand("cp", "-r", node.getDataDirectory(), getSavedDisk(node));
-      node.resumeProcess();
-    }
   }
 
   FaultType createOwnerPause(int brokerId) {
@@ -232,26 +210,5 @@ final class ProcessFaults {
           nodes.forEach(LocalNode::startProcess);
           nodes.forEach(monitor::releaseClaim);
         });
-  }
-
-  private @Nullable ActiveFault replaceControllerDisk(Random random, boolean restoreOlderDisk)
-      throws IOException {
-    if (!controllerDiskLost.compareAndSet(false, true)) {
-      return null;
-    }
-    return injectFault(
-        cluster.chooseNode(random, Role.CONTROLLER),
-        node -> {
-          node.killProcess();
-          Utils.delete(node.getDataDirectory().toFile());
-          if (restoreOlderDisk) {
-            Sandbox.runCommand("cp", "-r", getSavedDisk(node), node.getDataDirectory());
-          }
-          return node::startProcess;
-        });
-  }
-
-  private static Path getSavedDisk(LocalNode node) {
-    return Path.of("/run", node + ".saved");
   }
 }

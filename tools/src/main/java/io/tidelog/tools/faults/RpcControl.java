@@ -12,15 +12,17 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.object.ObjectFault;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.Transport;
 import io.tidelog.tools.harness.ClusterHarness;
-import io.tidelog.tools.harness.Sandbox;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /** Controls nodes of this version through their RPC interfaces. */
@@ -69,9 +70,16 @@ final class RpcControl implements ClusterControl {
 
   @Override
   public void requestDrain(int brokerId) {
-    if (admin.describeCluster().brokers().stream()
-        .noneMatch(status -> status.broker().phase() == Broker.Phase.DRAINING)) {
+    List<Integer> drainingIds =
+        admin.describeCluster().brokers().stream()
+            .map(BrokerStatus::broker)
+            .filter(broker -> broker.phase() == Broker.Phase.DRAINING)
+            .map(Broker::brokerId)
+            .toList();
+    if (drainingIds.isEmpty()) {
       admin.requestDrain(List.of(brokerId));
+    } else if (drainingIds.contains(brokerId)) {
+      admin.submitCommand(new OperatorCommand.CancelDrains(drainingIds));
     }
   }
 
@@ -113,12 +121,11 @@ final class RpcControl implements ClusterControl {
   }
 
   @Override
-  public String runCommand(String... arguments) {
-    List<String> command = JavaCommand.createCommand(JavaCommand.SHORT_RUN_OPTIONS, arguments);
-    return Sandbox.runCommand(
-        Stream.concat(
-                command.stream(), Stream.of("--dir=" + harness.getCluster().getDirectory().path()))
-            .toArray());
+  public List<String> createCommand(String... arguments) {
+    var command =
+        new ArrayList<>(JavaCommand.createCommand(JavaCommand.SHORT_RUN_OPTIONS, arguments));
+    command.add("--dir=" + harness.getCluster().getDirectory().path());
+    return command;
   }
 
   @Override

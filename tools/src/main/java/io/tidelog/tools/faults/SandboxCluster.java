@@ -22,13 +22,13 @@ import java.util.stream.Collectors;
 
 /**
  * A local cluster inside a {@link Sandbox}. Each node has its own network namespace, its own wall
- * clock and, unless it is a broker, its own file system, in memory if requested.
+ * clock and, unless it is a broker, its own file system in memory, except under the load profile,
+ * whose data is too large.
  */
 final class SandboxCluster {
 
   private static final int BASE_PORT = 9092;
   private static final int BROKER_COUNT = 4;
-  private static final int CONTROLLER_COUNT = 3;
   private static final int VOLUME_SERVICE_COUNT = 2;
 
   private final VirtualNetwork network = new VirtualNetwork();
@@ -36,22 +36,20 @@ final class SandboxCluster {
   private final LocalCluster cluster;
   private final List<LocalNode> nodes;
 
-  SandboxCluster(
-      Path directory, Map<String, String> settings, boolean hasMemoryDisks, Path faketimeLibrary)
-      throws IOException {
-    this.hasMemoryDisks = hasMemoryDisks;
+  SandboxCluster(Path directory, FaultTestOptions options) throws IOException {
+    hasMemoryDisks = options.profile != FaultTestOptions.Profile.LOAD;
     // libfaketime leaves shared memory behind when its process is killed.
     Sandbox.mountMemoryFileSystem(Path.of("/dev/shm"));
     cluster =
         LocalCluster.createCluster(
             directory,
-            ClusterDefinition.of(BASE_PORT, BROKER_COUNT, CONTROLLER_COUNT, Map.of())
+            ClusterDefinition.of(BASE_PORT, BROKER_COUNT, options.controllerCount, Map.of())
                 .withNodeCount(Role.VOLUME_SERVICE, VOLUME_SERVICE_COUNT));
-    settings.forEach(cluster::setOverride);
+    options.loadSettings().forEach(cluster::setOverride);
     network.assignHosts(cluster, LocalNode::toString);
     nodes = cluster.getNodes();
     for (LocalNode node : nodes) {
-      isolateNode(node, faketimeLibrary);
+      isolateNode(node, options.faketimeLibrary);
     }
     cluster.setOverride(VolumeSettings.LOCK_DIRECTORY.key(), "/run");
   }

@@ -85,6 +85,15 @@ final class ServiceFaults {
             _ -> injectVolumeFault(VolumeFault.STALL, FaultInjector.ALL_VOLUMES, 1)));
     faultTypes.add(
         new FaultType("foreign detach beside paused broker", 5, this::detachBesidePausedWriter));
+    for (VolumeFault fault : List.of(VolumeFault.STALL, VolumeFault.UNAVAILABLE)) {
+      faultTypes.add(
+          new FaultType(
+              "mirror volume " + fault,
+              1,
+              random ->
+                  injectVolumeFault(
+                      fault, cluster.chooseNode(random, Role.CONTROLLER).toString(), 1)));
+    }
     return faultTypes;
   }
 

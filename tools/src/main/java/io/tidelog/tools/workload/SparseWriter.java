@@ -1,17 +1,20 @@
 package io.tidelog.tools.workload;
 
 import io.tidelog.tools.client.ClientLibrary;
+import io.tidelog.tools.client.Librdkafka;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * Sends a burst of records to one partition after another, so that most requests carry a producer's
- * first batches for a partition. One more record follows each burst after {@link #FOLLOW_UP_DELAY}.
+ * first batches for a partition. One more record follows each burst after about the duration of a
+ * takeover.
  */
 final class SparseWriter implements Actor {
   private static final int MOVE_BURST_RECORD_COUNT = 12;
@@ -20,8 +23,18 @@ final class SparseWriter implements Actor {
   /** One burst in this many coincides with a move of its partition. The others have one record. */
   private static final int MOVE_PERIOD = 3;
 
-  /** About the time until a takeover, so the follow-up can reach another leader than the burst. */
-  private static final Duration FOLLOW_UP_DELAY = Duration.ofMillis(1800);
+  /**
+   * librdkafka queues the follow-up behind the burst, and may send it first when the burst times
+   * out.
+   */
+  private static final Duration LIBRDKAFKA_FOLLOW_UP_DELAY = Duration.ofMillis(1800);
+
+  /**
+   * The Java client sends the follow-up to the new leader while the burst is in flight to the old.
+   */
+  private static final Duration JAVA_FOLLOW_UP_DELAY = Duration.ofSeconds(3);
+
+  private static final int JAVA_REQUEST_TIMEOUT_MS = 5000;
 
   private final WorkloadContext context;
   private final AdminOperations admin;
@@ -70,7 +83,9 @@ final class SparseWriter implements Actor {
       }
     }
     producer.sendRecord(partition);
-    int earlierBurstNumber = burstCount++ - (int) FOLLOW_UP_DELAY.dividedBy(interval);
+    Duration followUpDelay =
+        library instanceof Librdkafka ? LIBRDKAFKA_FOLLOW_UP_DELAY : JAVA_FOLLOW_UP_DELAY;
+    int earlierBurstNumber = burstCount++ - (int) followUpDelay.dividedBy(interval);
     if (earlierBurstNumber >= 0) {
       producer.sendRecord(partitions.get(earlierBurstNumber % partitions.size()));
     }
@@ -87,6 +102,10 @@ final class SparseWriter implements Actor {
   private static RecordingProducer createProducer(WorkloadContext context, ClientLibrary library) {
     var config = new HashMap<>(ClientFactory.getFrequentRefreshConfig(library));
     config.put("linger.ms", 0);
+    if (library.equals(ClientLibrary.JAVA)) {
+      config.putAll(
+          Map.of("request.timeout.ms", JAVA_REQUEST_TIMEOUT_MS, "metadata.max.age.ms", 200));
+    }
     return context.createProducer(
         library, "sparse-" + library + "-" + context.allocateValueId(), config);
   }
