@@ -180,7 +180,7 @@ public final class BrokerNode implements Node {
 
   /** Binds the ports and registers with the controllers. Throws ConfigurationException. */
   public static BrokerNode startNode(Settings settings, PrometheusRegistry metrics) {
-    var node = new BrokerNode(settings, metrics);
+    var node = new BrokerNode(new BrokerMemory(settings).getScaledSettings(), metrics);
     node.rpcServer.startListening();
     node.scheduler.execute(node.log::startTicks);
     node.monitor.startMonitoring();

@@ -1,5 +1,6 @@
 package io.tidelog.cli.config;
 
+import io.tidelog.broker.BrokerMemory;
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.membership.MembershipSettings;
 import io.tidelog.broker.network.ListenerSettings;
@@ -68,7 +69,9 @@ public final class SettingsCatalog {
                   DeviceSettings.class,
                   Ec2Settings.class,
                   ObjectStoreSettings.class)),
-          new Section("Broker: clients", List.of(ListenerSettings.class, MembershipSettings.class)),
+          new Section(
+              "Broker: clients",
+              List.of(BrokerMemory.class, ListenerSettings.class, MembershipSettings.class)),
           new Section("Broker: WAL and hot cache", List.of(LogSettings.class)),
           new Section("Broker: topics, groups and transactions", List.of(ControlSettings.class)),
           new Section("Broker: TLS, SASL and ACLs", List.of(SecuritySettings.class)),

@@ -1,5 +1,6 @@
 package io.tidelog.cli.local;
 
+import io.tidelog.broker.BrokerMemory;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
@@ -52,6 +53,9 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
     entries.put(NodeSettings.ADVERTISED_HOST.key(), getHost(node));
     getDefaultPorts(node).forEach((key, port) -> entries.put(key, port.toString()));
     if (node.role() == Role.BROKER) {
+      entries.put(
+          BrokerMemory.MEMORY_BYTES.key(),
+          Long.toString(Math.min(BrokerMemory.REFERENCE_BYTES, BrokerMemory.getDefaultBytes())));
       entries.put(VolumeSettings.LOCK_DIRECTORY.key(), directory.getNodeDirectory(node).toString());
     } else {
       entries.put(

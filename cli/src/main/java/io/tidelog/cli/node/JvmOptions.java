@@ -1,26 +1,19 @@
 package io.tidelog.cli.node;
 
+import io.tidelog.broker.BrokerMemory;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.StartupCache;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.history.context.HistorySettings;
-import io.tidelog.log.LogSettings;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The JVM options of each role. */
 public final class JvmOptions {
-  private static final long MIB = 1 << 20;
-
-  /**
-   * Direct memory outside a broker's caches: sockets, group commits, uploads and producer state.
-   */
-  private static final long BROKER_BUFFER_BYTES = 2048 * MIB;
 
   /** G1's pauses would delay more than 1% of the acknowledgements. See journal/data-path.md. */
   private static final List<String> BROKER_COLLECTOR_OPTIONS =
-      List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=448m", "-XX:-ZProactive");
+      List.of("-XX:+UseZGC", "-XX:-ZProactive");
 
   private JvmOptions() {}
 
@@ -44,10 +37,7 @@ public final class JvmOptions {
             "-Xms96m"));
     options.addAll(
         switch (role) {
-          case BROKER ->
-              List.of(
-                  "-Xmx1g",
-                  "-XX:MaxDirectMemorySize=" + (getCacheBytes(settings) + BROKER_BUFFER_BYTES));
+          case BROKER -> listMemoryOptions(new BrokerMemory(settings));
           case CONTROLLER -> List.of("-Xmx2g");
           case VOLUME_SERVICE, OBJECT_SERVICE -> List.of("-Xmx1g", "-XX:MaxDirectMemorySize=4g");
         });
@@ -55,8 +45,11 @@ public final class JvmOptions {
     return options;
   }
 
-  private static long getCacheBytes(Settings settings) {
-    return settings.getValue(LogSettings.HOT_CACHE_BYTES)
-        + settings.getValue(HistorySettings.CACHE_COLD_BYTES);
+  private static List<String> listMemoryOptions(BrokerMemory memory) {
+    long heapMib = memory.getHeapBytes() >> 20;
+    return List.of(
+        "-Xmx" + heapMib + "m",
+        "-XX:SoftMaxHeapSize=" + heapMib / 4 + "m",
+        "-XX:MaxDirectMemorySize=" + memory.getDirectBytes());
   }
 }

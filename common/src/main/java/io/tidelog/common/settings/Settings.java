@@ -23,6 +23,11 @@ public final class Settings {
     return textByKey.containsKey(setting.key());
   }
 
+  /** Returns a copy in which {@code setting} has the value {@code text}, unless it has one. */
+  public Settings withDefault(Setting<?> setting, String text) {
+    return textByKey.containsKey(setting.key()) ? this : withValue(setting, text);
+  }
+
   /** Returns the parsed value or the default. Parses on each call, so read it once at start-up. */
   public <T> T getValue(Setting<T> setting) {
     String text = textByKey.getOrDefault(setting.key(), setting.defaultText());

@@ -1,0 +1,94 @@
+package io.tidelog.broker;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.history.context.HistorySettings;
+import io.tidelog.log.LogSettings;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+
+/** Divides one memory budget among a broker's heap, caches and buffers. */
+public final class BrokerMemory {
+  /** The budget at which each of {@code SCALED_SETTINGS} has its declared default. */
+  public static final long REFERENCE_BYTES = 6L << 30;
+
+  public static final Setting<Long> MEMORY_BYTES =
+      Setting.ofLong(
+          "memory.bytes",
+          0,
+          0,
+          1L << 40,
+          "The memory that a broker may use, at least 1536 MiB. 0 means 90% of its container or machine, and at most 6 GiB in a local cluster. A third is heap. The listed defaults of cache.hot.bytes, cache.cold.bytes, kafka.request.memory.bytes and kafka.response.memory.bytes apply to 6 GiB, and scale with it.");
+
+  private static final long MIN_BYTES = 1536L << 20;
+
+  /** The JVM's own memory, beside the collector's tables: classes, compiled code and stacks. */
+  private static final long JVM_BYTES = 256L << 20;
+
+  private static final List<Setting<Long>> SCALED_SETTINGS =
+      List.of(
+          LogSettings.HOT_CACHE_BYTES,
+          HistorySettings.CACHE_COLD_BYTES,
+          ListenerSettings.REQUEST_MEMORY_BYTES,
+          ListenerSettings.RESPONSE_MEMORY_BYTES);
+
+  private final Settings settings;
+  private final long budgetBytes;
+
+  /** Throws ConfigurationException if the budget is too small. */
+  public BrokerMemory(Settings settings) {
+    this.settings = settings;
+    long configuredBytes = settings.getValue(MEMORY_BYTES);
+    budgetBytes = configuredBytes == 0 ? getDefaultBytes() : configuredBytes;
+    if (budgetBytes < MIN_BYTES) {
+      throw new ConfigurationException(
+          "A broker needs %s=%d or more, but %s is %d"
+              .formatted(
+                  MEMORY_BYTES.key(),
+                  MIN_BYTES,
+                  configuredBytes == 0 ? "90% of its container or machine" : "the setting",
+                  budgetBytes));
+    }
+  }
+
+  /** Returns the budget of a broker that is alone in its container or on its machine. */
+  public static long getDefaultBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        / 10
+        * 9;
+  }
+
+  public long getHeapBytes() {
+    return budgetBytes / 3;
+  }
+
+  /** An operator who sets a cache above its share gets the difference beyond the budget. */
+  public long getDirectBytes() {
+    Settings scaled = getScaledSettings();
+    long excessBytes =
+        SCALED_SETTINGS.stream()
+            .mapToLong(setting -> scaled.getValue(setting) - getScaledDefault(setting))
+            .sum();
+    return budgetBytes - getHeapBytes() - JVM_BYTES - budgetBytes / 64 + Math.max(0, excessBytes);
+  }
+
+  /** Returns the settings with a value for each cache and buffer that has none. */
+  public Settings getScaledSettings() {
+    Settings scaled = settings;
+    for (Setting<Long> setting : SCALED_SETTINGS) {
+      scaled = scaled.withDefault(setting, Long.toString(getScaledDefault(setting)));
+    }
+    return scaled;
+  }
+
+  private long getScaledDefault(Setting<Long> setting) {
+    return (long)
+        ((double) budgetBytes
+            / REFERENCE_BYTES
+            * (double) new Settings(Map.of()).getValue(setting));
+  }
+}

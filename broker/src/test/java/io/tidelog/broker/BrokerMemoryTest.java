@@ -1,0 +1,43 @@
+package io.tidelog.broker;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.log.LogSettings;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BrokerMemoryTest {
+  @ParameterizedTest
+  @CsvSource({"1536, 256", "6144, 1024", "30720, 5120"})
+  void keepsHeapAndDirectMemoryWithinTheBudget(long budgetMib, long expectedHotCacheMib) {
+    var memory = new BrokerMemory(new Settings(Map.of("memory.bytes", budgetMib + "MiB")));
+
+    long hotCacheBytes = memory.getScaledSettings().getValue(LogSettings.HOT_CACHE_BYTES);
+    assertEquals(expectedHotCacheMib << 20, hotCacheBytes);
+    assertTrue(memory.getHeapBytes() + memory.getDirectBytes() < budgetMib << 20);
+    assertTrue(memory.getDirectBytes() > 2 * hotCacheBytes);
+  }
+
+  @Test
+  void keepsAConfiguredCacheSize() {
+    var memory =
+        new BrokerMemory(new Settings(Map.of("memory.bytes", "2GiB", "cache.hot.bytes", "8GiB")));
+
+    assertEquals(8L << 30, memory.getScaledSettings().getValue(LogSettings.HOT_CACHE_BYTES));
+    assertTrue(memory.getDirectBytes() > 8L << 30);
+  }
+
+  @Test
+  void refusesABudgetBelowTheMinimum() {
+    var settings = new Settings(Map.of("memory.bytes", "1GiB"));
+
+    var error = assertThrows(ConfigurationException.class, () -> new BrokerMemory(settings));
+    assertTrue(error.getMessage().contains("memory.bytes"), error.getMessage());
+  }
+}
