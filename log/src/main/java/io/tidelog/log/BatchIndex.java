@@ -114,7 +114,7 @@ final class BatchIndex {
     long entryId = lastEntryId;
     while (getField(entryId, field) > value) {
       long nextId = followLink(entryId, (int) getField(entryId, LINKS));
-      if (nextId < minEntryId || getField(nextId, field) <= value) {
+      if (nextId < minEntryId || getField(nextId, field) <= value || !isIntact(nextId)) {
         nextId = getPreviousEntryId(entryId);
       }
       if (nextId < minEntryId) {

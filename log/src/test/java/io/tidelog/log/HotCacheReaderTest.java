@@ -139,7 +139,18 @@ class HotCacheReaderTest {
       expected.writeBytes(createBatch(chain, next));
     }
     if (cached) {
-      assertEquals(expected, actual);
+      assertEquals(
+          expected,
+          actual,
+          () ->
+              "first=%d, end=%d, maxBytes=%d, sizeBytes=%d, nextOffset=%d, lastEntryId=%d"
+                  .formatted(
+                      first,
+                      end,
+                      maxBytes,
+                      range.getSizeBytes(),
+                      range.getNextOffset(),
+                      range.getLastEntryId()));
       assertEquals(next, range.getNextOffset() / 2);
     }
     return cached;
