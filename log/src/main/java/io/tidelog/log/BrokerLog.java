@@ -41,6 +41,7 @@ public final class BrokerLog implements Log {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerLog.class);
 
   private static final long LOAD_WINDOW_MS = 2000;
+  private static final int TICKS_PER_STATISTICS = 2;
 
   private final Map<Long, HeldWal> heldWalsByHolderEpoch = new TreeMap<>();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
@@ -58,6 +59,7 @@ public final class BrokerLog implements Log {
   private volatile long lastTickNs;
   private volatile boolean walOpen;
   private long loadWindowStartNs;
+  private long tickCount;
   private boolean closed;
 
   public BrokerLog(LogDependencies dependencies) {
@@ -134,7 +136,7 @@ public final class BrokerLog implements Log {
     return wal != null && wal.phase() == Wal.Phase.OPEN;
   }
 
-  /** Returns {@link #getStatistics} as of the last tick. Any thread may call this. */
+  /** Returns {@link #getStatistics} as of the last half second. Any thread may call this. */
   public LogStatistics getRecentStatistics() {
     return statistics;
   }
@@ -405,7 +407,9 @@ public final class BrokerLog implements Log {
   private void publishStatistics() {
     long nowNs = scheduler.getTimeNs();
     lastTickNs = nowNs;
-    statistics = getStatistics();
+    if (++tickCount % TICKS_PER_STATISTICS == 0) {
+      statistics = getStatistics();
+    }
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - loadWindowStartNs);
     if (elapsedMs >= LOAD_WINDOW_MS) {
       loadWindowStartNs = nowNs;

@@ -2,10 +2,12 @@ package io.tidelog.broker.fetch;
 
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.WakeUpTimer;
+import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.HotReader;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -20,6 +22,9 @@ final class FetchLoop {
   private record DelayedTurn(long timeNs, FetchProcessor processor) {}
 
   private static final long TIME_SLICE_NS = TimeUnit.MICROSECONDS.toNanos(400);
+
+  /** About the responses of one time slice. */
+  private static final int PREFETCH_COUNT = 24;
 
   final HotReader hotReader;
   final FetchResponseWriter responseWriter;
@@ -43,11 +48,14 @@ final class FetchLoop {
 
   private boolean turnsScheduled;
 
+  @SuppressWarnings("UnusedVariable") // See RequestProcessor.prefetchState.
+  private int prefetchResult;
+
   FetchLoop(Scheduler scheduler, PartitionDirectory directory, Pacer pacer) {
     this.scheduler = scheduler;
     this.pacer = pacer;
     hotReader = directory.getLog().createHotReader();
-    responseWriter = new FetchResponseWriter(hotReader);
+    responseWriter = new FetchResponseWriter(hotReader, new LeaderHints(directory));
     timer = new WakeUpTimer(scheduler, this::runTurns);
   }
 
@@ -98,7 +106,11 @@ final class FetchLoop {
   void requestTailTurn(FetchProcessor processor, long lastResponseNs, long deadlineNs) {
     long nowNs = scheduler.getTimeNs();
     long delayNs =
-        Math.min(lastResponseNs + pacer.getFetchIntervalNs(nowNs) - nowNs, deadlineNs - nowNs);
+        Math.min(
+            lastResponseNs
+                + pacer.getFetchIntervalNs(nowNs, delayedTurns.size() + tailTurns.size())
+                - nowNs,
+            deadlineNs - nowNs);
     if (delayNs <= 0) {
       tailTurns.add(processor);
       scheduleTurns();
@@ -160,6 +172,12 @@ final class FetchLoop {
   }
 
   private void runTimeSlice(ArrayDeque<FetchProcessor> turns) {
+    int sum = 0;
+    Iterator<FetchProcessor> next = turns.iterator();
+    for (int count = 0; count < PREFETCH_COUNT && next.hasNext(); count++) {
+      sum += next.next().prefetchConnection();
+    }
+    prefetchResult += sum;
     long endNs = scheduler.getTimeNs() + TIME_SLICE_NS;
     while (!turns.isEmpty() && scheduler.getTimeNs() - endNs < 0) {
       turns.removeFirst().takeTurn();

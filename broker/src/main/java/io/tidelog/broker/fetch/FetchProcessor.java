@@ -4,7 +4,6 @@ import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
-import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.TrafficGuard;
 import java.util.List;
@@ -42,7 +41,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private final FetchSession session;
   private final FetchRequest request = new FetchRequest();
   private final FetchPlan plan;
-  private final LeaderHints hints;
+
   private Phase phase = Phase.IDLE;
   private Errors sessionError = Errors.NONE;
   private long startNs;
@@ -59,7 +58,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     plan =
         new FetchPlan(
             request, connection, new FetchEvaluator(service.directory, connection, guard, request));
-    hints = new LeaderHints(service.directory);
+
     lastResponseNs = connection.getTimeNs();
     connection.getClient().markAsConsumer();
   }
@@ -81,6 +80,14 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     deadlineNs = startNs + Math.clamp(waitNs, 0, connection.getResources().idleTimeoutNs());
     phase = Phase.WAITING;
     return this;
+  }
+
+  @Override
+  public int prefetchState() {
+    return request.version
+        + plan.getRecordBytes()
+        + session.prefetchState()
+        + (guard.hasAcls() ? 1 : 0);
   }
 
   @Override
@@ -117,7 +124,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
             sessionError,
             sessionError == Errors.NONE ? session.getSessionId() : 0,
             throttleMs > 0 ? throttleMs : guard.chargeBytes(sizeBytes));
-    loop.responseWriter.writeResponse(output, request, header, entries, hints, sizeBytes);
+    loop.responseWriter.writeResponse(output, request, header, entries);
     if (sessionError == Errors.NONE) {
       session.commitResponse(service.metrics);
     }
@@ -149,6 +156,10 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   @Override
   public void onConnectionClosed() {
     session.removeAllEntries();
+  }
+
+  int prefetchConnection() {
+    return connection.prefetchState();
   }
 
   /** If the socket has not yet accepted an earlier response, the request waits for another turn. */

@@ -29,18 +29,19 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   private static final int CURRENT_LEADER_TAG = 1;
   private static final int NO_READ_REPLICA = -1;
   private static final int ENTRY_SIZE_BYTES = 64;
-  private static final int MAX_INITIAL_BUFFER_BYTES = 256 << 10;
 
   /** Below this size, one more buffer in a gathering write costs more than the copy. */
   private static final int MIN_UNCOPIED_BATCH_BYTES = 16 << 10;
 
   private final HotReader hotReader;
+  private final LeaderHints hints;
   private final List<ResponseOutput.Insertion> insertions = new ArrayList<>();
   private FetchRequest request = new FetchRequest();
   private WireWriter writer = new WireWriter();
   private int insertedBytes;
 
-  FetchResponseWriter(HotReader hotReader) {
+  FetchResponseWriter(HotReader hotReader, LeaderHints hints) {
+    this.hints = hints;
     this.hotReader = hotReader;
   }
 
@@ -49,17 +50,9 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   }
 
   void writeResponse(
-      ResponseOutput output,
-      FetchRequest fetchRequest,
-      Header header,
-      List<FetchEntry> entries,
-      LeaderHints hints,
-      int expectedSizeBytes) {
+      ResponseOutput output, FetchRequest fetchRequest, Header header, List<FetchEntry> entries) {
     request = fetchRequest;
-    writer =
-        output.getWriter(
-            request.version >= FetchRequest.FIRST_FLEXIBLE_VERSION,
-            Math.min(expectedSizeBytes, MAX_INITIAL_BUFFER_BYTES));
+    writer = output.getWriter(request.version >= FetchRequest.FIRST_FLEXIBLE_VERSION);
     insertedBytes = 0;
     ByteBuf buffer = writer.getBuffer();
     int startIndex = writer.beginResponse(request.correlationId);
@@ -68,7 +61,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       buffer.writeShort(header.error().code()).writeInt(header.sessionId());
     }
     try {
-      writeTopics(entries, hints);
+      writeTopics(entries);
       hints.writeResponseTags(writer);
       writer.endResponse(startIndex);
       if (!insertions.isEmpty()) {
@@ -90,7 +83,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   }
 
   @SuppressWarnings("ReferenceEquality") // The entries of one topic share its instance.
-  private void writeTopics(List<FetchEntry> entries, LeaderHints hints) {
+  private void writeTopics(List<FetchEntry> entries) {
     int topicCountIndex = writer.reserveLength();
     int topicCount = 0;
     for (int index = 0; index < entries.size(); ) {
@@ -104,7 +97,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       int partitionCount = 0;
       for (; index < entries.size() && entries.get(index).topic == topic; index++) {
         if (isListed(entries.get(index))) {
-          writeEntry(entries.get(index), hints);
+          writeEntry(entries.get(index));
           partitionCount++;
         }
       }
@@ -122,7 +115,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
         || entry.hasNewOffsets();
   }
 
-  private void writeEntry(FetchEntry entry, LeaderHints hints) {
+  private void writeEntry(FetchEntry entry) {
     ByteBuf buffer = writer.getBuffer();
     buffer
         .writeInt(entry.partitionIndex)

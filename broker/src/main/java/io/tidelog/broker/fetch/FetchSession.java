@@ -61,6 +61,12 @@ final class FetchSession {
     return candidates;
   }
 
+  /** See {@link RequestProcessor#prefetchState}. */
+  int prefetchState() {
+    return entries.size()
+        + (candidates.isEmpty() ? 0 : candidates.getFirst().hotRange.getSizeBytes());
+  }
+
   void forEachEntry(Consumer<FetchEntry> action) {
     entries.values().forEach(action);
   }

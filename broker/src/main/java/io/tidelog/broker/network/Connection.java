@@ -3,6 +3,7 @@ package io.tidelog.broker.network;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -12,6 +13,7 @@ import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.common.Completions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -39,6 +41,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private static final int MAX_CONTROL_REQUEST_BYTES = 16 << 20;
 
   private static final int MAX_PENDING_WEIGHT = 4096;
+  private static final int MAX_READS_PER_EVENT = 8;
 
   /** The cost of a request, beside about one nanosecond for each byte. */
   private static final int REQUEST_COST = 16_000;
@@ -55,13 +58,22 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final ResponseOutput output;
   private final boolean encrypted;
   private final ClientState client;
-  private final WireReader reader = new WireReader();
+
   private final Map<ApiKeys, RequestProcessor> processors = new EnumMap<>(ApiKeys.class);
   private final ArrayDeque<PendingResponse> pendingResponses = new ArrayDeque<>(8);
   private final AtomicBoolean wakeUpQueued = new AtomicBoolean();
   private final Runnable wakeUpTask = this::onWakeUp;
   private volatile NetworkLoop loop;
   private WakeUpTimer timer;
+
+  /** Present once the pipeline has no other handler. */
+  private @Nullable DirectSocket socket;
+
+  private boolean reading = true;
+
+  // The API of the last request, which is usually that of the next.
+  private @Nullable ApiKeys lastApiKey;
+  private @Nullable RequestProcessor lastProcessor;
 
   /** The loop to which the connection moves once its started requests are answered. */
   private @Nullable NetworkLoop targetLoop;
@@ -94,16 +106,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.client = client;
     this.endpoints = endpoints;
     this.resources = resources;
-    input = new RequestInput(loop.getReadBuffers(), resources.requestMemory(), channel.alloc());
-    output = new ResponseOutput(channel, resources.responseMemory(), encrypted, this::wakeUp);
+    input = new RequestInput(resources.requestMemory(), channel.alloc());
+    output = new ResponseOutput(this, channel, resources.responseMemory());
     timer = new WakeUpTimer(loop.getScheduler(), this::resumeNow);
-  }
-
-  /**
-   * Reads the socket in place. Only for a channel that has no other handler and has not been read.
-   */
-  void useSharedReadBuffers() {
-    channel.config().setRecvByteBufAllocator(input);
   }
 
   public Channel getChannel() {
@@ -185,16 +190,17 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     loop.addConnection(this);
+    context.channel().config().setAutoRead(true);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (socket == null && context.pipeline().firstContext().equals(context)) {
+      socket = DirectSocket.attachConnection(this);
+    }
     ByteBuf received = (ByteBuf) message;
     try {
-      activeSinceCheck = true;
-      if (!closed) {
-        processEvents(input.addReceived(received));
-      }
+      processReceived(received);
     } finally {
       received.release();
     }
@@ -209,7 +215,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
     output.discardResponses();
-    if (error instanceof IOException) {
+    if (error instanceof IOException || error instanceof UncheckedIOException) {
       // A reset by the client is routine, and is not logged.
       closed = true;
       scheduleClose();
@@ -231,8 +237,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       lastActiveNs = nowNs;
     }
     boolean receivingLargeRequest =
-        input.getBacklog().capacity() > RequestInput.SMALL_BUFFER_BYTES
-            && channel.config().isAutoRead();
+        input.getBacklog().capacity() > RequestInput.SMALL_BUFFER_BYTES && reading;
     if (requestStartedSinceCheck || !receivingLargeRequest) {
       receiveStartNs = nowNs;
     }
@@ -255,6 +260,40 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS
         && output.isHoldingScarceMemory()) {
       closeChannel("it reads its response slowly while response memory is exhausted");
+    }
+  }
+
+  /** See {@link RequestProcessor#prefetchState}. */
+  public int prefetchState() {
+    return (pendingResponses.peekLast() == null ? 0 : 1)
+        + (output.isDraining() ? 1 : 0)
+        + (client.isRefreshPending() ? 1 : 0)
+        + (socket != null && socket.fd().isOpen() ? 1 : 0)
+        + input.getBacklog().writerIndex()
+        + (lastProcessor == null ? 0 : lastProcessor.prefetchState());
+  }
+
+  @Nullable DirectSocket getSocket() {
+    return socket;
+  }
+
+  /** Reads a readable {@link DirectSocket}. */
+  void readSocket() {
+    boolean filled = true;
+    for (int readCount = 0;
+        filled && reading && !closed && readCount < MAX_READS_PER_EVENT;
+        readCount++) {
+      ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+      try {
+        buffer = input.retainReadBuffer(loop.getSharedBuffers());
+        requireNonNull(socket).receiveBytes(buffer);
+        filled = !buffer.isWritable();
+        processReceived(buffer);
+      } catch (IOException | RuntimeException | Error e) {
+        channel.pipeline().fireExceptionCaught(e);
+      } finally {
+        buffer.release();
+      }
     }
   }
 
@@ -311,7 +350,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     targetLoop = null;
     betweenLoops = false;
     timer = new WakeUpTimer(target.getScheduler(), this::resumeNow);
-    input.setReadBuffers(target.getReadBuffers());
+
     processors.values().forEach(RequestProcessor::onJoinedLoop);
     target.addConnection(this);
     target.getEventLoop().register(channel).addListener(_ -> resumeNow());
@@ -331,6 +370,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void processReceived(ByteBuf received) {
+    activeSinceCheck = true;
+    if (!closed) {
+      processEvents(input.addReceived(received));
+    }
+  }
+
   private void processEvents(ByteBuf source) {
     do {
       startRequests(source);
@@ -345,7 +391,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (incomplete && !readable) {
       wakeUpAt(getTimeNs() + MEMORY_RETRY_NS);
     }
-    if (readable != channel.config().isAutoRead()) {
+    if (readable != reading) {
+      reading = readable;
       channel.config().setAutoRead(readable);
     }
     if (targetLoop != null && pendingResponses.isEmpty() && !output.isDraining() && !betweenLoops) {
@@ -359,6 +406,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       if (source.readableBytes() < requiredBytes || (paused && !tryResume())) {
         return;
       }
+      WireReader reader = loop.getSharedBuffers().reader;
       reader.wrapBuffer(
           source, source.readerIndex() + Integer.BYTES, requiredBytes - Integer.BYTES);
       ApiKeys apiKey = ApiKeys.forId(reader.readShort());
@@ -373,7 +421,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         }
         return;
       }
-      PendingResponse response = startRequest(apiKey);
+      PendingResponse response = startRequest(apiKey, reader);
       source.skipBytes(requiredBytes);
       pendingResponses.addLast(response);
       pendingWeight += response.getWeight();
@@ -390,7 +438,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     return !paused;
   }
 
-  private PendingResponse startRequest(ApiKeys apiKey) {
+  private PendingResponse startRequest(ApiKeys apiKey, WireReader reader) {
     short version = reader.readShort();
     int correlationId = reader.readInt();
     ApiEndpoint endpoint = requireNonNull(endpoints.get(apiKey));
@@ -400,12 +448,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       throw new MalformedRequestException(
           "Version " + version + " of " + apiKey + " is not supported");
     }
-    RequestProcessor processor = processors.get(apiKey);
-    if (processor == null) {
-      processor = endpoint.processorFactory().apply(this);
-      processors.put(apiKey, processor);
+    if (apiKey != lastApiKey) {
+      lastProcessor =
+          processors.computeIfAbsent(apiKey, _ -> endpoint.processorFactory().apply(this));
+      lastApiKey = apiKey;
     }
-    return processor.startRequest(version, correlationId, reader);
+    return requireNonNull(lastProcessor).startRequest(version, correlationId, reader);
   }
 
   /** Returns whether any response was completed. */

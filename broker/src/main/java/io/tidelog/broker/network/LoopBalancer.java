@@ -16,8 +16,8 @@ final class LoopBalancer {
   record Move(int sourceIndex, int targetIndex, double fraction) {}
 
   // The mean utilization above which loops are added, and below which one fewer would stay.
-  private static final double MAX_UTILIZATION = 0.55;
-  private static final double REDUCED_UTILIZATION = 0.45;
+  private static final double MAX_UTILIZATION = 0.7;
+  private static final double REDUCED_UTILIZATION = 0.65;
 
   private static final double MIN_IMBALANCE = 0.15;
   private static final int SAMPLES_BEFORE_REDUCTION = 8;

@@ -17,7 +17,7 @@ public final class NetworkLoop {
   private final int index;
   private final EventLoop eventLoop;
   private final Scheduler scheduler;
-  private final ReadBuffers readBuffers = new ReadBuffers();
+  private final SharedBuffers sharedBuffers = new SharedBuffers();
   private final Set<Connection> connections = new LinkedHashSet<>();
   private volatile int connectionCount;
   private boolean checkScheduled;
@@ -54,8 +54,8 @@ public final class NetworkLoop {
     scheduler.execute(() -> List.copyOf(connections).forEach(action));
   }
 
-  ReadBuffers getReadBuffers() {
-    return readBuffers;
+  SharedBuffers getSharedBuffers() {
+    return sharedBuffers;
   }
 
   void addConnection(Connection connection) {
@@ -101,7 +101,7 @@ public final class NetworkLoop {
     long nowNs = scheduler.getTimeNs();
     connections.forEach(connection -> connection.checkTimeouts(nowNs));
     if (connections.isEmpty()) {
-      readBuffers.releaseBuffer();
+      sharedBuffers.releaseBuffers();
     }
     checkScheduled = false;
     scheduleTimeoutCheck();

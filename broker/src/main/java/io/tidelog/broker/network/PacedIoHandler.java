@@ -1,6 +1,5 @@
 package io.tidelog.broker.network;
 
-import io.netty.channel.Channel;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -9,6 +8,8 @@ import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -51,6 +52,11 @@ final class PacedIoHandler implements IoHandler {
   private final Pacer pacer;
   private final IoHandler allChannels;
   private final IoHandler unpacedChannels;
+  private final List<Connection> readableConnections = new ArrayList<>();
+
+  @SuppressWarnings("UnusedVariable") // See RequestProcessor.prefetchState.
+  private int prefetchResult;
+
   private long lastPollNs = System.nanoTime();
   private long lastUnpacedPollNs = lastPollNs;
   private long timerExpiryNs = lastPollNs;
@@ -72,7 +78,9 @@ final class PacedIoHandler implements IoHandler {
     long pollTimeNs = pacer.getNextPollTimeNs(lastPollNs, nowNs);
     if (pollTimeNs - nowNs <= 0) {
       lastPollNs = nowNs;
-      return allChannels.run(context);
+      int eventCount = allChannels.run(context);
+      readConnections();
+      return eventCount;
     }
     if (timerExpiryNs != pollTimeNs) {
       timerExpiryNs = pollTimeNs;
@@ -88,11 +96,10 @@ final class PacedIoHandler implements IoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    boolean accepted = ((Channel.Unsafe) handle).voidPromise().channel().parent() != null;
-    IoRegistration registration = allChannels.register(handle);
-    return accepted
-        ? registration
-        : new DualRegistration(registration, unpacedChannels.register(handle));
+    DirectSocket accepted = DirectSocket.wrapHandle(handle, readableConnections);
+    return accepted != null
+        ? allChannels.register(accepted)
+        : new DualRegistration(allChannels.register(handle), unpacedChannels.register(handle));
   }
 
   @Override
@@ -115,5 +122,15 @@ final class PacedIoHandler implements IoHandler {
   public void destroy() {
     allChannels.destroy();
     unpacedChannels.destroy();
+  }
+
+  private void readConnections() {
+    int sum = 0;
+    for (int index = 0; index < readableConnections.size(); index++) {
+      sum += readableConnections.get(index).prefetchState();
+    }
+    prefetchResult += sum;
+    readableConnections.forEach(Connection::readSocket);
+    readableConnections.clear();
   }
 }

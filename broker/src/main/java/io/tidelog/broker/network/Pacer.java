@@ -16,13 +16,16 @@ public final class Pacer {
 
   // A cycle with more work than this saves little more, and the work itself adds latency.
   private static final double MAX_CYCLE_BYTES = 512 << 10;
-  private static final double MAX_CYCLE_REQUEST_COUNT = 128;
+
   private static final int CYCLES_PER_FETCH = 3;
+
+  /** With more waiting consumers on a loop, their responses cost more than the records in them. */
+  private static final int MANY_CONSUMERS_COUNT = 64;
 
   private final int maxCycleMs;
   private volatile long sampleTimeNs;
   private volatile long cycleNs;
-  private long requestCount;
+
   private long batchCount;
   private long sizeBytes;
 
@@ -32,14 +35,14 @@ public final class Pacer {
   }
 
   /** Counts what Produce requests have appended. Runs on the log's thread. */
-  public void recordTraffic(int newRequestCount, int newBatchCount, long newSizeBytes, long nowNs) {
-    requestCount += newRequestCount;
+  public void recordTraffic(int newBatchCount, long newSizeBytes, long nowNs) {
+
     batchCount += newBatchCount;
     sizeBytes += newSizeBytes;
     if (nowNs - sampleTimeNs >= SAMPLE_INTERVAL_NS) {
       cycleNs = TimeUnit.MILLISECONDS.toNanos(computeCycleMs((nowNs - sampleTimeNs) / 1e6));
       sampleTimeNs = nowNs;
-      requestCount = 0;
+
       batchCount = 0;
       sizeBytes = 0;
     }
@@ -51,17 +54,17 @@ public final class Pacer {
   }
 
   /** Returns the least time between two responses to a tail consumer. */
-  public long getFetchIntervalNs(long nowNs) {
+  public long getFetchIntervalNs(long nowNs, int waitingConsumerCount) {
     // Responses follow confirmations, whose time within a cycle varies.
-    return getCycleNs(nowNs) * (2 * CYCLES_PER_FETCH - 1) / 2;
+    int cycleCount = CYCLES_PER_FETCH + (waitingConsumerCount > MANY_CONSUMERS_COUNT ? 1 : 0);
+    return getCycleNs(nowNs) * (2 * cycleCount - 1) / 2;
   }
 
   private long computeCycleMs(double elapsedMs) {
     double load =
         (batchCount * 1000 / elapsedMs - MIN_BATCHES_PER_SECOND)
             / (FULL_BATCHES_PER_SECOND - MIN_BATCHES_PER_SECOND);
-    double limitMs =
-        elapsedMs * Math.min(MAX_CYCLE_BYTES / sizeBytes, MAX_CYCLE_REQUEST_COUNT / requestCount);
+    double limitMs = elapsedMs * MAX_CYCLE_BYTES / sizeBytes;
     return (long) Math.min(limitMs, maxCycleMs * Math.clamp(load, 0, 1));
   }
 

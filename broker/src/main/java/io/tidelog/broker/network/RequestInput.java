@@ -3,7 +3,6 @@ package io.tidelog.broker.network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,49 +12,32 @@ import org.jspecify.annotations.Nullable;
  * Confined to the connection's event loop.
  */
 @SuppressWarnings("ReferenceEquality") // Buffers are compared by identity, not by content.
-final class RequestInput extends DefaultMaxMessagesRecvByteBufAllocator {
+final class RequestInput {
   /** A backlog up to this size needs no permission, so that small requests always proceed. */
   static final int SMALL_BUFFER_BYTES = 16 << 10;
 
   private static final int GROWTH_FACTOR = 4;
-  private static final int MAX_READS_PER_EVENT = 4;
 
-  private ReadBuffers readBuffers;
   private final MemoryBudget memory;
   private final ByteBufAllocator allocator;
   private @Nullable ByteBuf backlog;
   private int accountedBytes;
   private boolean grownWithoutPermission;
 
-  RequestInput(ReadBuffers readBuffers, MemoryBudget memory, ByteBufAllocator allocator) {
-    super(MAX_READS_PER_EVENT);
-    this.readBuffers = readBuffers;
+  RequestInput(MemoryBudget memory, ByteBufAllocator allocator) {
+
     this.memory = memory;
     this.allocator = allocator;
   }
 
-  void setReadBuffers(ReadBuffers readBuffers) {
-    this.readBuffers = readBuffers;
-  }
-
-  @Override
-  public ExtendedHandle newHandle() {
-    return new MaxMessageHandle() {
-      @Override
-      public ByteBuf allocate(ByteBufAllocator ignored) {
-        if (backlog != null && backlog.isWritable()) {
-          return backlog.retain();
-        }
-        return memory.isExhausted()
-            ? allocator.directBuffer(SMALL_BUFFER_BYTES)
-            : readBuffers.retainBuffer(allocator);
-      }
-
-      @Override
-      public int guess() {
-        return SMALL_BUFFER_BYTES;
-      }
-    };
+  /** Returns a retained buffer to which the socket's next bytes are to be appended. */
+  ByteBuf retainReadBuffer(SharedBuffers shared) {
+    if (backlog != null && backlog.isWritable()) {
+      return backlog.retain();
+    }
+    return memory.isExhausted()
+        ? allocator.directBuffer(SMALL_BUFFER_BYTES)
+        : shared.retainReadBuffer(allocator);
   }
 
   /**

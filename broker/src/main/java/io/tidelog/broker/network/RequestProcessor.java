@@ -12,6 +12,15 @@ public interface RequestProcessor {
    */
   PendingResponse startRequest(short version, int correlationId, WireReader reader);
 
+  /**
+   * Loads the processor's objects into the CPU's cache. The cache misses of a short loop over many
+   * connections overlap, whereas those between two system calls do not. Store the result, so that
+   * the compiler keeps the loads.
+   */
+  default int prefetchState() {
+    return 0;
+  }
+
   /** Lets the processor release what an inactive client holds. Called about once a second. */
   default void onPeriodicCheck(long nowNs) {}
 

@@ -3,10 +3,13 @@ package io.tidelog.broker.network;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.log.api.CachedSegment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,10 +28,9 @@ public final class ResponseOutput {
   public record Insertion(int index, ByteBuf bytes, @Nullable CachedSegment segment) {}
 
   private final Channel channel;
+  private final ByteBufAllocator allocator;
   private final MemoryBudget memory;
-  private final boolean encrypted;
-  private final Runnable onDrained;
-  private final WireWriter writer = new WireWriter();
+  private final Connection connection;
   private final Set<CachedSegment> pinnedSegments = new HashSet<>();
   private @Nullable ByteBuf buffer;
   private @Nullable ChannelFuture lastWrite;
@@ -40,20 +42,21 @@ public final class ResponseOutput {
   private boolean draining;
   private long drainStartNs;
 
-  ResponseOutput(Channel channel, MemoryBudget memory, boolean encrypted, Runnable onDrained) {
-    this.encrypted = encrypted;
+  ResponseOutput(Connection connection, Channel channel, MemoryBudget memory) {
+    this.connection = connection;
+    allocator = channel.alloc();
     this.channel = channel;
     this.memory = memory;
-    this.onDrained = onDrained;
   }
 
   /** Returns a writer at the end of the collected responses. The buffer grows as needed. */
-  public WireWriter getWriter(boolean flexible, int expectedSizeBytes) {
+  public WireWriter getWriter(boolean flexible) {
+    SharedBuffers shared = connection.getLoop().getSharedBuffers();
     if (buffer == null) {
-      buffer = channel.alloc().ioBuffer(expectedSizeBytes);
+      buffer = shared.takeWriteBuffer(allocator);
     }
-    writer.wrapBuffer(buffer, flexible);
-    return writer;
+    shared.writer.wrapBuffer(buffer, flexible);
+    return shared.writer;
   }
 
   /**
@@ -61,17 +64,17 @@ public final class ResponseOutput {
    * copy. Retains their bytes until they are sent.
    */
   public void insertBytes(List<Insertion> insertions) {
-    ByteBuf collected = requireNonNull(buffer);
+    ByteBuf collected = detachBuffer();
     for (Insertion insertion : insertions) {
       queueWrite(collected.readRetainedSlice(insertion.index() - collected.readerIndex()));
       queueWrite(insertion.bytes().retain());
       // TLS copies the bytes when they are flushed.
-      if (insertion.segment() != null && !encrypted) {
+      if (insertion.segment() != null && !connection.isEncrypted()) {
         pinnedSegments.add(insertion.segment());
         queuedCacheBytes += insertion.bytes().capacity();
       }
     }
-    queueBuffer();
+    queueWrite(collected);
   }
 
   /** Appends a complete response without a copy, and takes ownership of it. */
@@ -97,12 +100,20 @@ public final class ResponseOutput {
 
   /** Returns the size of what it flushed. */
   long flushResponses() {
+    long sentBytes = queuedBytes + (buffer == null ? 0 : buffer.readableBytes());
+    DirectSocket socket = connection.getSocket();
+    if (buffer != null && socket != null && lastWrite == null) {
+      try {
+        socket.sendBytes(buffer);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     queueBuffer();
     ChannelFuture write = lastWrite;
     if (write == null) {
-      return 0;
+      return sentBytes;
     }
-    long sentBytes = queuedBytes;
     long sizeBytes = queuedBytes - queuedCacheBytes;
     queuedCacheBytes = 0;
     lastWrite = null;
@@ -112,14 +123,14 @@ public final class ResponseOutput {
       pinnedSegments.clear();
     } else {
       draining = true;
-      drainStartNs = System.nanoTime();
+      drainStartNs = connection.getTimeNs();
       memory.addUsage(sizeBytes);
       write.addListener(
           _ -> {
             draining = false;
             pinnedSegments.clear();
             memory.addUsage(-sizeBytes);
-            onDrained.run();
+            connection.wakeUp();
           });
     }
     return sentBytes;
@@ -128,19 +139,29 @@ public final class ResponseOutput {
   /** Drops the responses that have not been flushed, the last of which may be incomplete. */
   void discardResponses() {
     if (buffer != null) {
-      buffer.release();
+      connection.getLoop().getSharedBuffers().recycleWriteBuffer(buffer);
       buffer = null;
     }
   }
 
   private void queueBuffer() {
-    ByteBuf collected = buffer;
-    if (collected != null && collected.isReadable()) {
-      buffer = null;
-      queueWrite(collected);
+    if (buffer != null && buffer.isReadable()) {
+      queueWrite(detachBuffer());
     } else {
       discardResponses();
     }
+  }
+
+  /** Returns the unsent bytes, in a buffer that is not much larger than they are. */
+  private ByteBuf detachBuffer() {
+    ByteBuf collected = requireNonNull(buffer);
+    if (collected.readableBytes() > collected.capacity() / 2) {
+      buffer = null;
+      return collected;
+    }
+    ByteBuf copy = allocator.directBuffer(collected.readableBytes()).writeBytes(collected);
+    discardResponses();
+    return copy;
   }
 
   private void queueWrite(ByteBuf bytes) {

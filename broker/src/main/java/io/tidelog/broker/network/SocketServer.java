@@ -1,6 +1,5 @@
 package io.tidelog.broker.network;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -44,8 +43,10 @@ public final class SocketServer implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketServer.class);
 
-  /** Behind a gate, handlers keep the buffers that they receive, so those cannot be shared. */
-  private static final RecvByteBufAllocator GATED_READ_BUFFERS =
+  /**
+   * For a channel's reads through its pipeline, whose handlers keep the buffers that they receive.
+   */
+  private static final RecvByteBufAllocator PIPELINE_READ_BUFFERS =
       new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10);
 
   private final NetworkLoops loops;
@@ -196,19 +197,17 @@ public final class SocketServer implements AutoCloseable {
           maxConnectionCount);
       var _ = channel.close();
     } else if (gate == null) {
-      addConnection(channel, client).useSharedReadBuffers();
+      addConnection(channel, client);
     } else {
-      channel.config().setRecvByteBufAllocator(GATED_READ_BUFFERS);
+      channel.config().setRecvByteBufAllocator(PIPELINE_READ_BUFFERS);
       gate.admitChannel(channel, client, () -> addConnection(channel, client));
     }
   }
 
-  @CanIgnoreReturnValue
-  private Connection addConnection(Channel channel, ClientState client) {
+  private void addConnection(Channel channel, ClientState client) {
     var connection =
         new Connection(channel, client, endpoints, resources, loops.getLoop(channel.eventLoop()));
     channel.pipeline().addLast(connection);
-    return connection;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tidelog.broker.produce;
 
 import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.common.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class ProduceLoop {
 
   final Scheduler scheduler;
   final RequestValidator validator;
+  final LeaderHints hints;
   private final AppendPipeline pipeline;
   private final ArrayDeque<ProduceOperation> operationPool = new ArrayDeque<>();
   private List<ProduceOperation> validatedOperations = new ArrayList<>();
@@ -30,7 +32,9 @@ final class ProduceLoop {
   /** Confined to the log's thread. */
   private List<ProduceOperation> resolvedOperations = new ArrayList<>();
 
-  ProduceLoop(Scheduler scheduler, AppendPipeline pipeline, RequestValidator validator) {
+  ProduceLoop(
+      Scheduler scheduler, AppendPipeline pipeline, RequestValidator validator, LeaderHints hints) {
+    this.hints = hints;
     this.scheduler = scheduler;
     this.pipeline = pipeline;
     this.validator = validator;

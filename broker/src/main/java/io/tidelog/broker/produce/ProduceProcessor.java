@@ -5,7 +5,6 @@ import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
-import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.TrafficGuard;
 import io.tidelog.log.api.ReadablePartition;
@@ -41,7 +40,7 @@ final class ProduceProcessor implements RequestProcessor {
 
   private final TrafficGuard guard;
   private final RetryTracker retries = new RetryTracker();
-  private final LeaderHints hints;
+
   private boolean hasStartedRequest;
 
   /** The time from which this connection may decompress on its network loop again. */
@@ -51,7 +50,7 @@ final class ProduceProcessor implements RequestProcessor {
     this.service = service;
     this.connection = connection;
     this.guard = guard;
-    hints = new LeaderHints(service.directory);
+
     inlineDecompressionTimeNs = connection.getTimeNs();
   }
 
@@ -73,6 +72,11 @@ final class ProduceProcessor implements RequestProcessor {
     operation.earliestAppendNs = nowNs + TimeUnit.MILLISECONDS.toNanos(delayMs);
     operation.startRequest(this, reader, nowNs, validateInline(loop, request, reader, nowNs));
     return operation;
+  }
+
+  @Override
+  public int prefetchState() {
+    return (guard.hasAcls() ? 1 : 0) + (retries.isTracking() ? 1 : 0);
   }
 
   @Override
@@ -123,7 +127,7 @@ final class ProduceProcessor implements RequestProcessor {
       }
     }
     if (request.acks != 0) {
-      request.writeResponse(output, hints);
+      request.writeResponse(output, service.getLoop(connection).hints);
     }
   }
 

@@ -23,7 +23,6 @@ final class ProduceRequest {
   private static final short FIRST_FLEXIBLE_VERSION = 9;
   private static final int CURRENT_LEADER_TAG = 0;
   private static final int MAX_ENTRY_COUNT = 1 << 16;
-  private static final int ENTRY_RESPONSE_BYTES = 64;
 
   short version;
   int correlationId;
@@ -85,9 +84,7 @@ final class ProduceRequest {
 
   @SuppressWarnings("ReferenceEquality") // The entries of one topic share its instance.
   void writeResponse(ResponseOutput output, LeaderHints hints) {
-    WireWriter writer =
-        output.getWriter(
-            version >= FIRST_FLEXIBLE_VERSION, (entryCount + 1) * ENTRY_RESPONSE_BYTES);
+    WireWriter writer = output.getWriter(version >= FIRST_FLEXIBLE_VERSION);
     int startIndex = writer.beginResponse(correlationId);
     int topicCount = 0;
     for (int index = 0; index < entryCount; index++) {

@@ -8,6 +8,7 @@ import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.NetworkLoop;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.TransactionVerifier;
+import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.security.BrokerSecurity;
@@ -55,7 +56,13 @@ public final class ProduceService {
     directory.getLog().addListener(pipeline);
     loops =
         networkLoops.stream()
-            .map(loop -> new ProduceLoop(loop.getScheduler(), pipeline, createValidator()))
+            .map(
+                loop ->
+                    new ProduceLoop(
+                        loop.getScheduler(),
+                        pipeline,
+                        createValidator(),
+                        new LeaderHints(directory)))
             .toList();
   }
 

@@ -108,7 +108,7 @@ final class RequestAppender {
   void reportTraffic() {
     if (batchCount > 0) {
       metrics.recordAppends(requestCount, batchCount, batchBytes);
-      pacer.recordTraffic(requestCount, batchCount, batchBytes, log.getScheduler().getTimeNs());
+      pacer.recordTraffic(batchCount, batchBytes, log.getScheduler().getTimeNs());
       requestCount = 0;
       batchCount = 0;
       batchBytes = 0;

@@ -28,8 +28,8 @@ class LoopBalancerTest {
   @Test
   void spreadsAHeavyLoadWithinTwoSecondsAndThenGathersALightOne() {
     applyLoad(4, 8);
-    assertEquals(8, balancer.getActiveCount());
-    assertTrue(Arrays.stream(shares).allMatch(share -> 4 * share < 0.7), Arrays.toString(shares));
+    assertEquals(6, balancer.getActiveCount());
+    assertTrue(Arrays.stream(shares).allMatch(share -> 4 * share < 0.8), Arrays.toString(shares));
 
     applyLoad(0.2, 60);
     assertEquals(1, balancer.getActiveCount());

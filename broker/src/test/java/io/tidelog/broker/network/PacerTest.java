@@ -19,7 +19,7 @@ class PacerTest {
     "1000, 1, 1000, 0", // Light load.
     "1000, 6, 6000, 4",
     "4000, 6, 6000, 8",
-    "25000, 1, 1500, 5", // Limited by the request count.
+    "25000, 1, 1500, 8",
     "2000, 50, 100000, 2", // Limited by the bytes.
   })
   void derivesTheCycleFromTheLoad(
@@ -35,7 +35,8 @@ class PacerTest {
   void answersTailConsumersInEveryThirdCycle() {
     applyLoad(4000, 6, 6000);
 
-    assertEquals(20 * MILLISECOND_NS, pacer.getFetchIntervalNs(SECOND_NS));
+    assertEquals(20 * MILLISECOND_NS, pacer.getFetchIntervalNs(SECOND_NS, 12));
+    assertEquals(28 * MILLISECOND_NS, pacer.getFetchIntervalNs(SECOND_NS, 900));
   }
 
   @Test
@@ -43,12 +44,12 @@ class PacerTest {
     applyLoad(4000, 6, 6000);
 
     assertEquals(2 * SECOND_NS, pacer.getNextPollTimeNs(2 * SECOND_NS, 2 * SECOND_NS));
-    assertEquals(0, pacer.getFetchIntervalNs(2 * SECOND_NS));
+    assertEquals(0, pacer.getFetchIntervalNs(2 * SECOND_NS, 12));
   }
 
   private void applyLoad(int requestsPerSecond, int batchCount, int sizeBytes) {
     for (long index = 1; index <= requestsPerSecond; index++) {
-      pacer.recordTraffic(1, batchCount, sizeBytes, index * SECOND_NS / requestsPerSecond);
+      pacer.recordTraffic(batchCount, sizeBytes, index * SECOND_NS / requestsPerSecond);
     }
   }
 }

@@ -15,7 +15,7 @@ class RequestInputTest {
   /** TLS delivers its own buffers, so the connection reads into no shared one. */
   @Test
   void copiesALinearAmountWhileTlsRecordsQueueBehindACompleteRequest() {
-    var input = new RequestInput(null, new MemoryBudget(1 << 30), UnpooledByteBufAllocator.DEFAULT);
+    var input = new RequestInput(new MemoryBudget(1 << 30), UnpooledByteBufAllocator.DEFAULT);
     ByteBuf record = Unpooled.wrappedBuffer(new byte[TLS_RECORD_SIZE_BYTES]);
     long copiedBytes = 0;
     for (int sizeBytes = 0; sizeBytes < TOTAL_SIZE_BYTES; sizeBytes += TLS_RECORD_SIZE_BYTES) {
