@@ -143,9 +143,9 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   public void onServingStarted(
       Function<Command, CompletableFuture<CommandResult>> termSubmit, BackupSource backupSource) {
     LOG.info("This controller is the leader in term={}", electedTerm);
-    submit = termSubmit;
+    submit = new FeatureLevelCheck(log.getClusterState(), termSubmit)::submitCommand;
     leadership =
-        leadershipFactory.createLeadership(log.getClusterState(), termSubmit, backupSource);
+        leadershipFactory.createLeadership(log.getClusterState(), submit, backupSource);
     leaderTermPolls.setLeaderTerm(
         new LeaderTerm(electedTerm, log.getClusterState().getFleet().getClusterId()));
   }
