@@ -41,14 +41,14 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
         "A takeover ends within seconds. If this lasts, check the volumes and read the controller leader's log."),
     UPLOADS_FAILING(
         Severity.CRITICAL,
-        "Their WALs are filling. Their logs have the error; check their access to the object store."),
+        "The WAL fills meanwhile. Read the error in the broker's log, and check its access to the object store."),
     WAL_NEARLY_FULL(
         Severity.CRITICAL,
         "Producers block on a full WAL. Check the object store and the controllers, which uploads need."),
     CONTROLLER_UNAVAILABLE(
         Severity.WARNING, "Start it or read its log, and stop no other controller meanwhile."),
     BROKER_UNRESPONSIVE(
-        Severity.WARNING, "Read their logs, and start them again or repair their network."),
+        Severity.WARNING, "Read the broker's log, and start it again or repair its network."),
     NODE_NOT_READY(
         Severity.WARNING,
         "`tidelog up --detach` starts stopped nodes. Read node.log of any other."),

@@ -58,7 +58,7 @@ public final class ProblemFinder {
                   .formatted(cluster.unavailablePartitionCount(), cluster.partitionCount())));
     }
     checkBrokers(
-        cluster, Kind.BROKER_UNRESPONSIVE, "Brokers that do not answer", this::isUnresponsive);
+        cluster, Kind.BROKER_UNRESPONSIVE, "There is no answer from", this::isUnresponsive);
     cluster.warnings().forEach(warning -> problems.add(Problem.of(Kind.FLEET_DEGRADED, warning)));
   }
 
@@ -66,14 +66,14 @@ public final class ProblemFinder {
     checkBrokers(
         cluster,
         Kind.WAL_CORRUPT,
-        "Brokers that found a corrupt WAL",
+        "A corrupt WAL was found by",
         broker ->
             cluster.unavailablePartitionCount() > 0
                 && getMetric(broker, "tidelog_log_events_total", "event=\"wal_corrupt\"") > 0);
     checkBrokers(
         cluster,
         Kind.UPLOADS_FAILING,
-        "Brokers whose uploads keep failing",
+        "Uploads keep failing on",
         broker ->
             broker.unuploadedBytes() > 0
                 && getMetric(broker, "tidelog_history_consecutive_put_failures")
@@ -81,7 +81,7 @@ public final class ProblemFinder {
     checkBrokers(
         cluster,
         Kind.WAL_NEARLY_FULL,
-        "Brokers whose WAL is more than " + Math.round(100 * WAL_WARNING_FRACTION) + "% full",
+        "The WAL is more than " + Math.round(100 * WAL_WARNING_FRACTION) + "% full on",
         broker -> {
           double capacityBytes = getMetric(broker, "tidelog_log_wal_capacity_bytes");
           return capacityBytes > 0
@@ -98,7 +98,8 @@ public final class ProblemFinder {
             .map(status -> String.valueOf(status.broker().brokerId()))
             .toList();
     if (!brokerIds.isEmpty()) {
-      problems.add(Problem.of(kind, description + ": " + String.join(", ", brokerIds)));
+      String noun = brokerIds.size() == 1 ? " broker " : " brokers ";
+problems.add(Problem.of(kind, description + noun + String.join(", ", brokerIds)));
     }
   }
 

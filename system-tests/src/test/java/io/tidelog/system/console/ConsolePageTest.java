@@ -115,7 +115,7 @@ class ConsolePageTest {
   void namesAFailedBrokerThatIsScrolledOutOfView() throws IOException {
     server.fleet.failedBrokerId = 97;
     browser.openPage(server.getUrl());
-    browser.waitForText("#problems", "Brokers that do not answer: 97.");
+    browser.waitForText("#problems", "There is no answer from broker 97.");
     assertEquals(List.of("1 problem"), browser.getTexts("#health"));
     assertEquals(1, browser.getTexts("#fleet .unresponsive[title^='Broker 97:']").size());
     browser.saveScreenshot("failure");
