@@ -144,8 +144,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
       Function<Command, CompletableFuture<CommandResult>> termSubmit, BackupSource backupSource) {
     LOG.info("This controller is the leader in term={}", electedTerm);
     submit = new FeatureLevelCheck(log.getClusterState(), termSubmit)::submitCommand;
-    leadership =
-        leadershipFactory.createLeadership(log.getClusterState(), submit, backupSource);
+    leadership = leadershipFactory.createLeadership(log.getClusterState(), submit, backupSource);
     leaderTermPolls.setLeaderTerm(
         new LeaderTerm(electedTerm, log.getClusterState().getFleet().getClusterId()));
   }

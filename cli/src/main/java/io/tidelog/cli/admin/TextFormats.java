@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class TextFormats {
   private static final List<String> BYTE_UNITS = List.of("KiB", "MiB", "GiB", "TiB", "PiB", "EiB");
 
-  /** The method name, exception class, system call, SDK state and socket address around a reason. */
+  /**
+   * The method name, exception class, system call, SDK state and socket address around a reason.
+   */
   private static final Pattern INTERNAL_DETAILS =
       Pattern.compile(
           " \\(Service: S3.*|LIST prefix=\\S* failed: |Call of \\S+ at \\S+ failed: |(\\w+\\.)+\\w+Exception: |\\w+\\(\\.\\.\\) failed[^:]*: |: \\S*/\\S+:\\d+$");

@@ -99,7 +99,7 @@ public final class ProblemFinder {
             .toList();
     if (!brokerIds.isEmpty()) {
       String noun = brokerIds.size() == 1 ? " broker " : " brokers ";
-problems.add(Problem.of(kind, description + noun + String.join(", ", brokerIds)));
+      problems.add(Problem.of(kind, description + noun + String.join(", ", brokerIds)));
     }
   }
 

@@ -42,7 +42,8 @@ final class ServiceProbes implements AutoCloseable {
     for (int id = 0; id < controllers.size(); id++) {
       addControllerProbe("Controller " + id, controllers.get(id));
     }
-    if (settings.hasValue(VolumeSettings.SERVICE_ADDRESSES) && settings.getValue(VolumeSettings.BACKEND).equals("service")) {
+    if (settings.hasValue(VolumeSettings.SERVICE_ADDRESSES)
+        && settings.getValue(VolumeSettings.BACKEND).equals("service")) {
       List<Address> volumeServices = settings.getValue(VolumeSettings.SERVICE_ADDRESSES);
       for (int id = 0; id < volumeServices.size(); id++) {
         addVolumeServiceProbe("Volume service " + id, volumeServices.get(id));
@@ -81,8 +82,11 @@ final class ServiceProbes implements AutoCloseable {
     if (!status.awaitedPeerIds().isEmpty()) {
       throw new IllegalStateException("it waits for controllers " + status.awaitedPeerIds());
     }
-    if (!status.mirror().problem().isEmpty()) { throw new IllegalStateException("it is elected, but cannot serve. " + status.mirror().problem()); }
-if (!status.caughtUp()) {
+    if (!status.mirror().problem().isEmpty()) {
+      throw new IllegalStateException(
+          "it is elected, but cannot serve. " + status.mirror().problem());
+    }
+    if (!status.caughtUp()) {
       throw new IllegalStateException("it has not caught up with a leader");
     }
     return status.leader() ? "leader" : "follower";

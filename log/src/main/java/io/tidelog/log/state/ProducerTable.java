@@ -3,6 +3,7 @@ package io.tidelog.log.state;
 import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
 import static io.tidelog.log.state.ProducerEntries.NO_ENTRY;
 
+import io.tidelog.common.codec.Version1ProducerEntries;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.ProducerDescription;

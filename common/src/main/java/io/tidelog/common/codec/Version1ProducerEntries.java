@@ -1,7 +1,7 @@
-package io.tidelog.log.state;
+package io.tidelog.common.codec;
 
-import io.tidelog.metadata.history.VarintReader;
-import io.tidelog.wal.CorruptWalException;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -10,7 +10,7 @@ import java.nio.ByteOrder;
  * version 2. A producer id and a newest offset are differences from the preceding entry, if that
  * has a batch.
  */
-final class Version1ProducerEntries {
+public final class Version1ProducerEntries {
   private static final int MIN_ENCODED_ENTRY_BYTES = 6;
   private static final int ENTRY_SIZE_BYTES = 64;
   private static final int MAX_BATCH_COUNT = 5;
@@ -18,35 +18,43 @@ final class Version1ProducerEntries {
 
   private Version1ProducerEntries() {}
 
-  static byte[] convertEntries(int entryCount, byte[] encoded, int timeSeconds) {
+  public static byte[] convertEntries(int entryCount, byte[] encoded, int timeSeconds) {
     if (entryCount < 0 || entryCount > encoded.length / MIN_ENCODED_ENTRY_BYTES) {
-      throw new CorruptWalException(
-          "entryCount=%d does not fit into sizeBytes=%d", entryCount, encoded.length);
+      throw new CodecException(
+          "entryCount=%d does not fit into sizeBytes=%d".formatted(entryCount, encoded.length));
     }
-    var reader = new VarintReader(encoded);
+    try {
+      return readEntries(entryCount, CodedInputStream.newInstance(encoded), timeSeconds);
+    } catch (IOException e) {
+      throw new CodecException("Invalid version 1 producer entries: " + e.getMessage(), e);
+    }
+  }
+
+  private static byte[] readEntries(int entryCount, CodedInputStream reader, int timeSeconds)
+      throws IOException {
     var output = ByteBuffer.allocate(entryCount * ENTRY_SIZE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     long previousProducerId = 0;
     long previousOffset = 0;
     for (int index = 0; index < entryCount; index++) {
-      long producerId = previousProducerId + reader.readSigned();
-      int epochAndResumedFlag = (int) reader.readSigned();
-      int nextSequence = ((int) reader.readSigned() + 1) & Integer.MAX_VALUE;
+      long producerId = previousProducerId + reader.readSInt64();
+      int epochAndResumedFlag = (int) reader.readSInt64();
+      int nextSequence = ((int) reader.readSInt64() + 1) & Integer.MAX_VALUE;
       output
           .position(index * ENTRY_SIZE_BYTES)
           .putLong(~producerId)
           .putInt(nextSequence | ((epochAndResumedFlag >> Short.SIZE) << (Integer.SIZE - 1)))
-          .putInt(timeSeconds - (int) reader.readSigned())
-          .putInt((int) reader.readSigned())
+          .putInt(timeSeconds - (int) reader.readSInt64())
+          .putInt((int) reader.readSInt64())
           .putShort((short) epochAndResumedFlag);
       long offset = previousOffset;
       previousProducerId = 0;
       previousOffset = 0;
       for (int batchIndex = 0; batchIndex < MAX_BATCH_COUNT; batchIndex++) {
-        long offsetCount = reader.readSigned();
+        long offsetCount = reader.readSInt64();
         if (offsetCount == 0) {
           break;
         }
-        offset += reader.readSigned();
+        offset += reader.readSInt64();
         if (batchIndex == 0) {
           previousProducerId = producerId;
           previousOffset = offset;
