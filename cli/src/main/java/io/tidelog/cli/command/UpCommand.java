@@ -9,6 +9,7 @@ import io.tidelog.cli.local.ClusterDirectory;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -137,8 +138,8 @@ public final class UpCommand implements Runnable {
                 initialBrokerCount,
                 Objects.requireNonNullElse(controllerCount, DEFAULT_NODE_COUNT),
                 settings)
-            .withNodeCount(Role.VOLUME_SERVICE, Objects.requireNonNullElse(volumeServiceCount, 1))
-            .withNodeCount(Role.OBJECT_SERVICE, Objects.requireNonNullElse(objectServiceCount, 1)));
+            .withStandIns(Role.VOLUME_SERVICE, volumeServiceCount)
+            .withStandIns(Role.OBJECT_SERVICE, objectServiceCount));
   }
 
   private LocalCluster openCluster(Map<String, String> settings) {
@@ -151,6 +152,12 @@ public final class UpCommand implements Runnable {
         "--volume-services", volumeServiceCount, definition.listNodes(Role.VOLUME_SERVICE).size());
     requireUnchanged(
         "--object-services", objectServiceCount, definition.listNodes(Role.OBJECT_SERVICE).size());
+    requireUnchanged(
+        VolumeSettings.BACKEND.key(),
+        removedKeys.contains(VolumeSettings.BACKEND.key())
+            ? VolumeSettings.BACKEND.defaultText()
+            : definition.withSettings(settings).resolveVolumeBackend(),
+        definition.resolveVolumeBackend());
     removedKeys.forEach(cluster::removeOverride);
     settings.forEach(cluster::setOverride);
     if (!cluster.getDefinition().equals(definition)
@@ -160,10 +167,10 @@ public final class UpCommand implements Runnable {
     return cluster;
   }
 
-  private void requireUnchanged(String option, @Nullable Integer requested, int stored) {
-    if (requested != null && requested != stored) {
+  private <T> void requireUnchanged(String option, @Nullable T requested, T stored) {
+    if (requested != null && !requested.equals(stored)) {
       throw new ConfigurationException(
-          "The cluster in %s was created with %s %d, which cannot change to %d. Omit the option, or create another cluster with --dir."
+          "The cluster in %s was created with %s %s, which cannot change to %s. Omit the option, or create another cluster with --dir."
               .formatted(directoryOption.getDirectory().path(), option, stored, requested));
     }
   }

@@ -4,20 +4,26 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsOptions;
 import io.tidelog.cli.http.HttpSettings;
 import io.tidelog.cloud.object.ObjectStoreSettings;
+import io.tidelog.cloud.rbd.RbdSettings;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.rpc.RpcSettings;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes and settings of a local cluster, as stored in its directory.
@@ -81,6 +87,10 @@ public record ClusterDefinition(
                 + " selects a remote cluster. Remove it from --config, --set and the environment to start a local one.");
       }
     }
+    // Each node runs in a directory of its own.
+    entries.computeIfPresent(
+        RbdSettings.CONFIG_FILE.key(),
+        (_, file) -> Path.of(file.strip()).toAbsolutePath().toString());
     return entries;
   }
 
@@ -126,6 +136,24 @@ public record ClusterDefinition(
   public ClusterDefinition withNodeCount(Role role, int count) {
     validateNodeCount(role, count);
     return withNodeIds(role, IntStream.range(0, count).boxed());
+  }
+
+  /**
+   * Sets the number of a stand-in service's nodes. Without {@code count} it is one, or none if the
+   * settings select real storage.
+   */
+  public ClusterDefinition withStandIns(Role role, @Nullable Integer count) {
+    boolean replaced =
+        role == Role.VOLUME_SERVICE
+            ? !resolveVolumeBackend().equals(VolumeSettings.BACKEND.defaultText())
+            : settings.containsKey(ObjectStoreSettings.ENDPOINTS.key());
+    return count == null && replaced
+        ? withNodeIds(role, Stream.empty())
+        : withNodeCount(role, Objects.requireNonNullElse(count, 1));
+  }
+
+  public String resolveVolumeBackend() {
+    return new Settings(settings).getValue(VolumeSettings.BACKEND);
   }
 
   public ClusterDefinition withSettings(Map<String, String> changes) {

@@ -1,0 +1,43 @@
+# Confirming by reading a fence block
+
+## The problem
+
+A commit was confirmed by a second write, which proved something only while the recoverer's reservation held. No cloud
+documents that a reservation survives a detach, and a device cannot tell two processes of one host apart. Our volume service
+hid both: it kept reservations, and gave each process a handle that the next open invalidated.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Detach the old writer first (the previous design) | Cannot order a detach that the cloud makes, and a hung detach blocked all others |
+| Confirm with Reservation Report | Not built. It does not exist on Ceph, and is not a data-path command anywhere |
+| A fence block that the writer reads after each write | Chosen. It needs only reads and writes |
+
+The read alone is not enough, because the old writer writes until it sees the fence. `model/fence.pml` has 5,562,789 states
+without a violation, and each of its nine removals gives one within 15,000 states.
+
+## Where the block goes
+
+| Location | Result |
+|---|---|
+| A fourth block before the rings | Moves both rings, so recovery would need each WAL's version before its first read |
+| The unused space after the data ring | Absent for one capacity in 2,048 |
+| Block 2, the former probe | Chosen. The markers take over the probe's value, and a version 1 WAL needs no migration |
+
+The record repeats in each sector. With one checksum over the block, a single byte damaged in transit would read as "no fence".
+
+## What it costs
+
+The second write also recorded, before the acknowledgement, that the frame was durable. Now the next frame or a marker
+records that up to 20 ms afterwards. If the last frame is damaged and its writer dies in that time, the frame equals a torn one.
+I first thought that the fuzzer did not reach this window, because its 250 seeds passed; after an unrelated change of timing, seed
+164 did. Closing it takes a third operation before every acknowledgement, which would turn that loss into a reported loss and
+save no record. It was not built, and the fuzzer exempts exactly those frames.
+
+## Slow management calls
+
+Cancelling an attachment after 8 s never finishes if all take 10 s, and waiting never finishes if one hangs. Calls are now
+repeated and raced, never abandoned. Two faults appeared only in the tests with a slow or small cloud. A repeated create call
+recreated a volume after its deletion, which the audit now finds. A host whose slots were all taken by standby attachments could
+never attach its own volume, so it now gives one up.

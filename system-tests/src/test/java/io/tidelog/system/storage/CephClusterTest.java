@@ -1,0 +1,103 @@
+package io.tidelog.system.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.system.CommandRun;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.VerifiedTopic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** The steps of docs/ceph.md: a cluster whose WALs are RBD images and whose bucket is in RGW. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CephClusterTest {
+  @AutoClose private static CephCluster ceph;
+  @AutoClose private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    ceph = new CephCluster();
+    cluster = TestCluster.reserveCluster();
+    CommandRun.runCommand(
+        0,
+        cluster.createUpArguments(
+            "--detach",
+            "--controllers=1",
+            "--config",
+            ceph.getSettingsFile(),
+            "--set=broker.suspicion.timeout.ms=5000"));
+  }
+
+  @Test
+  @Order(2)
+  void runsTheMainJobWithoutStandIns() {
+    assertEquals(4, cluster.getCluster().getNodes().size());
+
+    String output =
+        CommandRun.runCommand(
+                0,
+                "bench",
+                "--dir",
+                cluster.getDirectory(),
+                "--rate=1",
+                "--warmup=0",
+                "--duration=5")
+            .getOutput();
+
+    assertTrue(
+        output.matches("(?s).*Records +[1-9][\\d,]* acknowledged.*Verification +passed.*"), output);
+    CommandRun.startCommand(
+            Map.of(),
+            "up",
+            "--detach",
+            "--dir",
+            cluster.getDirectory(),
+            "--set=volume.backend=service")
+        .assertExitCode(2)
+        .assertErrorContains("cannot change");
+  }
+
+  @Test
+  @Order(1)
+  void takesOverFromAPausedBrokerAndBlocklistsIt() throws IOException {
+    ceph.runCommand("ceph", "osd", "blocklist", "clear");
+
+    PausedBrokerCheck.verifyTakeover(cluster);
+
+    assertTrue(ceph.runCommand("ceph", "osd", "blocklist", "ls").contains("127.0.0.1"));
+  }
+
+  @Test
+  @Order(3)
+  void replacesNoWalRepeatedlyWhileAnOsdIsStalled() {
+    var topic = new VerifiedTopic(cluster.getBootstrap(), "stall", 6);
+    Set<Long> walEpochs = new HashSet<>();
+    try (ClusterAdmin admin = cluster.createClusterAdmin();
+        var _ = topic.startLoad(Duration.ofMillis(20))) {
+      topic.waitForAcknowledgements(100);
+      ceph.signalOsd(0, "STOP");
+      try {
+        Polling.pollUntil(
+            Duration.ofSeconds(20),
+            () -> walEpochs.addAll(admin.fetchView().wals().keySet()) && walEpochs.size() > 6);
+        topic.waitForAcknowledgements(100);
+      } finally {
+        ceph.signalOsd(0, "CONT");
+      }
+    }
+    topic.verifyRecords();
+    assertTrue(walEpochs.size() <= 6, walEpochs::toString);
+  }
+}

@@ -1,0 +1,45 @@
+package io.tidelog.system.storage;
+
+import io.tidelog.system.TestCluster;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+@EnabledIfSystemProperty(named = LinuxDeviceTest.GUEST_PROPERTY, matches = "true")
+class GuestTakeoverSuite {
+  @Test
+  void keepsEveryRecordOfAPausedBroker() throws IOException {
+    Map<String, String> settings =
+        new HashMap<>(
+            Map.of(
+                "volume.backend",
+                "device",
+                "controller.mirror.capacity.bytes",
+                "268435456",
+                "volume.device.catalog",
+                "disk0",
+                "volume.device.pool",
+                "disk1,disk2,disk3,disk4,disk5,disk6,disk7,disk8",
+                "volume.device.hosts",
+                "i-0000000a,i-0000000b,i-0000000c",
+                "broker.suspicion.timeout.ms",
+                "20000",
+                "broker.session.timeout.ms",
+                "30000",
+                "wal.stall.timeout.ms",
+                "60000",
+                "object.timeout.ms",
+                "60000"));
+    Map.of("broker-0", "i-0000000a", "broker-1", "i-0000000b", "controller-0", "i-0000000c")
+        .forEach(
+            (node, hostId) -> {
+              settings.put(node + "/host.id", hostId);
+              settings.put(node + "/volume.device.sysfs.directory", "/hosts/" + hostId);
+            });
+    try (TestCluster cluster = TestCluster.startCluster(2, settings)) {
+      PausedBrokerCheck.verifyTakeover(cluster);
+    }
+  }
+}
