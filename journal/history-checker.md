@@ -81,6 +81,12 @@ The later runs each had an 8-core machine.
 | `96f9fa3` | 12: 1,002; 23: 1,000; 24: 1,001 | Passed |
 | `e1b1e29` | 12: 1,002 | Passed |
 
+At commit `e0a5d53`, on 10 VMs with one node each and the fault test's settings, 12 power losses in 205 s caused no violation: a volume
+service 2 times and both once, the object service 2 times, each controller once, a broker once, and all nodes at once 3
+times. The run had 284,991 acknowledged sends and 6,007 transactions, and `tidelog history verify --read-data` found no
+problem. A power loss killed the VM's processes and discarded its unsynced page cache. It did not discard completed
+`O_DIRECT` writes, so the loss of a disk's own write cache is untested.
+
 **A false `NODE_CRASH`.** A drained broker retired and stopped in order, but four lines from the group coordinator moved its
 retirement out of the last five lines of its log, which were all that the test read. The first correction read the whole
 log; its review found that a crash in the next start would then pass. The test now requires the process with the last pid to

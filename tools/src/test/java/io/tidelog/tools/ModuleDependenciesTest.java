@@ -70,6 +70,17 @@ class ModuleDependenciesTest {
   }
 
   @Test
+  void theCheckerSharesNoCodeWithTheProduct() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tidelog.tools.checker")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("io.tidelog..").and(not(resideInAPackage("io.tidelog.tools.checker"))))
+        .check(CLASSES);
+  }
+
+  @Test
   void theStateMachineHasNoIoOrClock() {
     noClasses()
         .that()

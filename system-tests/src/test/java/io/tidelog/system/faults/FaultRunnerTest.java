@@ -39,6 +39,20 @@ class FaultRunnerTest {
   }
 
   @Test
+  void failsIfAFaultCommandFails(@TempDir Path directory) throws IOException, InterruptedException {
+    Programs.assumeUserNamespaces();
+    Files.createSymbolicLink(directory.resolve("tc"), Programs.requireProgram("false"));
+    var environment = Map.of("PATH", directory + ":" + System.getenv("PATH"));
+    try (CommandRun run =
+        CommandRun.startCommand(
+            environment, "fault-test", "--types", "congested", "--output", directory)) {
+      assertTrue(run.getProcess().waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES), run::toString);
+      assertTrue(
+          run.assertExitCode(1).getOutput().contains("INVALID_RUN: congested link"), run::toString);
+    }
+  }
+
+  @Test
   void refusesToOverwriteAnEarlierRun(@TempDir Path directory) throws IOException {
     Files.createDirectory(directory.resolve("cluster"));
 
