@@ -42,6 +42,10 @@ final class WorkloadContext {
   private final List<TopicPartition> plainPartitions = createPartitions("plain", 8);
   private final List<TopicPartition> trimmedPartitions = createPartitions("trimmed", 3);
   private final List<TopicPartition> transactionalPartitions = createPartitions("transactional", 4);
+
+  /** A full budget refuses new producers until this time, so no timeout runs before it. */
+  private volatile long refusalEndNs;
+
   private final AtomicLong lastValueId = new AtomicLong();
   private final Map<String, Long> progressByActivity = new ConcurrentHashMap<>();
   private final Map<Reader, Long> highestOffsets = new ConcurrentHashMap<>();
@@ -132,6 +136,9 @@ final class WorkloadContext {
 
   void reportLimit(AgedWorkload.Limit limit) {
     trace.addEvent(new Event.LimitReached(limit.name(), getTimeNs()));
+    if (limit == AgedWorkload.Limit.PRODUCER_BUDGET) {
+      refusalEndNs = getTimeNs() + clients.maxOutage().toNanos();
+    }
   }
 
   void addSend(Send send) {
@@ -191,9 +198,9 @@ final class WorkloadContext {
   }
 
   private boolean pollUntil(Duration timeout, Condition condition) throws InterruptedException {
-    long deadlineNs = getTimeNs() + timeout.toNanos();
+    long startNs = getTimeNs();
     while (!condition.test()) {
-      if (getTimeNs() > deadlineNs) {
+      if (getTimeNs() > Math.max(startNs, refusalEndNs) + timeout.toNanos()) {
         return false;
       }
       Thread.sleep(20);
