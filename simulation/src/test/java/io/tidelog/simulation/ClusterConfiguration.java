@@ -42,6 +42,7 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
     drawSetting(random, settings, "history.delete.delay.ms", 0, 2_000);
     drawSetting(random, settings, "history.orphan.scan.interval.ms", 5_000, 30_000);
     drawSetting(random, settings, "history.poll.interval.ms", 500, 2_000);
+    drawSetting(random, settings, "history.erase.deadline.ms", 8_000, 86_400_000, 86_400_000);
     drawSetting(random, settings, "history.cleaner.map.bytes", 4 * KIB);
     return new ClusterConfiguration(
         drawValue(random, 1, 2, 3, 3, 3, 4),
