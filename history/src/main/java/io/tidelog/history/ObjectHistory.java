@@ -17,7 +17,6 @@ import io.tidelog.history.maintenance.MaintenanceRunner;
 import io.tidelog.history.read.ColdReader;
 import io.tidelog.history.read.OffsetRange;
 import io.tidelog.history.upload.FlushUploader;
-import io.tidelog.history.upload.SliceValidator;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.ControllerClient;
 import java.util.List;
@@ -41,7 +40,7 @@ public final class ObjectHistory implements History, AutoCloseable {
     access = context.access();
     probe = new AccessProbe(context, stores.maintenance());
     scheduler = context.scheduler();
-    uploader = new FlushUploader(context, stores.upload(), clock, SliceValidator::validateSlice);
+    uploader = new FlushUploader(context, stores.upload(), clock);
     reader = new ColdReader(context, stores.read());
     var blockReader = new BlockReader(context, stores.maintenance(), MaintenanceRunner.PURPOSE);
     maintenance =

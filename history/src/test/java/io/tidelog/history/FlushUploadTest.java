@@ -170,7 +170,7 @@ class FlushUploadTest {
     assertTrue(
         assertThrows(CorruptDataException.class, () -> fixture.scheduler.runFor(1000))
             .getMessage()
-            .endsWith("at offset=3"));
+            .contains("expects the offsets"));
     fixture.scheduler.runFor(10_000);
     assertEquals(List.of(), fixture.store.getKeys());
   }

@@ -331,7 +331,7 @@ public final class HistorySizing {
             (long)
                 (settings.getValue(FLUSH_BYTES)
                     / owned.stream().mapToDouble(partition -> partition.bytesPerMs).sum()));
-    var uploader = new FlushUploader(context, store, new SchedulerClock(scheduler), _ -> {});
+    var uploader = new FlushUploader(context, store, new SchedulerClock(scheduler));
     long startTimeMs = scheduler.getWallTimeMs();
     scheduler.scheduleMs(
         random.nextLong(intervalMs),

@@ -159,8 +159,8 @@ public abstract class ObjectStoreContract {
   }
 
   /**
-   * The client computes its checksum from one stream and sends another, so their difference is
-   * damage in transit.
+   * For its first PUT, the client computes its checksum from one stream and sends another, so their
+   * difference is damage in transit.
    */
   @Test
   public void refusesBodyThatDiffersFromItsChecksum() {
@@ -178,7 +178,7 @@ public abstract class ObjectStoreContract {
             return new ByteArrayInputStream(new byte[] {(byte) streamCount.incrementAndGet()});
           }
         };
-    putObject("intact", createContent(1));
+
     assertFailure(
         Kind.UNAVAILABLE, () -> awaitResult(getStore().putObject(prefix + "damaged", body)));
     assertEquals(List.of(), listAllObjects("damaged"));

@@ -16,16 +16,21 @@ import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.checksums.SdkChecksum;
 import software.amazon.awssdk.utils.IoUtils;
 
 /** A PUT, which reads the next chunk of its body once the socket has accepted the last. */
 final class ObjectUpload extends Transfer<Void> {
-  /** Small enough to stay in the CPU's cache until the kernel has copied it. */
+  /**
+   * Small enough to stay in the CPU's cache until the kernel has copied it. The SDK's signer
+   * assumes this chunk size when it computes Content-Length.
+   */
   private static final int CHUNK_BYTES = 128 << 10;
 
   private static final ThreadLocal<byte[]> CHUNK =
@@ -35,7 +40,7 @@ final class ObjectUpload extends Transfer<Void> {
   private final InputStream body;
   private final boolean onlyIfAbsent;
   private long remainingBytes;
-  private boolean sendsMd5;
+  private @Nullable SdkChecksum trailerChecksum;
 
   ObjectUpload(ServerTraits server, String key, ObjectStore.ObjectBody body, boolean onlyIfAbsent) {
     super(server, HttpMethod.PUT, key, body.getSizeBytes());
@@ -46,18 +51,22 @@ final class ObjectUpload extends Transfer<Void> {
   }
 
   /**
-   * Adds Content-MD5, which every S3 server verifies but which costs 2 CPU seconds per GB, until
-   * the server has shown that it verifies CRC32C.
+   * A server that has shown that it verifies CRC32C gets it as a trailer, so that the body is read
+   * once. Any other gets it as a header beside Content-MD5, which every S3 server verifies.
    */
   @Override
   Map<String, String> computeSignedHeaders() throws IOException {
-    Map<String, SdkChecksum> checksums = new HashMap<>();
-    checksums.put(
-        ServerTraits.CHECKSUM_HEADER, SdkChecksum.forAlgorithm(DefaultChecksumAlgorithm.CRC32C));
-    sendsMd5 = !server.verifiesCrc32c();
-    if (sendsMd5) {
-      checksums.put("Content-MD5", SdkChecksum.forAlgorithm(DefaultChecksumAlgorithm.MD5));
+    SdkChecksum crc32c = SdkChecksum.forAlgorithm(DefaultChecksumAlgorithm.CRC32C);
+    if (server.verifiesCrc32c() && sizeBytes > 0) {
+      trailerChecksum = crc32c;
+      return Map.of("Content-Length", Long.toString(sizeBytes));
     }
+    Map<String, SdkChecksum> checksums =
+        Map.of(
+            ServerTraits.CHECKSUM_HEADER,
+            crc32c,
+            "Content-MD5",
+            SdkChecksum.forAlgorithm(DefaultChecksumAlgorithm.MD5));
     byte[] chunk = CHUNK.get();
     try (InputStream stream = content.openStream()) {
       for (int count = stream.read(chunk); count >= 0; count = stream.read(chunk)) {
@@ -67,10 +76,13 @@ final class ObjectUpload extends Transfer<Void> {
       }
     }
     Map<String, String> headers = new HashMap<>();
-    checksums.forEach(
-        (name, checksum) ->
-            headers.put(name, Base64.getEncoder().encodeToString(checksum.getChecksumBytes())));
+    checksums.forEach((name, checksum) -> headers.put(name, formatChecksum(checksum)));
     return headers;
+  }
+
+  @Override
+  boolean hasTrailer() {
+    return trailerChecksum != null;
   }
 
   @Override
@@ -79,7 +91,9 @@ final class ObjectUpload extends Transfer<Void> {
     if (onlyIfAbsent) {
       request.headers().set("If-None-Match", "*");
     }
-    HttpUtil.setContentLength(request, sizeBytes);
+    if (!hasTrailer()) {
+      HttpUtil.setContentLength(request, sizeBytes);
+    }
     var _ = channel.write(request);
     sendNextChunk(channel);
   }
@@ -96,7 +110,7 @@ final class ObjectUpload extends Transfer<Void> {
           Kind.UNAVAILABLE, "the server reported success with remainingBytes=" + remainingBytes);
     } else if (message instanceof HttpResponse response) {
       server.recordPutResponse(response.headers());
-      if (!sendsMd5 && !server.verifiesCrc32c()) {
+      if (hasTrailer() && !server.verifiesCrc32c()) {
         failTransfer(Kind.UNAVAILABLE, "the response has no " + ServerTraits.CHECKSUM_HEADER);
       }
     } else if (message instanceof LastHttpContent) {
@@ -141,6 +155,29 @@ final class ObjectUpload extends Transfer<Void> {
       throw new EOFException("The body ends before sizeBytes=" + sizeBytes);
     }
     remainingBytes -= count;
-    return channel.alloc().ioBuffer(count).writeBytes(bytes, 0, count);
+    String prefix = "";
+    String suffix = "";
+    if (trailerChecksum != null) {
+      trailerChecksum.update(bytes, 0, count);
+      prefix = Integer.toHexString(count) + "\r\n";
+      suffix =
+          remainingBytes > 0
+              ? "\r\n"
+              : "\r\n0\r\n"
+                  + ServerTraits.CHECKSUM_HEADER
+                  + ":"
+                  + formatChecksum(trailerChecksum)
+                  + "\r\n\r\n";
+    }
+    return channel
+        .alloc()
+        .ioBuffer(prefix.length() + count + suffix.length())
+        .writeBytes(prefix.getBytes(StandardCharsets.US_ASCII))
+        .writeBytes(bytes, 0, count)
+        .writeBytes(suffix.getBytes(StandardCharsets.US_ASCII));
+  }
+
+  private static String formatChecksum(SdkChecksum checksum) {
+    return Base64.getEncoder().encodeToString(checksum.getChecksumBytes());
   }
 }

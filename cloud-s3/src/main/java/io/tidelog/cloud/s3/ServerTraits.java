@@ -34,6 +34,11 @@ final class ServerTraits {
     }
   }
 
+  /** Makes the next PUT carry its checksums in headers, which every server accepts. */
+  void recordRefusedTrailer() {
+    verifiesCrc32c = false;
+  }
+
   void recordServerTime(long timeMs) {
     clock = Clock.offset(Clock.systemUTC(), Duration.ofMillis(timeMs - System.currentTimeMillis()));
   }

@@ -62,6 +62,11 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
     return Map.of();
   }
 
+  /** Returns whether the body is sent in aws-chunked encoding with a trailing CRC32C. */
+  boolean hasTrailer() {
+    return false;
+  }
+
   /** Completes the signed {@code request}, and sends it with its body. */
   abstract void sendRequest(Channel channel, HttpRequest request);
 
@@ -138,6 +143,11 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
     if (content instanceof LastHttpContent) {
       Matcher matcher = ERROR_CODE.matcher(errorText);
       String errorCode = matcher.find() ? matcher.group(1) : "";
+      if (hasTrailer()
+          && (HttpStatusClass.CLIENT_ERROR.contains(statusCode)
+              || statusCode == HttpResponseStatus.NOT_IMPLEMENTED.code())) {
+        server.recordRefusedTrailer();
+      }
       Matcher message = ERROR_MESSAGE.matcher(errorText);
       if (errorCode.equals(S3Errors.CLOCK_SKEW_CODE) && serverTimeMs != null) {
         server.recordServerTime(serverTimeMs);

@@ -23,6 +23,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.rpc.Transport;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -32,6 +33,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -180,6 +182,11 @@ final class TransferClient implements AutoCloseable {
                     request
                         .identity(clients.getCredentials().resolveCredentials())
                         .request(unsigned.build())
+                        .payload(transfer.hasTrailer() ? InputStream::nullInputStream : null)
+                        .putProperty(AwsV4HttpSigner.CHUNK_ENCODING_ENABLED, transfer.hasTrailer())
+                        .putProperty(
+                            AwsV4HttpSigner.CHECKSUM_ALGORITHM,
+                            transfer.hasTrailer() ? DefaultChecksumAlgorithm.CRC32C : null)
                         .putProperty(
                             AwsV4HttpSigner.SIGNING_CLOCK, transfer.server.getSigningClock())
                         .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")

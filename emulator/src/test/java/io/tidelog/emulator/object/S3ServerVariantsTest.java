@@ -89,8 +89,9 @@ final class S3ServerVariantsTest {
         List.of(true, true, false, true),
         requests.stream().map(request -> request.headers().containsKey("Content-MD5")).toList());
     // The check value of CRC32C is 0xE3069283.
-    requests.forEach(
-        request -> assertEquals("4waSgw==", request.headers().getFirst("x-amz-checksum-crc32c")));
+    assertEquals("4waSgw==", requests.getFirst().headers().getFirst("x-amz-checksum-crc32c"));
+    assertEquals(
+        "9\r\n123456789\r\n0\r\nx-amz-checksum-crc32c:4waSgw==\r\n\r\n", requests.get(2).body());
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package io.tidelog.history.format;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import java.util.Arrays;
 
 /** Compresses the extents of one object with zstd, where that pays. Not thread-safe. */
@@ -8,6 +9,9 @@ public final class ExtentCompressor {
   private static final int LEVEL = 1;
   private static final int SAMPLE_BYTES = 16 << 10;
   private static final double MAX_SIZE_RATIO = 0.8;
+
+  private static final ThreadLocal<ZstdCompressCtx> CONTEXT =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
 
   private byte[] input = new byte[0];
   private byte[] output = new byte[0];
@@ -44,7 +48,7 @@ public final class ExtentCompressor {
     }
     payload.openCursor().copyNext(input, 0, sizeBytes);
     int compressedBytes =
-        (int) Zstd.compressByteArray(output, 0, output.length, input, 0, sizeBytes, LEVEL);
+        CONTEXT.get().compressByteArray(output, 0, output.length, input, 0, sizeBytes);
     return compressedBytes <= MAX_SIZE_RATIO * sizeBytes ? compressedBytes : -1;
   }
 }

@@ -8,6 +8,7 @@ import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.PendingExtent;
 import io.tidelog.history.upload.ObjectPacker.Item;
+import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.model.OpenTransaction;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Lays out one flush as objects and commits. Reads the batches' descriptors, not their data. */
 final class FlushPlanner {
@@ -62,7 +64,7 @@ final class FlushPlanner {
   /**
    * Returns the commits, to be made in order. There is one unless the flush has very many entries.
    */
-  List<Commit> planFlush(List<TailSlice> slices) {
+  List<Commit> planFlush(List<TailSlice> slices, Consumer<CorruptDataException> onViolation) {
     int extentBytes = context.settings().getValue(HistorySettings.EXTENT_BYTES);
     List<Commit> commits = new ArrayList<>();
     List<Run> runs = new ArrayList<>();
@@ -73,7 +75,8 @@ final class FlushPlanner {
                 Comparator.comparingLong(TailSlice::getPartitionId)
                     .thenComparingLong(TailSlice::getStartOffset))
             .toList()) {
-      List<PendingExtent> extents = SlicePayload.splitSlice(slice, extentBytes, timeMs);
+      List<PendingExtent> extents =
+          SlicePayload.splitSlice(slice, extentBytes, timeMs, onViolation);
       var scanner = new OpenTransactionScanner(slice, context.view().get());
       int startIndex = 0;
       for (int index = 0; index < extents.size(); index++) {

@@ -7,6 +7,7 @@ import io.tidelog.history.context.AsyncLoops;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.io.ObjectWriter;
+import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Wal;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Validates each flush, writes its objects and commits them. Thread-safe. */
@@ -31,18 +31,14 @@ public final class FlushUploader {
   private final HistoryContext context;
   private final ObjectStore store;
   private final ClusterClock clock;
-  private final Consumer<TailSlice> validator;
+
   private final int objectBytes;
   private volatile long lastFlushStartTimeNs;
   private volatile boolean closed;
 
-  public FlushUploader(
-      HistoryContext context,
-      ObjectStore store,
-      ClusterClock clock,
-      Consumer<TailSlice> validator) {
+  public FlushUploader(HistoryContext context, ObjectStore store, ClusterClock clock) {
     this.clock = clock;
-    this.validator = validator;
+
     this.context = context;
     this.store = store;
     objectBytes = context.settings().getValue(HistorySettings.OBJECT_BYTES);
@@ -68,7 +64,22 @@ public final class FlushUploader {
             timeMs,
             intervalMs,
             (int) Math.min(objectBytes, intervalMs * OBJECT_BYTES_PER_INTERVAL_MS));
-    var writer = new ObjectWriter(context, store, "upload", _ -> isHolder(walEpoch, holderEpoch));
+    var violation = new CompletableFuture<CorruptDataException>();
+    if (holderEpoch == walEpoch) {
+      // The writer's memory is damaged, so it halts and a standby uploads from the volume. The
+      // flush of a recovered WAL only fails, since it would halt one recoverer after another.
+      context
+          .scheduler()
+          .onCompletion(
+              violation,
+              error -> {
+                throw error;
+              },
+              _ -> {});
+    }
+    var writer =
+        new ObjectWriter(
+            context, store, "upload", _ -> !violation.isDone() && isHolder(walEpoch, holderEpoch));
     var version = new AtomicLong(context.view().get().version());
     Function<CommitWriter, HistoryCommand> createCommand =
         written ->
@@ -81,11 +92,7 @@ public final class FlushUploader {
                 timeMs - intervalMs,
                 context.settings().getValue(HistorySettings.SHARD_COUNT));
     return CompletableFuture.supplyAsync(
-            () -> {
-              validateSlices(slices, /* recovered= */ holderEpoch != walEpoch);
-              return planner.planFlush(slices);
-            },
-            context.executor())
+            () -> planner.planFlush(slices, violation::complete), context.executor())
         .thenCompose(
             commits ->
                 AsyncLoops.runForEach(
@@ -105,32 +112,14 @@ public final class FlushUploader {
                           .thenCompose(_ -> writer.commitCommand(createCommand.apply(commitWriter)))
                           .thenAccept(version::set);
                     }))
-        .thenApply(_ -> version.get());
+        .thenApply(_ -> version.get())
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(violation.isDone() ? violation.join() : failure));
   }
 
   public void close() {
     closed = true;
-  }
-
-  /**
-   * A violation halts a WAL's writer, whose memory is damaged, and a standby uploads from the
-   * volume. It only fails the flush of a recovered WAL, which would halt one recoverer after
-   * another.
-   */
-  private void validateSlices(List<TailSlice> slices, boolean recovered) {
-    try {
-      slices.forEach(validator);
-    } catch (RuntimeException e) {
-      if (!recovered) {
-        context
-            .scheduler()
-            .execute(
-                () -> {
-                  throw e;
-                });
-      }
-      throw e;
-    }
   }
 
   /**

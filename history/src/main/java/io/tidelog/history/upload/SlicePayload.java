@@ -3,22 +3,33 @@ package io.tidelog.history.upload;
 import io.tidelog.history.api.TailSlice;
 import io.tidelog.history.format.BlockPayload;
 import io.tidelog.history.format.PendingExtent;
+import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.model.AbortedTransaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** The batches [startIndex, endIndex) of a slice. */
-record SlicePayload(TailSlice slice, int startIndex, int endIndex, int sizeBytes)
+record SlicePayload(
+    TailSlice slice,
+    int startIndex,
+    int endIndex,
+    int sizeBytes,
+    Consumer<CorruptDataException> onViolation)
     implements BlockPayload {
   /**
    * Splits a slice into extents of similar size, none above {@code maxExtentBytes} but for one
    * batch.
    */
-  static List<PendingExtent> splitSlice(TailSlice slice, int maxExtentBytes, long timeMs) {
+  static List<PendingExtent> splitSlice(
+      TailSlice slice,
+      int maxExtentBytes,
+      long timeMs,
+      Consumer<CorruptDataException> onViolation) {
     List<PendingExtent> extents = new ArrayList<>();
     Deque<AbortedTransaction> aborted =
         slice.getAbortedTransactions().stream()
@@ -52,7 +63,7 @@ record SlicePayload(TailSlice slice, int startIndex, int endIndex, int sizeBytes
               endOffset,
               maxTimestamp < 0 ? timeMs : maxTimestamp,
               contained,
-              new SlicePayload(slice, startIndex, batchIndex, sizeBytes)));
+              new SlicePayload(slice, startIndex, batchIndex, sizeBytes, onViolation)));
       startOffset = endOffset;
       remainingBytes -= sizeBytes;
     }
@@ -66,24 +77,6 @@ record SlicePayload(TailSlice slice, int startIndex, int endIndex, int sizeBytes
 
   @Override
   public Cursor openCursor() {
-    return new Cursor() {
-      private int batchIndex = startIndex;
-      private int batchPosition;
-
-      @Override
-      public void copyNext(byte[] target, int targetIndex, int length) {
-        for (int copied = 0; copied < length; ) {
-          int batchSizeBytes = slice.getBatchSizeBytes(batchIndex);
-          int count = Math.min(length - copied, batchSizeBytes - batchPosition);
-          slice.copyBatch(batchIndex, batchPosition, target, targetIndex + copied, count);
-          copied += count;
-          batchPosition += count;
-          if (batchPosition == batchSizeBytes) {
-            batchIndex++;
-            batchPosition = 0;
-          }
-        }
-      }
-    };
+    return new SliceCursor(slice, startIndex, onViolation);
   }
 }
