@@ -62,7 +62,8 @@ public final class Leadership implements AutoCloseable {
   }
 
   public CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {
-    return polls.pollUpdate(poll);
+    supervisor.onUpdatePoll(poll.brokerId(), poll.knownVersion());
+ return polls.pollUpdate(poll);
   }
 
   @Override

@@ -67,4 +67,6 @@ record SizedSlice(
   public List<AbortedTransaction> getAbortedTransactions() {
     return List.of();
   }
+
+@Override public boolean mayHaveTransactions() { return false; }
 }

@@ -1,5 +1,7 @@
 package io.tidelog.broker.admin;
 
+import java.util.UUID;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.control.ControllerAccess;
@@ -130,11 +132,11 @@ final class TopicHandlers {
   }
 
   private CompletableFuture<Void> deleteChunk(List<DeletableTopicResult> results, int timeoutMs) {
-    var command =
-        new TopicCommand.DeleteTopics(
-            results.stream().map(result -> TopicLookup.fromKafkaId(result.topicId())).toList());
-    return Futures.captureApiError(() -> controller.submitAndAwaitView(command, timeoutMs))
-        .thenAccept(
+    List<UUID> topicIds = results.stream().map(result -> TopicLookup.fromKafkaId(result.topicId())).toList();
+    Predicate<ClusterView> isDeleted = view -> topicIds.stream().noneMatch(view.topicsById()::containsKey);
+    var command = new TopicCommand.BeginTopicDeletions(topicIds);
+    return Futures.captureApiError(() -> controller.submitAndAwaitEffect(command, isDeleted, timeoutMs))
+.thenAccept(
             error ->
                 results.forEach(
                     result ->

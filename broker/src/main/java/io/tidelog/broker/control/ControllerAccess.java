@@ -1,5 +1,8 @@
 package io.tidelog.broker.control;
 
+import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -52,6 +55,19 @@ public final class ControllerAccess {
                         () -> logAccess.getView().version() >= result.version(),
                         getRemainingMs(deadlineNs))
                     .thenApplyAsync(_ -> result, executor));
+  }
+
+  /** As {@link #submitCommand}, and then fails unless {@code hasEffect} holds within the timeout. */
+  public CompletableFuture<Void> submitAndAwaitEffect(Command command, Predicate<ClusterView> hasEffect, int timeoutMs) {
+    long deadlineNs = computeDeadlineNs(timeoutMs);
+    BooleanSupplier condition = () -> hasEffect.test(logAccess.getView());
+    return submitBefore(command, deadlineNs)
+        .thenCompose(_ -> logAccess.waitUntil(condition, getRemainingMs(deadlineNs)))
+        .thenRunAsync(() -> {
+          if (!condition.getAsBoolean()) {
+            throw Errors.REQUEST_TIMED_OUT.exception("The request is committed, and takes effect once every broker has applied it or been fenced.");
+          }
+        }, executor);
   }
 
   public <R> CompletableFuture<R> runQuery(Query<R> query, int timeoutMs) {

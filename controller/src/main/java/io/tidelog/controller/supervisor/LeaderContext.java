@@ -1,5 +1,6 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Topic;
@@ -74,7 +75,9 @@ final class LeaderContext {
     return state.isInternalPartition(partitionId);
   }
 
-  List<Topic> listInternalTopics() {
+  List<Topic> listDeletingTopics() { return state.getUpdate(Broker.NO_BROKER, 0).topics().stream().filter(Topic::isDeleting).toList(); }
+
+ List<Topic> listInternalTopics() {
     return state.listInternalTopics();
   }
 

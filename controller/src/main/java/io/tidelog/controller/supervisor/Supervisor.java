@@ -46,6 +46,7 @@ public final class Supervisor implements AutoCloseable {
   private final MoveQueue moveQueue;
   private final Balancer balancer;
   private final Autoscaler autoscaler;
+ private final TopicDeletionMonitor deletions;
   private final CapacityEstimator capacities;
   private final DegradationManager degradations;
   private long tickCount;
@@ -83,7 +84,8 @@ public final class Supervisor implements AutoCloseable {
     volumeAuditor = new VolumeAuditor(context, volumeManager);
     moveQueue = new MoveQueue(context, detector, attempts);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities);
-    autoscaler = new Autoscaler(context, detector, loads, capacities, provisioner);
+    deletions = new TopicDeletionMonitor(context);
+ autoscaler = new Autoscaler(context, detector, loads, capacities, provisioner);
   }
 
   public void startSupervision() {
@@ -102,6 +104,9 @@ public final class Supervisor implements AutoCloseable {
       }
     }
   }
+
+  /** Records that a broker has applied every update up to {@code knownVersion}. */
+  public void onUpdatePoll(int brokerId, long knownVersion) { deletions.recordAppliedVersion(brokerId, knownVersion); }
 
   public void onConnectionClosed(int brokerId, long brokerEpoch) {
     Broker broker = findRegistration(brokerId, brokerEpoch);
@@ -132,7 +137,8 @@ public final class Supervisor implements AutoCloseable {
         degradations.onSlowWalRetired(walEpoch);
         fleetChanged = true;
       }
-      case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
+      case TopicCommand.BeginTopicDeletions _, TopicCommand.DeleteTopics _ -> deletions.onDeletionsChanged();
+ case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
       case BrokerCommand.CommitHandoffs _, BrokerCommand.AbortHandoffs _, TopicCommand _ -> {}
       case BrokerCommand _, OperatorCommand _, SupervisorCommand _ -> fleetChanged = true;
     }
@@ -176,6 +182,7 @@ public final class Supervisor implements AutoCloseable {
     takeovers.reconcileTakeovers();
     moveQueue.dispatchMoves();
     events.reconcileEvents();
+ deletions.reconcileDeletions();
     if (fleetChanged) {
       fleetChanged = false;
       wals.reconcileWals();
