@@ -63,7 +63,7 @@ public final class Leadership implements AutoCloseable {
 
   public CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {
     supervisor.onUpdatePoll(poll.brokerId(), poll.knownVersion());
- return polls.pollUpdate(poll);
+    return polls.pollUpdate(poll);
   }
 
   @Override

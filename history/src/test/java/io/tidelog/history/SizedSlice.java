@@ -68,5 +68,8 @@ record SizedSlice(
     return List.of();
   }
 
-@Override public boolean mayHaveTransactions() { return false; }
+  @Override
+  public boolean mayHaveTransactions() {
+    return false;
+  }
 }

@@ -184,6 +184,13 @@ final class ChainReader {
           new IOException("This broker no longer owns partitionId=" + partitionId));
       return null;
     }
+    if (current.lacksAbortedTransactions(offset)) {
+      result.completeExceptionally(
+          new IOException(
+              "partitionId=%d is unreadable at offset=%d until the tails before its lost range are uploaded"
+                  .formatted(partitionId, offset)));
+      return null;
+    }
     Tail next =
         current.tails().stream()
             .filter(tail -> offset < tail.endOffset())

@@ -44,7 +44,10 @@ final class HandoffSender {
 
     BrokerCommand.Handoff toHandoff() {
       return new BrokerCommand.Handoff(
-          tail.key.partitionId(), attemptEpoch, tail.state.getEndOffset());
+          tail.key.partitionId(),
+          attemptEpoch,
+          tail.state.getEndOffset(),
+          tail.state.listOpenTransactions());
     }
   }
 
@@ -188,7 +191,9 @@ final class HandoffSender {
         reason.toString());
     context.countEvent(LogEvent.HANDOFF_ABANDONED);
     abandoned.stream()
-        .map(Move::toHandoff)
+        .map(
+            move ->
+                new BrokerCommand.Handoff(move.tail().key.partitionId(), move.attemptEpoch(), 0))
         .gather(Gatherers.windowFixed(MAX_TRANSFER_TAIL_COUNT))
         .forEach(
             handoffs ->

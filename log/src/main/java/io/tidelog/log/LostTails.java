@@ -4,13 +4,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.state.PartitionState;
+import io.tidelog.metadata.model.LostRange;
+import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Tail;
-import io.tidelog.metadata.model.Wal;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
- * Stands in for the tails of a WAL that an operator has declared lost. Each is one batch without
- * records, as log compaction leaves them, so consumers skip its offsets and none is reused.
+ * Replaces the tails of a WAL that an operator has declared lost, as {@link LostRange} describes.
+ * The batches have no leader epoch, since a consumer that last read the lost epoch is told of a
+ * truncation.
  */
 final class LostTails implements SegmentSource {
   /** The data entries of the only segment. */
@@ -37,22 +44,43 @@ final class LostTails implements SegmentSource {
   public void releaseSegments(long number) {}
 
   WalTail createTail(long partitionId, Tail bounds, boolean internal) {
-    long endOffset =
-        bounds.endOffset() == Tail.OPEN_END
-            ? bounds.startOffset() + Wal.LOST_OFFSET_COUNT
-            : bounds.endOffset();
-    ByteBuf batch =
-        RecordBatches.createEmptyBatch(bounds.startOffset(), endOffset, bounds.leaderEpoch());
-    int index = entries.writerIndex();
-    entries.writeZero(DataEntries.HEADER_SIZE_BYTES + batch.readableBytes());
-    int batchIndex =
-        DataEntries.writeEntry(entries, index, partitionId, batch, 0, batch.readableBytes());
+    List<OpenTransaction> transactions = bounds.listTransactionsToAbort();
     var tail =
         WalTail.createOpen(
             new TailKey(partitionId, bounds.leaderEpoch()),
-            PartitionState.createEmpty(bounds.startOffset(), internal, Long.MAX_VALUE));
-    tail.applyBatch(0, entries, batchIndex);
+            PartitionState.createAfterLoss(bounds.startOffset(), internal, transactions));
+    transactions.forEach(
+        open -> appendBatch(tail, createAbortMarker(open, tail.state.getEndOffset())));
+    long endOffset = LostRange.of(bounds).endOffset();
+    if (tail.state.getEndOffset() < endOffset) {
+      appendBatch(
+          tail,
+          RecordBatches.createEmptyBatch(
+              tail.state.getEndOffset(), endOffset, RecordBatch.NO_PARTITION_LEADER_EPOCH));
+    }
     tail.state.confirmOffsets(endOffset);
     return tail;
+  }
+
+  private void appendBatch(WalTail tail, ByteBuf batch) {
+    int index = entries.writerIndex();
+    entries.writeZero(DataEntries.HEADER_SIZE_BYTES + batch.readableBytes());
+    tail.applyBatch(
+        0,
+        entries,
+        DataEntries.writeEntry(
+            entries, index, tail.key.partitionId(), batch, 0, batch.readableBytes()));
+  }
+
+  private static ByteBuf createAbortMarker(OpenTransaction open, long offset) {
+    return Unpooled.wrappedBuffer(
+        MemoryRecords.withEndTransactionMarker(
+                offset,
+                RecordBatch.NO_TIMESTAMP,
+                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                open.producerId(),
+                open.producerEpoch(),
+                new EndTransactionMarker(ControlRecordType.ABORT, -1))
+            .buffer());
   }
 }

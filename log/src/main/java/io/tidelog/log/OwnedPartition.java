@@ -1,5 +1,7 @@
 package io.tidelog.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
@@ -9,8 +11,9 @@ import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.log.state.PartitionState;
-import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.metadata.model.LostRange;
+import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionLoad;
 import java.util.List;
@@ -39,6 +42,7 @@ final class OwnedPartition implements LeaderPartition {
   private volatile Status status = Status.PAUSED;
   private volatile long pauseStartNs;
   private volatile long logStartOffset;
+  private volatile List<LostRange> lostRanges = List.of();
   private volatile long minHotOffset;
   private volatile long lastEntryId;
   private volatile long highWatermark;
@@ -123,6 +127,7 @@ final class OwnedPartition implements LeaderPartition {
     boolean changed = status != newStatus || logStartOffset != newLogStartOffset;
     if (partition != null && tail.isLast()) {
       limitHotReads(partition);
+      lostRanges = partition.lostRanges();
     }
     if (status != newStatus) {
       pauseStartNs = context.scheduler.getTimeNs();
@@ -135,7 +140,7 @@ final class OwnedPartition implements LeaderPartition {
   private void limitHotReads(Partition partition) {
     // Key compaction rewrites only objects, so the cache may still have records that it removed.
     if (minHotOffset < tail.getUploadedOffset()
-        && RetentionPolicy.of(context.getView().findTopic(partitionId)).compacted()) {
+        && requireNonNull(context.getView().findTopic(partitionId)).mayBeCompacted()) {
       minHotOffset = tail.getUploadedOffset();
     }
     if (state.hasAbortedTransactions()) {
@@ -272,5 +277,15 @@ final class OwnedPartition implements LeaderPartition {
   @Override
   public int getKeyedValueSizeBytes(byte[] key) {
     return state.getKeyedValueSizeBytes(key);
+  }
+
+  @Override
+  public List<OpenTransaction> listOpenTransactions() {
+    return state.listOpenTransactions();
+  }
+
+  @Override
+  public List<LostRange> getLostRanges() {
+    return lostRanges;
   }
 }

@@ -2,6 +2,7 @@ package io.tidelog.log;
 
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -91,7 +92,13 @@ final class OwnedPartitionTable {
     OwnedPartition existing = partitionsById.get(tail.key.partitionId());
     OwnedPartition owned =
         existing == null ? new OwnedPartition(context, wal.getAppender(), tail) : existing;
-    boolean active = tail.getPhase() == WalTail.Phase.OPEN && wal.isWritable();
+    // The controller confirms a deletion once every broker has applied its beginning.
+    Topic topic = context.getView().findTopic(tail.key.partitionId());
+    boolean active =
+        topic != null
+            && !topic.isDeleting()
+            && tail.getPhase() == WalTail.Phase.OPEN
+            && wal.isWritable();
     if (owned.updateStatus(
             active ? LeaderPartition.Status.ACTIVE : LeaderPartition.Status.PAUSED, partition)
         || existing == null) {

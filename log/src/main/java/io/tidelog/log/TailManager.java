@@ -8,6 +8,7 @@ import io.tidelog.metadata.model.Attempt;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import org.jspecify.annotations.Nullable;
 
@@ -108,9 +109,9 @@ final class TailManager {
   }
 
   private WalTail createTail(long partitionId, Tail bounds) {
-    boolean internal = requireNonNull(context.getView().findTopic(partitionId)).isInternal();
+    Topic topic = requireNonNull(context.getView().findTopic(partitionId));
     if (segments instanceof LostTails lostTails) {
-      return lostTails.createTail(partitionId, bounds, internal);
+      return lostTails.createTail(partitionId, bounds, topic.isInternal());
     }
     checkState(
         bounds.leaderEpoch() == 0,
@@ -118,6 +119,6 @@ final class TailManager {
         wal.walEpoch(),
         bounds,
         partitionId);
-    return WalTail.createOpen(new TailKey(partitionId, 0), PartitionState.createEmpty(0, internal));
+    return WalTail.createOpen(new TailKey(partitionId, 0), PartitionState.createEmpty(topic));
   }
 }

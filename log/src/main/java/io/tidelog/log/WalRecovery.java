@@ -152,7 +152,7 @@ final class WalRecovery {
       if (key.leaderEpoch() != 0 || baseOffset != 0 || topic == null) {
         return;
       }
-      tail = WalTail.createOpen(key, PartitionState.createEmpty(0, topic.isInternal()));
+      tail = WalTail.createOpen(key, PartitionState.createEmpty(topic));
       tails.put(key, tail);
     }
     if (baseOffset == tail.state.getEndOffset()) {

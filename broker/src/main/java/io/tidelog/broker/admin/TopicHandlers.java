@@ -1,7 +1,5 @@
 package io.tidelog.broker.admin;
 
-import java.util.UUID;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.control.ControllerAccess;
@@ -16,7 +14,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.Uuid;
@@ -132,11 +132,14 @@ final class TopicHandlers {
   }
 
   private CompletableFuture<Void> deleteChunk(List<DeletableTopicResult> results, int timeoutMs) {
-    List<UUID> topicIds = results.stream().map(result -> TopicLookup.fromKafkaId(result.topicId())).toList();
-    Predicate<ClusterView> isDeleted = view -> topicIds.stream().noneMatch(view.topicsById()::containsKey);
+    List<UUID> topicIds =
+        results.stream().map(result -> TopicLookup.fromKafkaId(result.topicId())).toList();
+    Predicate<ClusterView> isDeleted =
+        view -> topicIds.stream().noneMatch(view.topicsById()::containsKey);
     var command = new TopicCommand.BeginTopicDeletions(topicIds);
-    return Futures.captureApiError(() -> controller.submitAndAwaitEffect(command, isDeleted, timeoutMs))
-.thenAccept(
+    return Futures.captureApiError(
+            () -> controller.submitAndAwaitEffect(command, isDeleted, timeoutMs))
+        .thenAccept(
             error ->
                 results.forEach(
                     result ->

@@ -1,9 +1,7 @@
 package io.tidelog.broker.control;
 
-import java.util.function.Predicate;
-import java.util.function.BooleanSupplier;
-import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.ControllerClient;
@@ -11,6 +9,8 @@ import io.tidelog.metadata.protocol.Query;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
@@ -57,17 +57,23 @@ public final class ControllerAccess {
                     .thenApplyAsync(_ -> result, executor));
   }
 
-  /** As {@link #submitCommand}, and then fails unless {@code hasEffect} holds within the timeout. */
-  public CompletableFuture<Void> submitAndAwaitEffect(Command command, Predicate<ClusterView> hasEffect, int timeoutMs) {
+  /**
+   * As {@link #submitCommand}, and then fails unless {@code hasEffect} holds within the timeout.
+   */
+  public CompletableFuture<Void> submitAndAwaitEffect(
+      Command command, Predicate<ClusterView> hasEffect, int timeoutMs) {
     long deadlineNs = computeDeadlineNs(timeoutMs);
     BooleanSupplier condition = () -> hasEffect.test(logAccess.getView());
     return submitBefore(command, deadlineNs)
         .thenCompose(_ -> logAccess.waitUntil(condition, getRemainingMs(deadlineNs)))
-        .thenRunAsync(() -> {
-          if (!condition.getAsBoolean()) {
-            throw Errors.REQUEST_TIMED_OUT.exception("The request is committed, and takes effect once every broker has applied it or been fenced.");
-          }
-        }, executor);
+        .thenRunAsync(
+            () -> {
+              if (!condition.getAsBoolean()) {
+                throw Errors.REQUEST_TIMED_OUT.exception(
+                    "The request is committed, and takes effect once every broker has applied it or been fenced.");
+              }
+            },
+            executor);
   }
 
   public <R> CompletableFuture<R> runQuery(Query<R> query, int timeoutMs) {

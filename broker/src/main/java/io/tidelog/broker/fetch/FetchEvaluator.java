@@ -8,6 +8,8 @@ import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.security.TrafficGuard;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.LostRange;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -74,7 +76,9 @@ final class FetchEvaluator {
       setError(entry, epochError);
       return false;
     }
-    if (entry.fetchOffset < entry.logStartOffset || entry.fetchOffset > entry.highWatermark) {
+    if (entry.fetchOffset < entry.logStartOffset
+        || entry.fetchOffset > entry.highWatermark
+        || followsLostRecord(entry, partition.getLostRanges())) {
       if (ownershipConfirmed) {
         setError(entry, Errors.OFFSET_OUT_OF_RANGE);
       } else {
@@ -152,6 +156,12 @@ final class FetchEvaluator {
     // The topic may be created again under the same name, with other partition ids.
     entry.session.invalidateEpoch();
     return entry.topic.getUnknownPartitionError(view, request.version);
+  }
+
+  private static boolean followsLostRecord(FetchEntry entry, List<LostRange> ranges) {
+    return !ranges.isEmpty()
+        && entry.fetchOffset > entry.logStartOffset
+        && ranges.stream().anyMatch(range -> range.followsLostRecord(entry.fetchOffset));
   }
 
   private static void setError(FetchEntry entry, Errors error) {

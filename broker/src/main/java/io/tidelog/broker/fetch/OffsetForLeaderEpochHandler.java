@@ -5,6 +5,7 @@ import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.log.api.ReadablePartition;
+import io.tidelog.metadata.model.LostRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +15,8 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetFo
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 
 /**
- * OffsetForLeaderEpoch. Records that a consumer has seen are never truncated, so every past epoch
- * is answered with the current end offset, and no history of epochs is needed.
+ * OffsetForLeaderEpoch. Only an abandoned WAL truncates records that a consumer has seen, so every
+ * other past epoch is answered with the current end offset, and no history of epochs is needed.
  */
 public final class OffsetForLeaderEpochHandler implements ApiHandler {
   private final PartitionDirectory directory;
@@ -65,6 +66,13 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
   private static TimestampedOffset findEpochEnd(ReadablePartition leader, int leaderEpoch) {
     return leaderEpoch < 0 || leaderEpoch > leader.getLeaderEpoch()
         ? OffsetLookups.NOT_FOUND
-        : new TimestampedOffset(leader.getHighWatermark(), -1, leaderEpoch);
+        : new TimestampedOffset(
+            leader.getLostRanges().stream()
+                .filter(range -> range.leaderEpoch() == leaderEpoch)
+                .mapToLong(LostRange::startOffset)
+                .findFirst()
+                .orElse(leader.getHighWatermark()),
+            -1,
+            leaderEpoch);
   }
 }

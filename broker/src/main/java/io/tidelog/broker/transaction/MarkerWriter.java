@@ -7,14 +7,21 @@ import io.tidelog.broker.transaction.TransactionRpc.MarkerRequest;
 import io.tidelog.broker.transaction.TransactionRpc.MarkerResponse;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Topic;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Appends markers to the partitions that this broker owns. Thread-safe. */
 final class MarkerWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MarkerWriter.class);
+
   private final LogAccess logAccess;
   private final LongSupplier wallClockMs;
   private final OffsetsMarkerWriter offsetsWriter;
@@ -49,13 +56,38 @@ final class MarkerWriter {
           if (marker.sequence() < latestSequence) {
             throw Errors.TRANSACTION_COORDINATOR_FENCED.exception();
           }
-          // A higher sequence would make the partition ignore the coordinator's next marker.
-          var abort =
-              new Marker(marker.producerId(), marker.producerEpoch(), latestSequence, false);
-          return isOffsetsPartition(partitionId)
-              ? offsetsWriter.writeMarker(partitionId, abort, false)
-              : appendMarker(partition, abort);
+          return appendAbort(partition, marker.producerId(), marker.producerEpoch());
         });
+  }
+
+  /** Aborts those of {@code transactions} that are still open. Runs on the log's scheduler. */
+  void abortIfOpen(LeaderPartition partition, List<OpenTransaction> transactions) {
+    if (transactions.isEmpty() || partition.getStatus() != LeaderPartition.Status.ACTIVE) {
+      return;
+    }
+    Set<OpenTransaction> selected = Set.copyOf(transactions);
+    for (OpenTransaction open : partition.listOpenTransactions()) {
+      if (selected.contains(open)) {
+        LOGGER.warn(
+            "Aborting {} on partitionId={}, which no coordinator knows",
+            open,
+            partition.getPartitionId());
+        // After a failure the transaction stays open, and the next check finds it again.
+        var _ =
+            Futures.captureApiException(
+                () -> appendAbort(partition, open.producerId(), open.producerEpoch()));
+      }
+    }
+  }
+
+  private CompletableFuture<Void> appendAbort(
+      LeaderPartition partition, long producerId, short producerEpoch) {
+    // A higher sequence would make the partition ignore the coordinator's next marker.
+    var marker =
+        new Marker(producerId, producerEpoch, partition.getCoordinatorEpoch(producerId), false);
+    return isOffsetsPartition(partition.getPartitionId())
+        ? offsetsWriter.writeMarker(partition.getPartitionId(), marker, false)
+        : appendMarker(partition, marker);
   }
 
   private CompletableFuture<Void> writeMarkerOnce(long partitionId, Marker marker) {

@@ -5,6 +5,8 @@ import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.ShardTable;
+import io.tidelog.broker.transaction.TransactionRpc.ProducerQuery;
+import io.tidelog.broker.transaction.TransactionRpc.ProducerQueryResponse;
 import io.tidelog.broker.transaction.TransactionRpc.VerifyRequest;
 import io.tidelog.broker.transaction.TransactionRpc.VerifyResponse;
 import io.tidelog.common.ClusterClock;
@@ -15,9 +17,11 @@ import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -182,6 +186,20 @@ final class TransactionCoordinator {
                   .flatMap(shard -> shard.getTable().getRecords().entrySet().stream())
                   .map(Map.Entry::copyOf)
                   .toList());
+        });
+  }
+
+  CompletableFuture<ProducerQueryResponse> findActiveProducers(ProducerQuery query) {
+    return logAccess.callOnLogThread(
+        () -> {
+          List<TransactionShard> owned = shards.getShards();
+          Set<Long> activeIds = new HashSet<>();
+          owned.forEach(shard -> activeIds.addAll(shard.getTable().getActiveProducerIds()));
+          return logAccess.confirmListing(
+              owned,
+              new ProducerQueryResponse(
+                  owned.stream().map(shard -> shard.getPartition().getPartitionId()).toList(),
+                  query.producerIds().stream().filter(activeIds::contains).toList()));
         });
   }
 

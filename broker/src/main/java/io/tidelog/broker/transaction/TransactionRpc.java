@@ -18,6 +18,10 @@ final class TransactionRpc {
   static final RpcMethod<VerifyRequest, VerifyResponse> VERIFY_PARTITIONS =
       new RpcMethod<>("transaction.verifyPartitions.v1", VerifyRequest.class, VerifyResponse.class);
 
+  static final RpcMethod<ProducerQuery, ProducerQueryResponse> FIND_ACTIVE_PRODUCERS =
+      new RpcMethod<>(
+          "transaction.findActiveProducers.v1", ProducerQuery.class, ProducerQueryResponse.class);
+
   /** Longer than a handler's wait for a handoff, and short enough to bypass a frozen broker. */
   private static final long TIMEOUT_MS = LogAccess.MAX_WAIT_MS + 500;
 
@@ -32,6 +36,11 @@ final class TransactionRpc {
 
   /** A Kafka error code, and if that is NONE, the partitions that are not in the transaction. */
   record VerifyResponse(short errorCode, List<Long> missingPartitionIds) {}
+
+  record ProducerQuery(List<Long> producerIds) {}
+
+  /** The queried producers that have an unfinished transaction in one of the listed shards. */
+  record ProducerQueryResponse(List<Long> shardPartitionIds, List<Long> activeProducerIds) {}
 
   /** Connects the brokers. */
   interface Transport {

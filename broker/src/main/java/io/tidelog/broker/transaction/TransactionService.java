@@ -33,5 +33,14 @@ final class TransactionService {
         new PartitionVerifier(
             logAccess::getView,
             transport.bindMethod(TransactionRpc.VERIFY_PARTITIONS, coordinator::verifyPartitions));
+    var aborter =
+        new OrphanedTransactionAborter(
+            logAccess::getView,
+            scheduler,
+            markerWriter,
+            transport.bindMethod(
+                TransactionRpc.FIND_ACTIVE_PRODUCERS, coordinator::findActiveProducers));
+    logAccess.getLog().addListener(aborter);
+    scheduler.execute(aborter::scheduleCheck);
   }
 }

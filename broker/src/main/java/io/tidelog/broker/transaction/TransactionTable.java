@@ -10,7 +10,9 @@ import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ final class TransactionTable {
   private final LongSupplier wallClockMs;
   // In the order of their updates.
   private final Map<String, TransactionRecord> recordsById = new LinkedHashMap<>();
+  private final Map<String, Long> activeProducerIdsById = new HashMap<>();
   private long sizeBytes;
 
   TransactionTable(LeaderPartition partition, LogAccess logAccess, LongSupplier wallClockMs) {
@@ -52,6 +55,11 @@ final class TransactionTable {
 
   Map<String, TransactionRecord> getRecords() {
     return Collections.unmodifiableMap(recordsById);
+  }
+
+  /** Returns the producer ids of the ongoing and prepared transactions. */
+  Collection<Long> getActiveProducerIds() {
+    return Collections.unmodifiableCollection(activeProducerIdsById.values());
   }
 
   long getSizeBytes() {
@@ -97,6 +105,16 @@ final class TransactionTable {
   private void applyRecord(String transactionalId, TransactionRecord record) {
     TransactionRecord previous = recordsById.remove(transactionalId);
     recordsById.put(transactionalId, record);
+    if (record.state().isIdle()) {
+      activeProducerIdsById.remove(transactionalId);
+    } else {
+      // Ending a transaction replaces a producer id whose epochs are exhausted.
+      activeProducerIdsById.put(
+          transactionalId,
+          record.state().isPrepared()
+              ? requireNonNull(record.marker()).producerId()
+              : record.producer().id());
+    }
     sizeBytes +=
         estimateSizeBytes(transactionalId, record)
             - (previous == null ? 0 : estimateSizeBytes(transactionalId, previous));

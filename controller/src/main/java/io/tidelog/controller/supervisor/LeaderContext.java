@@ -1,6 +1,5 @@
 package io.tidelog.controller.supervisor;
 
-import io.tidelog.metadata.model.Broker;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Topic;
@@ -75,9 +74,11 @@ final class LeaderContext {
     return state.isInternalPartition(partitionId);
   }
 
-  List<Topic> listDeletingTopics() { return state.getUpdate(Broker.NO_BROKER, 0).topics().stream().filter(Topic::isDeleting).toList(); }
+  List<Topic> listDeletingTopics() {
+    return state.listDeletingTopics();
+  }
 
- List<Topic> listInternalTopics() {
+  List<Topic> listInternalTopics() {
     return state.listInternalTopics();
   }
 

@@ -46,7 +46,7 @@ public final class Supervisor implements AutoCloseable {
   private final MoveQueue moveQueue;
   private final Balancer balancer;
   private final Autoscaler autoscaler;
- private final TopicDeletionMonitor deletions;
+  private final TopicDeletionMonitor deletions;
   private final CapacityEstimator capacities;
   private final DegradationManager degradations;
   private long tickCount;
@@ -85,7 +85,7 @@ public final class Supervisor implements AutoCloseable {
     moveQueue = new MoveQueue(context, detector, attempts);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities);
     deletions = new TopicDeletionMonitor(context);
- autoscaler = new Autoscaler(context, detector, loads, capacities, provisioner);
+    autoscaler = new Autoscaler(context, detector, loads, capacities, provisioner);
   }
 
   public void startSupervision() {
@@ -106,7 +106,9 @@ public final class Supervisor implements AutoCloseable {
   }
 
   /** Records that a broker has applied every update up to {@code knownVersion}. */
-  public void onUpdatePoll(int brokerId, long knownVersion) { deletions.recordAppliedVersion(brokerId, knownVersion); }
+  public void onUpdatePoll(int brokerId, long knownVersion) {
+    deletions.recordAppliedVersion(brokerId, knownVersion);
+  }
 
   public void onConnectionClosed(int brokerId, long brokerEpoch) {
     Broker broker = findRegistration(brokerId, brokerEpoch);
@@ -137,8 +139,9 @@ public final class Supervisor implements AutoCloseable {
         degradations.onSlowWalRetired(walEpoch);
         fleetChanged = true;
       }
-      case TopicCommand.BeginTopicDeletions _, TopicCommand.DeleteTopics _ -> deletions.onDeletionsChanged();
- case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
+      case TopicCommand.BeginTopicDeletions _, TopicCommand.DeleteTopics _ ->
+          deletions.onDeletionsChanged();
+      case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
       case BrokerCommand.CommitHandoffs _, BrokerCommand.AbortHandoffs _, TopicCommand _ -> {}
       case BrokerCommand _, OperatorCommand _, SupervisorCommand _ -> fleetChanged = true;
     }
@@ -182,7 +185,7 @@ public final class Supervisor implements AutoCloseable {
     takeovers.reconcileTakeovers();
     moveQueue.dispatchMoves();
     events.reconcileEvents();
- deletions.reconcileDeletions();
+    deletions.reconcileDeletions();
     if (fleetChanged) {
       fleetChanged = false;
       wals.reconcileWals();

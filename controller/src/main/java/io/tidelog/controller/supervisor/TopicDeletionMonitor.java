@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes a topic whose deletion has begun once no broker can append to it: every running broker has
- * applied that command, and the WAL of every other owner has been fenced and has a committed end.
- * Confined to the supervisor's scheduler.
+ * Removes a topic whose deletion has begun once no broker can append to it: every running broker
+ * has applied that command, and the WAL of every other owner has been fenced and has a committed
+ * end. Confined to the supervisor's scheduler.
  */
 final class TopicDeletionMonitor {
   private static final int MAX_TOPICS_PER_COMMAND = 1000;

@@ -1,6 +1,7 @@
 package io.tidelog.log.api;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.metadata.model.OpenTransaction;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -44,6 +45,9 @@ public interface LeaderPartition extends ReadablePartition {
   int getCoordinatorEpoch(long producerId);
 
   List<ProducerDescription> describeProducers();
+
+  /** Returns the transactions that have no marker yet, oldest first. */
+  List<OpenTransaction> listOpenTransactions();
 
   /**
    * For an internal topic, returns in offset order the latest committed record of each key and the

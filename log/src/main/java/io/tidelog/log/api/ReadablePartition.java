@@ -3,6 +3,7 @@ package io.tidelog.log.api;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.metadata.model.LostRange;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,9 @@ public interface ReadablePartition {
   long getPauseStartNs();
 
   long getLogStartOffset();
+
+  /** Returns the offsets that were lost with abandoned WALs. */
+  List<LostRange> getLostRanges();
 
   /** Returns the end of the confirmed records. */
   long getHighWatermark();

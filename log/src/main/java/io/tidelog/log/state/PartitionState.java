@@ -9,6 +9,8 @@ import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.metadata.model.OpenTransaction;
+import io.tidelog.metadata.model.Topic;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -67,14 +69,24 @@ public final class PartitionState {
     highWatermark = endOffset;
   }
 
-  /** Creates the state of a partition without records. An internal one keeps its keyed records. */
-  public static PartitionState createEmpty(long endOffset, boolean internal) {
-    return createEmpty(endOffset, internal, 0);
+  /** Creates the state of a new partition. An internal one keeps its keyed records. */
+  public static PartitionState createEmpty(Topic topic) {
+    return createEmpty(0, topic.isInternal(), topic.firstNewProducerId());
+  }
+
+  /** Creates a state that knows no producer's sequence, for the start of a lost tail. */
+  public static PartitionState createAfterLoss(
+      long endOffset, boolean internal, List<OpenTransaction> openTransactions) {
+    var transactions = new TransactionIndex();
+    openTransactions.forEach(
+        open -> transactions.recordBatch(open.producerId(), open.firstOffset()));
+    PartitionState state = createEmpty(endOffset, internal, Long.MAX_VALUE);
+    state.transactions = transactions;
+    return state;
   }
 
   /** Creates a state in which producers below {@code firstNewProducerId} count as expired. */
-  public static PartitionState createEmpty(
-      long endOffset, boolean internal, long firstNewProducerId) {
+  static PartitionState createEmpty(long endOffset, boolean internal, long firstNewProducerId) {
     return new PartitionState(
         endOffset, new ProducerTable(firstNewProducerId - 1), internal ? new KeyedRecords() : null);
   }
@@ -264,6 +276,19 @@ public final class PartitionState {
   public boolean hasOpenTransaction(long producerId, short producerEpoch) {
     return getTransactionStartOffset(producerId) >= 0
         && getProducerEpoch(producerId) == producerEpoch;
+  }
+
+  /** Returns the transactions that are open at {@link #getEndOffset}, oldest first. */
+  public List<OpenTransaction> listOpenTransactions() {
+    return transactions == null
+        ? List.of()
+        : transactions
+            .streamOpen()
+            .map(
+                open ->
+                    new OpenTransaction(
+                        open.producerId(), getProducerEpoch(open.producerId()), open.firstOffset()))
+            .toList();
   }
 
   public short getProducerEpoch(long producerId) {

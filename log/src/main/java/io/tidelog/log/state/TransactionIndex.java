@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The transactions of one partition that are not yet stable, and the recently aborted ones. */
@@ -58,6 +59,11 @@ final class TransactionIndex {
   long getOpenStartOffset(long producerId) {
     Unstable open = hasUnstable ? openByProducerId.get(producerId) : null;
     return open == null ? -1 : open.firstOffset();
+  }
+
+  Stream<Unstable> streamOpen() {
+    return unstableByFirstOffset.values().stream()
+        .filter(unstable -> unstable.markerOffset() == OPEN);
   }
 
   long getLastStableOffset(long highWatermark) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class MarkerTruncationTest {
   private static final long PRODUCER_ID = 7;
 
-  private final PartitionState state = PartitionState.createEmpty(0, false);
+  private final PartitionState state = PartitionState.createEmpty(0, false, 0);
 
   @Test
   void undoesEpochsOfUnconfirmedMarkers() {

@@ -1,7 +1,6 @@
 package io.tidelog.metadata.model;
 
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,21 +31,6 @@ public record Partition(
       long logStartOffset,
       List<Tail> tails) {
     this(partitionId, leaderEpoch, walEpoch, attempt, logStartOffset, tails, List.of());
-  }
-
-  /** Returns whether a consumer at {@code offset} has read records that were lost since. */
-  public boolean followsLostRecord(long offset) {
-    return offset > logStartOffset
-        && !lostRanges.isEmpty()
-        && lostRanges.stream().anyMatch(range -> range.followsLostRecord(offset));
-  }
-
-  /** Returns the offset at which the records of {@code epoch} were truncated, if they were. */
-  public OptionalLong findTruncationOffset(int epoch) {
-    return lostRanges.stream()
-        .filter(range -> range.leaderEpoch() == epoch)
-        .mapToLong(LostRange::startOffset)
-        .findFirst();
   }
 
   /**

@@ -54,6 +54,11 @@ public final class ClusterState {
     return new Placement(tables);
   }
 
+  /** Returns the topics whose deletion has begun. */
+  public List<Topic> listDeletingTopics() {
+    return tables.topics.getTopics().stream().filter(Topic::isDeleting).toList();
+  }
+
   /** Returns the topics whose partitions have the group and transaction coordinators. */
   public List<Topic> listInternalTopics() {
     return tables.topics.listInternalTopics();

@@ -27,6 +27,15 @@ final class Tables implements HistoryHost {
     return new CommandResult(CommandResult.Status.OK, "", changes.getVersion(), value, List.of());
   }
 
+  /** If the change affects how partitions are served, their owners get them in the same update. */
+  void replaceTopic(Topic previous, Topic next) {
+    topics.putTopic(next);
+    if (previous.isDeleting() != next.isDeleting()
+        || previous.mayBeCompacted() != next.mayBeCompacted()) {
+      getRows(next).forEach(row -> partitions.putPartition(row.partition()));
+    }
+  }
+
   List<PartitionTable.Row> getRows(Topic topic) {
     return IntStream.range(0, topic.partitionCount())
         .mapToObj(index -> partitions.getRow(PartitionIds.of(topic.topicNumber(), index)))

@@ -20,7 +20,7 @@ final class TopicDefaultTransitions {
     Map<String, String> defaults = TopicDefaultEntries.resolveDefaults(entries);
     for (Topic topic : List.copyOf(tables.topics.getTopics())) {
       if (!topic.defaultConfigs().equals(defaults)) {
-        tables.topics.putTopic(topic.withConfigs(topic.configs(), defaults));
+        tables.replaceTopic(topic, topic.withConfigs(topic.configs(), defaults));
       }
     }
   }

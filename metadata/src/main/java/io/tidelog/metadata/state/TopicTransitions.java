@@ -176,7 +176,7 @@ final class TopicTransitions {
   private void beginDeletion(UUID topicId) {
     Topic topic = topics.findTopicById(topicId);
     if (topic != null && !topic.isDeleting()) {
-      topics.putTopic(topic.withDeletionVersion(tables.changes.getVersion()));
+      tables.replaceTopic(topic, topic.withDeletionVersion(tables.changes.getVersion()));
     }
   }
 
@@ -192,7 +192,8 @@ final class TopicTransitions {
 
   private void alterConfigs(AlterTopicConfigs command) {
     Topic topic = requireTopic(command.topicId());
-    topics.putTopic(
+    tables.replaceTopic(
+        topic,
         topic.withConfigs(mergeConfigs(topic.configs(), command.updates(), command.removedKeys())));
   }
 

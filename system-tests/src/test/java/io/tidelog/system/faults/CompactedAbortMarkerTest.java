@@ -4,6 +4,7 @@ import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
@@ -13,10 +14,12 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -72,6 +75,40 @@ class CompactedAbortMarkerTest {
       }
       assertEquals(List.of(), response.get().abortedTransactions());
     }
+  }
+
+  @Test
+  void keepsDeletedKeyOutOfTheHotCacheWhileThePolicyChanges() {
+    try (var cluster = TestCluster.startCluster(1, SETTINGS);
+        Admin admin = cluster.createKafkaAdmin();
+        ClusterAdmin clusterAdmin = cluster.createClusterAdmin();
+        var producer = KafkaClients.createProducer(cluster.getBootstrap(), Map.of())) {
+      var configs =
+          Map.of(
+              "segment.ms", "1", "min.cleanable.dirty.ratio", "0.01", "delete.retention.ms", "1");
+      getResult(
+          admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1).configs(configs))).all());
+      getResult(producer.send(new ProducerRecord<>(TOPIC, "deleted", "value")));
+      getResult(producer.send(new ProducerRecord<>(TOPIC, "deleted", null)));
+      getResult(producer.send(new ProducerRecord<>(TOPIC, "kept", "value")));
+      long walEpoch = clusterAdmin.fetchView().findPartition(PartitionIds.of(1, 0)).walEpoch();
+      TestCluster.waitUntil(
+          "the records are uploaded",
+          () ->
+              clusterAdmin.listWalPartitions(walEpoch).getFirst().tails().getFirst().startOffset()
+                  == 3);
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
+      KafkaClients.alterConfig(admin, topic, OpType.SET, "cleanup.policy", "compact");
+      TestCluster.waitUntil("the key is removed", () -> readFirstKey(cluster).equals("kept"));
+
+      KafkaClients.alterConfig(admin, topic, OpType.SET, "cleanup.policy", "delete");
+
+      assertEquals("kept", readFirstKey(cluster));
+    }
+  }
+
+  private static String readFirstKey(TestCluster cluster) {
+    return KafkaClients.readRecords(cluster.getBootstrap(), TOPIC, 1).getFirst().key();
   }
 
   private static void runTransaction(
