@@ -36,7 +36,14 @@ public record ResponseBody(long unsharedBytes, Supplier<ByteBuf> encoder) {
             }
           }
         };
-    message.addSize(size, cache, version);
+    try {
+      message.addSize(size, cache, version);
+    } catch (RuntimeException e) {
+      // An error message that quotes a very long name exceeds the protocol's limit for a string.
+      throw String.valueOf(e.getMessage()).endsWith("too long to be serialized")
+          ? new InvalidRequestException("A name or value of the request is too long", e)
+          : e;
+    }
     int sizeBytes = size.totalSize();
     // The cache is as large as the response, so a response that may wait does not retain it.
     ObjectSerializationCache retainedCache =

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.protocol.Batches;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -113,12 +115,18 @@ final class LatencyProbe implements AutoCloseable {
   }
 
   private <R extends ApiMessage> R callBroker(ApiMessage request, int version, Class<R> type) {
-    long startTimeNs = System.nanoTime();
+    long startTimeMs = getRunningTimeMs();
     ApiMessage response = client.callBroker(request, version);
     maxLatencyMsByApi.merge(
-        ApiKeys.forId(request.apiKey()),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startTimeNs),
-        Math::max);
+        ApiKeys.forId(request.apiKey()), getRunningTimeMs() - startTimeMs, Math::max);
     return type.cast(response);
+  }
+
+  /** Excludes this process's garbage collections, which building a large request causes. */
+  private static long getRunningTimeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime())
+        - ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum();
   }
 }
