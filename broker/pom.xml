@@ -79,6 +79,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- Kafka's OAUTHBEARER validator needs it. -->
+    <dependency>
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <version>0.9.6</version>
+    </dependency>
     <!-- Both are runtime dependencies of Kafka's group coordinator, at these versions. -->
     <dependency>
       <groupId>com.google.re2j</groupId>

@@ -84,7 +84,7 @@ public final class ControlPlane implements AutoCloseable {
     log.addListener(logAccess);
     log.addListener(groups);
     AdminApis.registerHandlers(
-        registry, settings, groupSettings, logAccess, controller, topicCreator, executor);
+        registry, settings, groupSettings, logAccess, controller, topicCreator);
     security.registerHandlers(registry, log::getView, controller);
     registry.registerHandler(
         ApiKeys.DESCRIBE_QUORUM,

@@ -68,13 +68,14 @@ public final class KafkaListener implements AutoCloseable {
       PrometheusRegistry metrics,
       LongConsumer produceLatencyListener) {
 
-    executors = new RequestExecutors(metrics);
+    executors = new RequestExecutors(security.getRequestQuota(), metrics);
     int brokerId = settings.getValue(NodeSettings.NODE_ID);
     var apiVersions =
         new ApiVersionsHandler(endpoints, apis.getFeatureLevels(), log::getView, brokerId);
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
     server =
-        new SocketServer(settings, loops, endpoints, security.createGate(apiVersions), metrics);
+        new SocketServer(
+            settings, loops, endpoints, security.createAdmission(apiVersions), metrics);
     metadataHandler =
         new MetadataHandler(log::getView, security.getAccessControl(), apis.getTopicCreator());
     var traffic = new TrafficMetrics(metrics, produceLatencyListener);
@@ -109,6 +110,11 @@ public final class KafkaListener implements AutoCloseable {
         });
     addEndpoint(ApiKeys.API_VERSIONS, 0, 5, apiVersions);
     addEndpoint(ApiKeys.METADATA, 0, 13, metadataHandler);
+    EncodingHandler sasl =
+        (request, client) ->
+            EncodingHandler.adaptHandler(client.getSaslHandler()).handleRequest(request, client);
+    addEndpoint(ApiKeys.SASL_HANDSHAKE, 0, 1, sasl);
+    addEndpoint(ApiKeys.SASL_AUTHENTICATE, 0, 2, sasl);
     addGuardedEndpoint(ApiKeys.LIST_OFFSETS, 1, 11, new ListOffsetsHandler(directory));
     addGuardedEndpoint(
         ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, new OffsetForLeaderEpochHandler(directory));

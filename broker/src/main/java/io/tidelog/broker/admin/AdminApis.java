@@ -8,7 +8,6 @@ import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
-import java.util.concurrent.Executor;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Registers the handlers for topics, configs, placement and the cluster. */
@@ -21,15 +20,14 @@ public final class AdminApis {
       GroupSettings groupSettings,
       LogAccess logAccess,
       ControllerAccess controller,
-      TopicCreator creator,
-      Executor executor) {
+      TopicCreator creator) {
     var dynamicSettings = new DynamicBrokerSettings(settings, logAccess::getView);
     registry.setTopicCreator(
         new ApiRegistry.AutomaticTopicCreator(
             () -> dynamicSettings.getValue(ControlSettings.AUTO_CREATE_TOPICS),
             creator::createIfAbsent));
     registry.registerHandler(
-        ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(logAccess, creator, executor));
+        ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(logAccess, creator));
     registry.registerHandler(
         ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(logAccess, creator));
     registry.registerHandler(

@@ -6,6 +6,8 @@ import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
@@ -44,7 +46,11 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
       Stream.of(
               ControlSettings.DEFAULT_PARTITION_COUNT,
               ControlSettings.DEFAULT_REPLICATION_FACTOR,
-              ControlSettings.AUTO_CREATE_TOPICS)
+              ControlSettings.AUTO_CREATE_TOPICS,
+              ListenerSettings.MAX_CONNECTIONS,
+              SecuritySettings.MAX_CONNECTIONS_PER_ADDRESS,
+              SecuritySettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES,
+              SecuritySettings.MAX_CONNECTION_RATE)
           .collect(
               Collectors.toUnmodifiableMap(
                   DynamicBrokerSettings::getKafkaName, setting -> setting));

@@ -5,6 +5,8 @@ import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.protocol.ClusterNodes;
+import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
@@ -57,6 +59,10 @@ final class ClusterHandlers {
     ClusterView view = logAccess.getView();
     var response = new DescribeClusterResponseData().setClusterId(view.clusterId());
     for (Broker broker : view.brokers().values()) {
+      Address address = ClusterNodes.findAddress(broker, request.context().listenerName());
+      if (address == null) {
+        continue;
+      }
       boolean fenced = !broker.isRunning();
       if (!fenced || data.includeFencedBrokers()) {
         response
@@ -64,8 +70,8 @@ final class ClusterHandlers {
             .add(
                 new DescribeClusterBroker()
                     .setBrokerId(broker.brokerId())
-                    .setHost(broker.kafkaAddress().host())
-                    .setPort(broker.kafkaAddress().port())
+                    .setHost(address.host())
+                    .setPort(address.port())
                     .setRack(broker.getRack())
                     .setIsFenced(fenced));
       }

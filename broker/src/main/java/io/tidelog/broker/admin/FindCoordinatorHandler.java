@@ -5,11 +5,12 @@ import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.protocol.ClusterNodes;
+import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -26,12 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class FindCoordinatorHandler implements ApiHandler {
   private final LogAccess logAccess;
   private final TopicCreator creator;
-  private final Executor executor;
 
-  FindCoordinatorHandler(LogAccess logAccess, TopicCreator creator, Executor executor) {
+  FindCoordinatorHandler(LogAccess logAccess, TopicCreator creator) {
     this.logAccess = logAccess;
     this.creator = creator;
-    this.executor = executor;
   }
 
   @Override
@@ -59,8 +58,13 @@ final class FindCoordinatorHandler implements ApiHandler {
         .thenApplyAsync(
             _ ->
                 buildResponse(
-                    keys.stream().map(key -> describeCoordinator(topic, key)).toList(), batched),
-            executor);
+                    keys.stream()
+                        .map(
+                            key ->
+                                describeCoordinator(topic, key, request.context().listenerName()))
+                        .toList(),
+                    batched),
+            request.executor());
   }
 
   private @Nullable Broker findLeader(CoordinatorTopic topic, int partitionIndex) {
@@ -69,19 +73,17 @@ final class FindCoordinatorHandler implements ApiHandler {
         view, TopicLookup.findPartitionId(view, topic.getTopicName(), partitionIndex));
   }
 
-  private Coordinator describeCoordinator(CoordinatorTopic topic, String key) {
+  private Coordinator describeCoordinator(CoordinatorTopic topic, String key, String listenerName) {
     Broker leader = findLeader(topic, CoordinatorTopic.getPartitionIndex(key));
     var coordinator = new Coordinator().setKey(key);
-    return leader == null
+    Address address = leader == null ? null : ClusterNodes.findAddress(leader, listenerName);
+    return leader == null || address == null
         ? coordinator
             .setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
             .setErrorMessage(Errors.COORDINATOR_NOT_AVAILABLE.message())
             .setNodeId(Broker.NO_BROKER)
             .setPort(-1)
-        : coordinator
-            .setNodeId(leader.brokerId())
-            .setHost(leader.kafkaAddress().host())
-            .setPort(leader.kafkaAddress().port());
+        : coordinator.setNodeId(leader.brokerId()).setHost(address.host()).setPort(address.port());
   }
 
   private static FindCoordinatorResponseData buildResponse(

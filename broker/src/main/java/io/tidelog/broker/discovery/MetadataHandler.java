@@ -170,9 +170,9 @@ public final class MetadataHandler implements EncodingHandler {
                 .toList();
     return new ResponseBody(
         topics == null ? 0 : topics.stream().mapToLong(bytes -> bytes.length).sum(),
-        () ->
+        throttleTimeMs ->
             Unpooled.wrappedBuffer(
-                encodePrefix(view, brokers, version),
+                encodePrefix(view, brokers, version, client.getListenerName(), throttleTimeMs),
                 topics == null ? cache.getAllTopics(view) : cache.encodeArray(topics),
                 encodeSuffix(context, body, rebootstrap)));
   }
@@ -194,13 +194,18 @@ public final class MetadataHandler implements EncodingHandler {
     }
   }
 
-  private static ByteBuf encodePrefix(ClusterView view, List<Broker> brokers, short version) {
+  private static ByteBuf encodePrefix(
+      ClusterView view,
+      List<Broker> brokers,
+      short version,
+      String listenerName,
+      int throttleTimeMs) {
     var writer = new WireWriter();
     writer.wrapBuffer(ByteBufAllocator.DEFAULT.directBuffer(), version >= FIRST_FLEXIBLE_VERSION);
     if (version >= FIRST_THROTTLE_VERSION) {
-      writer.getBuffer().writeInt(0);
+      writer.getBuffer().writeInt(throttleTimeMs);
     }
-    ClusterNodes.writeNodes(writer, brokers, version > 0);
+    ClusterNodes.writeNodes(writer, brokers, listenerName, version > 0);
     if (version >= FIRST_CLUSTER_ID_VERSION) {
       writer.writeString(view.clusterId());
     }

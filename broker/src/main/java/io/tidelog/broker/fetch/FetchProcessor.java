@@ -123,7 +123,8 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
         new FetchResponseWriter.Header(
             sessionError,
             sessionError == Errors.NONE ? session.getSessionId() : 0,
-            throttleMs > 0 ? throttleMs : guard.chargeBytes(sizeBytes));
+            throttleMs > 0 ? throttleMs : guard.chargeBytes(sizeBytes),
+            connection.getClient().getListenerName());
     loop.responseWriter.writeResponse(output, request, header, entries);
     if (sessionError == Errors.NONE) {
       session.commitResponse(service.metrics);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchResponseWriter implements HotReader.BatchConsumer {
   /** The fields of a response that precede its topics. */
-  record Header(Errors error, int sessionId, int throttleMs) {}
+  record Header(Errors error, int sessionId, int throttleMs, String listenerName) {}
 
   private static final int CURRENT_LEADER_TAG = 1;
   private static final int NO_READ_REPLICA = -1;
@@ -62,7 +62,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     }
     try {
       writeTopics(entries);
-      hints.writeResponseTags(writer);
+      hints.writeResponseTags(writer, header.listenerName());
       writer.endResponse(startIndex);
       if (!insertions.isEmpty()) {
         buffer.setInt(startIndex, buffer.getInt(startIndex) + insertedBytes);

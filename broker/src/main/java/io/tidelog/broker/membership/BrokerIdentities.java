@@ -1,9 +1,12 @@
 package io.tidelog.broker.membership;
 
+import io.tidelog.broker.admin.TopicDefaultSettings;
+import io.tidelog.broker.network.ListenerDefinition;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerSession;
+import io.tidelog.metadata.model.BrokerConfiguration;
 
 /** Computes what a broker registers with the controllers. */
 public final class BrokerIdentities {
@@ -26,7 +29,10 @@ public final class BrokerIdentities {
         new Address(host, kafkaPort),
         new Address(host, settings.getValue(NodeSettings.RPC_PORT)),
         settings.getValue(NodeSettings.ZONE),
-        computePartitionCapacity(Runtime.getRuntime().maxMemory()));
+        computePartitionCapacity(Runtime.getRuntime().maxMemory()),
+        new BrokerConfiguration(
+            ListenerDefinition.getAdvertisedAddresses(settings),
+            TopicDefaultSettings.getTopicDefaults(settings)));
   }
 
   /** Returns how many partitions a broker with {@code maxHeapBytes} may own. */

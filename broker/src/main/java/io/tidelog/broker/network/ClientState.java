@@ -3,8 +3,11 @@ package io.tidelog.broker.network;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.requests.RequestContext;
@@ -20,7 +23,11 @@ public final class ClientState {
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
   private static final String LIBRDKAFKA_NAME = "librdkafka";
 
+  /** The handlers' time since the last response, which the next one charges to the quota. */
+  final AtomicLong unchargedThreadTimeNs = new AtomicLong();
+
   private final InetSocketAddress address;
+  private final String listenerName;
   private final AtomicBoolean refreshPending = new AtomicBoolean();
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private volatile ClientInformation information = ClientInformation.EMPTY;
@@ -30,8 +37,27 @@ public final class ClientState {
   private volatile SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
   private volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
 
-  ClientState(InetSocketAddress address) {
+  private volatile ApiHandler saslHandler =
+      _ ->
+          CompletableFuture.failedFuture(
+              new IllegalSaslStateException("This listener does not use SASL"));
+
+  ClientState(InetSocketAddress address, String listenerName) {
     this.address = address;
+    this.listenerName = listenerName;
+  }
+
+  public String getListenerName() {
+    return listenerName;
+  }
+
+  /** Returns the handler of the SASL requests that follow the connection's admission. */
+  public ApiHandler getSaslHandler() {
+    return saslHandler;
+  }
+
+  public void setSaslHandler(ApiHandler saslHandler) {
+    this.saslHandler = saslHandler;
   }
 
   /** Precedes the first request that needs authentication. */
@@ -57,7 +83,7 @@ public final class ClientState {
         address.getAddress(),
         Optional.of(address.getPort()),
         principal,
-        ListenerName.forSecurityProtocol(protocol),
+        new ListenerName(listenerName),
         protocol,
         information,
         false);

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +51,7 @@ final class DispatchedRequest {
   private volatile boolean cancelled;
   private volatile boolean holdsLargeResponse;
   private volatile long responseTimeNs;
+  private volatile int throttleTimeMs;
 
   DispatchedRequest(RequestExecutors executors, EncodingHandler handler, ClientState client) {
     this.executors = executors;
@@ -68,6 +70,7 @@ final class DispatchedRequest {
         bytes.length + QUEUE_ENTRY_BYTES,
         () -> {
           ParsedRequest parsed = RequestCodec.parseRequest(bytes, client, maxFieldCount);
+
           chargeUntilAnswered(executor, parsed.heapBytes());
           int listingCount = RequestExecutors.countListings(parsed.body());
           essential = listingCount == 0;
@@ -77,6 +80,10 @@ final class DispatchedRequest {
             submitListing(parsed, listingCount);
           }
         });
+  }
+
+  int getThrottleTimeMs() {
+    return throttleTimeMs;
   }
 
   /** Drops the response, and also the request unless it is {@link #essential}. */
@@ -122,7 +129,7 @@ final class DispatchedRequest {
                 response.cancel(false);
                 throw new RejectedExecutionException("The request's connection has closed");
               }
-              executor.submitContinuation(tenant, task);
+              executor.submitContinuation(tenant, () -> runStep(task));
             });
     var _ =
         CompletableFuture.completedFuture(request)
@@ -130,7 +137,7 @@ final class DispatchedRequest {
             .exceptionallyAsync(
                 error -> createErrorBody(request, Errors.maybeUnwrapException(error)),
                 request.executor())
-            .thenAccept(body -> submitResponse(request.context().header, body))
+            .thenAccept(body -> submitResponse(request.context(), body))
             .exceptionally(
                 error -> {
                   response.completeExceptionally(error);
@@ -155,10 +162,14 @@ final class DispatchedRequest {
         request.body().getErrorResponse(reported).data(), request.getVersion());
   }
 
-  private void submitResponse(RequestHeader header, ResponseBody body) {
+  private void submitResponse(RequestContext requestContext, ResponseBody body) {
+    RequestHeader header = requestContext.header;
+    throttleTimeMs =
+        executors.quota.chargeThreadTime(requestContext, client.unchargedThreadTimeNs.getAndSet(0));
     long sizeBytes = body.unsharedBytes();
     if (sizeBytes <= SMALL_RESPONSE_BYTES) {
-      completeResponse(RequestCodec.frameResponse(header, body.encoder().get(), () -> {}));
+      completeResponse(
+          RequestCodec.frameResponse(header, body.encoder().apply(throttleTimeMs), () -> {}));
       return;
     }
     essential = false;
@@ -166,7 +177,7 @@ final class DispatchedRequest {
         executors.largeResponses,
         0,
         () -> {
-          ByteBuf encoded = body.encoder().get();
+          ByteBuf encoded = body.encoder().apply(throttleTimeMs);
           executors.largeResponses.addUsage(tenant, sizeBytes);
           responseTimeNs = System.nanoTime();
           holdsLargeResponse = true;
@@ -199,7 +210,7 @@ final class DispatchedRequest {
             if (isAbandoned()) {
               response.cancel(false);
             } else {
-              step.run();
+              runStep(step);
             }
           } catch (RuntimeException | Error e) {
             response.completeExceptionally(e);
@@ -210,6 +221,12 @@ final class DispatchedRequest {
       response.completeExceptionally(
           new MalformedRequestException("The queue for the requests of " + tenant + " is full"));
     }
+  }
+
+  private void runStep(Runnable step) {
+    long startTimeNs = System.nanoTime();
+    step.run();
+    client.unchargedThreadTimeNs.addAndGet(System.nanoTime() - startTimeNs);
   }
 
   private void chargeUntilAnswered(FairExecutor executor, long sizeBytes) {

@@ -43,6 +43,9 @@ public final class HandlerProcessor implements RequestProcessor {
           throw malformed;
         }
         lastAnswered = request;
+        if (request.getThrottleTimeMs() > 0) {
+          connection.pauseRequests(request.getThrottleTimeMs());
+        }
         output.addResponse(request.response.join());
         return true;
       }

@@ -16,10 +16,10 @@ public final class ListenerSettings {
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.ofInt(
           "kafka.max.connections",
-          10_000,
-          1,
+          0,
+          0,
           1_000_000,
-          "The most client connections that a broker keeps. It closes further ones at once.");
+          "The most client connections that a broker keeps; 0 means one per 16 KiB of heap, within the limit of open files. At the limit, a new connection replaces one of the address that has the most.");
   public static final Setting<Long> IDLE_TIMEOUT_MS =
       Setting.ofLong(
           "kafka.idle.timeout.ms",

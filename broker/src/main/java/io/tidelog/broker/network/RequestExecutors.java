@@ -79,7 +79,10 @@ public final class RequestExecutors implements AutoCloseable {
           listings,
           largeResponses);
 
-  public RequestExecutors(PrometheusRegistry metrics) {
+  final RequestQuota quota;
+
+  public RequestExecutors(RequestQuota quota, PrometheusRegistry metrics) {
+    this.quota = quota;
     GaugeWithCallback.builder()
         .name("tidelog_kafka_handler_bytes")
         .help(

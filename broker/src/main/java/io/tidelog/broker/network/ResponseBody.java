@@ -2,21 +2,23 @@ package io.tidelog.broker.network;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.protocol.MessageSizeAccumulator;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.protocol.types.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A response whose buffer has not been allocated yet, so that it can wait for memory.
  *
  * @param unsharedBytes the memory that {@code encoder} allocates
- * @param encoder is called at most once; its caller releases the buffer
+ * @param encoder is called at most once, with the throttle time in milliseconds; its caller
+ *     releases the buffer
  */
-public record ResponseBody(long unsharedBytes, Supplier<ByteBuf> encoder) {
+public record ResponseBody(long unsharedBytes, IntFunction<ByteBuf> encoder) {
   /** librdkafka's default for receive.message.max.bytes, beyond which it reads no response. */
   private static final int MAX_SIZE_BYTES = 100_000_000;
 
@@ -49,7 +51,30 @@ public record ResponseBody(long unsharedBytes, Supplier<ByteBuf> encoder) {
     ObjectSerializationCache retainedCache =
         sizeBytes <= DispatchedRequest.SMALL_RESPONSE_BYTES ? cache : null;
     return new ResponseBody(
-        sizeBytes, () -> encodeMessage(message, version, sizeBytes, retainedCache));
+        sizeBytes,
+        throttleTimeMs -> {
+          if (throttleTimeMs == 0) {
+            return encodeMessage(message, version, sizeBytes, retainedCache);
+          }
+          Message copy = message.duplicate();
+          setThrottleTime(copy, version, throttleTimeMs);
+          return encodeMessage(copy, version, sizeBytes, null);
+        });
+  }
+
+  /** The generated classes share this method's name, but no interface. */
+  private static void setThrottleTime(Message message, short version, int throttleTimeMs) {
+    try {
+      Schema[] schemas = (Schema[]) message.getClass().getField("SCHEMAS").get(null);
+      if (schemas[version].get("throttle_time_ms") != null) {
+        message
+            .getClass()
+            .getMethod("setThrottleTimeMs", int.class)
+            .invoke(message, throttleTimeMs);
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot set the throttle time of " + message.getClass(), e);
+    }
   }
 
   private static ByteBuf encodeMessage(

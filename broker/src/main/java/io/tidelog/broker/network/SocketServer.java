@@ -13,27 +13,25 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.UnixChannelOption;
+import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.Transport;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Accepts client connections and keeps track of them. Thread-safe. */
 public final class SocketServer implements AutoCloseable {
@@ -41,7 +39,7 @@ public final class SocketServer implements AutoCloseable {
       new IntegerUnixChannelOption("SO_BINDTOIFINDEX", /* level= */ 1, /* optname= */ 62);
   private static final int LOOPBACK_INTERFACE_INDEX = 1;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(SocketServer.class);
+  private static final AttributeKey<String> LISTENER_NAME = AttributeKey.valueOf("listenerName");
 
   /**
    * For a channel's reads through its pipeline, whose handlers keep the buffers that they receive.
@@ -50,17 +48,17 @@ public final class SocketServer implements AutoCloseable {
       new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10);
 
   private final NetworkLoops loops;
-  private final AtomicInteger connectionCount = new AtomicInteger();
+
   private final ChannelGroup clientChannels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final Map<ApiKeys, ApiEndpoint> endpoints;
-  private final @Nullable ConnectionGate gate;
+  private final ConnectionAdmission admission;
   private final ListenerResources resources;
-  private final int maxConnectionCount;
+
   private final String bindHost;
   private final int bootstrapPort;
   private final ServerBootstrap server;
-  private final Channel serverChannel;
+  private final List<Channel> serverChannels;
   private volatile @Nullable Channel bootstrapChannel;
 
   /** Binds the port. Connections wait in the kernel's queue until {@link #startAccepting}. */
@@ -68,24 +66,20 @@ public final class SocketServer implements AutoCloseable {
       Settings settings,
       NetworkLoops loops,
       Map<ApiKeys, ApiEndpoint> endpoints,
-      @Nullable ConnectionGate gate,
+      ConnectionAdmission admission,
       PrometheusRegistry metrics) {
-    this.gate = gate;
+    this.admission = admission;
     this.loops = loops;
     this.endpoints = endpoints;
     resources = ListenerResources.createFromSettings(settings, metrics);
-    maxConnectionCount = settings.getValue(ListenerSettings.MAX_CONNECTIONS);
-    GaugeWithCallback.builder()
-        .name("tidelog_kafka_connections")
-        .help("Open client connections")
-        .callback(callback -> callback.call(connectionCount.get()))
-        .register(metrics);
+
     bindHost = settings.getValue(NodeSettings.BIND_HOST);
     bootstrapPort = settings.getValue(ListenerSettings.BOOTSTRAP_PORT);
     server =
         new ServerBootstrap()
             .group(loops)
             .childOption(ChannelOption.ALLOCATOR, createAllocator(loops.getLoops().size()))
+            .childAttr(LISTENER_NAME, ClusterNodes.DEFAULT_LISTENER)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
@@ -95,19 +89,29 @@ public final class SocketServer implements AutoCloseable {
                     acceptChannel(channel);
                   }
                 });
-    serverChannel =
-        Transport.bindListener(
-            server.clone().option(ChannelOption.AUTO_READ, false),
-            bindHost,
-            settings.getValue(ListenerSettings.KAFKA_PORT),
-            ListenerSettings.KAFKA_PORT.key());
+    serverChannels =
+        ListenerDefinition.listListeners(settings).stream()
+            .map(
+                listener ->
+                    Transport.bindListener(
+                        server
+                            .clone()
+                            .option(ChannelOption.AUTO_READ, false)
+                            .childAttr(LISTENER_NAME, listener.name()),
+                        listener.bindHost(),
+                        listener.port(),
+                        (listener.name().equals(ClusterNodes.DEFAULT_LISTENER)
+                                ? ListenerSettings.KAFKA_PORT
+                                : ListenerAddressSettings.LISTENERS)
+                            .key()))
+            .toList();
   }
 
   /**
    * Accepts connections, on the bootstrap port too. Blocks, so it must not run on an event loop.
    */
   public void startAccepting() {
-    serverChannel.config().setAutoRead(true);
+    serverChannels.forEach(channel -> channel.config().setAutoRead(true));
     if (bootstrapPort != 0) {
       bootstrapChannel =
           Transport.bindListener(
@@ -149,7 +153,7 @@ public final class SocketServer implements AutoCloseable {
   }
 
   public int getPort() {
-    return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+    return ((InetSocketAddress) serverChannels.getFirst().localAddress()).getPort();
   }
 
   /** Returns a live view of the accepted connections. */
@@ -176,32 +180,24 @@ public final class SocketServer implements AutoCloseable {
 
   @Override
   public void close() {
-    Stream.of(serverChannel, bootstrapChannel)
-        .filter(Objects::nonNull)
+    Stream.concat(serverChannels.stream(), Stream.ofNullable(bootstrapChannel))
         .forEach(channel -> channel.close().syncUninterruptibly());
     clientChannels.close().awaitUninterruptibly();
   }
 
   private void acceptChannel(Channel channel) {
     clientChannels.add(channel);
-    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    var client = new ClientState((InetSocketAddress) channel.remoteAddress());
+
+    var client =
+        new ClientState(
+            (InetSocketAddress) channel.remoteAddress(), channel.attr(LISTENER_NAME).get());
     if (((InetSocketAddress) channel.localAddress()).getPort() == bootstrapPort) {
       client.markAsBootstrapConnection();
     }
-    if (connectionCount.incrementAndGet() > maxConnectionCount) {
-      LOGGER.info(
-          "Closing the connection from {}: {}={} is reached",
-          channel.remoteAddress(),
-          ListenerSettings.MAX_CONNECTIONS.key(),
-          maxConnectionCount);
-      var _ = channel.close();
-    } else if (gate == null) {
-      addConnection(channel, client);
-    } else {
+    if (admission.requiresHandshake(client.getListenerName())) {
       channel.config().setRecvByteBufAllocator(PIPELINE_READ_BUFFERS);
-      gate.admitChannel(channel, client, () -> addConnection(channel, client));
     }
+    admission.admitChannel(channel, client, () -> addConnection(channel, client));
   }
 
   private void addConnection(Channel channel, ClientState client) {

@@ -54,14 +54,14 @@ public final class LeaderHints {
   /**
    * Writes a response's tagged fields, with the addresses of the hinted leaders, and forgets those.
    */
-  public void writeResponseTags(WireWriter writer) {
+  public void writeResponseTags(WireWriter writer, String listenerName) {
     if (leaders.isEmpty()) {
       writer.writeTaggedFieldCount(0);
       return;
     }
     var endpoints = new WireWriter();
     endpoints.wrapBuffer(Unpooled.buffer(), true);
-    ClusterNodes.writeNodes(endpoints, leaders, true);
+    ClusterNodes.writeNodes(endpoints, leaders, listenerName, true);
     writer.writeTaggedFieldCount(1);
     writer.writeUnsignedVarint(0);
     writer.writeUnsignedVarint(endpoints.getBuffer().readableBytes());

@@ -127,7 +127,8 @@ final class ProduceProcessor implements RequestProcessor {
       }
     }
     if (request.acks != 0) {
-      request.writeResponse(output, service.getLoop(connection).hints);
+      request.writeResponse(
+          output, service.getLoop(connection).hints, connection.getClient().getListenerName());
     }
   }
 

@@ -83,7 +83,7 @@ final class ProduceRequest {
   }
 
   @SuppressWarnings("ReferenceEquality") // The entries of one topic share its instance.
-  void writeResponse(ResponseOutput output, LeaderHints hints) {
+  void writeResponse(ResponseOutput output, LeaderHints hints, String listenerName) {
     WireWriter writer = output.getWriter(version >= FIRST_FLEXIBLE_VERSION);
     int startIndex = writer.beginResponse(correlationId);
     int topicCount = 0;
@@ -107,7 +107,7 @@ final class ProduceRequest {
       writer.writeTaggedFieldCount(0);
     }
     writer.getBuffer().writeInt(throttleMs);
-    hints.writeResponseTags(writer);
+    hints.writeResponseTags(writer, listenerName);
     writer.endResponse(startIndex);
   }
 

@@ -1,14 +1,28 @@
 package io.tidelog.broker.protocol;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The brokers that clients are told about. */
 public final class ClusterNodes {
+  /** The name of the listener of kafka.port. */
+  public static final String DEFAULT_LISTENER = "DEFAULT";
+
   private ClusterNodes() {}
+
+  /** Returns the advertised address of a listener, or null if the broker does not have it. */
+  public static @Nullable Address findAddress(Broker broker, String listenerName) {
+    return listenerName.equals(DEFAULT_LISTENER)
+        ? broker.kafkaAddress()
+        : broker.configuration().addressesByListener().get(listenerName);
+  }
 
   /**
    * Returns the brokers that serve partitions, in order of id. Clients drop connections to others.
@@ -31,12 +45,16 @@ public final class ClusterNodes {
   }
 
   /** Writes an array of (id, host, port, rack), the layout that Metadata and leader hints share. */
-  public static void writeNodes(WireWriter writer, Collection<Broker> brokers, boolean withRack) {
-    writer.writeLength(brokers.size());
-    for (Broker broker : brokers) {
+  public static void writeNodes(
+      WireWriter writer, Collection<Broker> brokers, String listenerName, boolean withRack) {
+    List<Broker> reachable =
+        brokers.stream().filter(broker -> findAddress(broker, listenerName) != null).toList();
+    writer.writeLength(reachable.size());
+    for (Broker broker : reachable) {
+      Address address = requireNonNull(findAddress(broker, listenerName));
       writer.getBuffer().writeInt(broker.brokerId());
-      writer.writeString(broker.kafkaAddress().host());
-      writer.getBuffer().writeInt(broker.kafkaAddress().port());
+      writer.writeString(address.host());
+      writer.getBuffer().writeInt(address.port());
       if (withRack) {
         writer.writeString(broker.getRack());
       }

@@ -1,25 +1,29 @@
 package io.tidelog.broker.security;
 
-import io.netty.handler.ssl.SslContext;
+import static java.util.Objects.requireNonNull;
+
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.limits.FairExecutor;
-import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.Connection;
-import io.tidelog.broker.network.ConnectionGate;
+import io.tidelog.broker.network.ConnectionAdmission;
 import io.tidelog.broker.network.EncodingHandler;
+import io.tidelog.broker.network.RequestQuota;
+import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.rpc.Transport;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.kafka.common.errors.IllegalSaslStateException;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +35,10 @@ public final class BrokerSecurity implements AutoCloseable {
   private final FairExecutor handshakeThreads = HandshakeExecutor.createSharedExecutor();
   private final Settings settings;
   private final PrometheusRegistry metrics;
-  private final @Nullable SslContext tls;
+  private final List<ListenerSecurity> listeners;
+  private final DynamicBrokerSettings dynamicSettings;
+  private final @Nullable ListenerCertificates certificates;
+  private final @Nullable OAuthTokens tokens;
   private final AccessControl access;
   private final Credentials credentials;
   private final Quotas quotas;
@@ -42,8 +49,17 @@ public final class BrokerSecurity implements AutoCloseable {
   public BrokerSecurity(Settings settings, Supplier<ClusterView> view, PrometheusRegistry metrics) {
     this.settings = settings;
     this.metrics = metrics;
-    tls = ChannelAuthenticator.createTlsContext(settings);
-    verifySettings(settings, tls != null);
+    listeners = ListenerSecurity.listListeners(settings);
+    listeners.forEach(listener -> verifySettings(settings, listener));
+    dynamicSettings = new DynamicBrokerSettings(settings, view);
+    certificates =
+        listeners.stream().anyMatch(ListenerSecurity::usesTls)
+            ? new ListenerCertificates(settings)
+            : null;
+    tokens =
+        settings.getValue(SecuritySettings.SASL_MECHANISMS).contains(OAuthTokens.MECHANISM)
+            ? new OAuthTokens(settings)
+            : null;
     access = new AccessControl(settings, view);
     credentials = new Credentials(settings, view);
     quotas = new Quotas(view, metrics);
@@ -53,12 +69,41 @@ public final class BrokerSecurity implements AutoCloseable {
     return access;
   }
 
-  /** Returns the listener's gate, or null if neither TLS nor SASL is on. Call it once. */
-  public @Nullable ConnectionGate createGate(EncodingHandler apiVersions) {
-    return tls == null && settings.getValue(SecuritySettings.SASL_MECHANISMS).isEmpty()
-        ? null
-        : new ChannelAuthenticator(
-            settings, tls, credentials, apiVersions, handshakeThreads, metrics);
+  /** Returns the connection limits and the authentication of all listeners. Call it once. */
+  public ConnectionAdmission createAdmission(EncodingHandler apiVersions) {
+    var shared =
+        new ChannelAuthenticator.SharedResources(
+            certificates,
+            settings.getValue(SecuritySettings.TLS_PRINCIPAL_RULES),
+            new SaslSession.Configuration(
+                settings.getValue(SecuritySettings.SASL_MECHANISMS),
+                mechanism ->
+                    mechanism.equals(OAuthTokens.MECHANISM)
+                        ? requireNonNull(tokens).createServer()
+                        : credentials.createServer(mechanism),
+                settings.getValue(SecuritySettings.MAX_SESSION_MS)),
+            apiVersions,
+            handshakeThreads,
+            Counter.builder()
+                .name("tidelog_kafka_authentications_total")
+                .help("Client connections that completed or failed their TLS and SASL handshakes")
+                .labelNames("result")
+                .withoutExemplars()
+                .register(metrics));
+    return new ConnectionLimiter(
+        dynamicSettings,
+        quotas,
+        listeners.stream()
+            .filter(security -> security.protocol() != SecurityProtocol.PLAINTEXT)
+            .collect(
+                Collectors.toMap(
+                    security -> security.listener().name(),
+                    security -> new ChannelAuthenticator(shared, security))),
+        metrics);
+  }
+
+  public RequestQuota getRequestQuota() {
+    return quotas::chargeThreadTime;
   }
 
   /** Returns whether a thread does not return from a step of a handshake. */
@@ -87,42 +132,45 @@ public final class BrokerSecurity implements AutoCloseable {
     var quotaHandlers = new QuotaHandlers(quotas, store);
     registry.registerHandler(ApiKeys.DESCRIBE_CLIENT_QUOTAS, 0, 1, quotaHandlers::describeQuotas);
     registry.registerHandler(ApiKeys.ALTER_CLIENT_QUOTAS, 0, 1, quotaHandlers::alterQuotas);
-    // These arrive here only after SaslExchange has left the pipeline, or if SASL is off.
-    ApiHandler refuseSasl =
-        _ ->
-            CompletableFuture.failedFuture(
-                new IllegalSaslStateException(
-                    "SASL is off, or this connection has already authenticated"));
-    registry.registerHandler(ApiKeys.SASL_HANDSHAKE, 0, 1, refuseSasl);
-    registry.registerHandler(ApiKeys.SASL_AUTHENTICATE, 0, 2, refuseSasl);
   }
 
   @Override
   public void close() {
     handshakeThreads.close();
     quotas.close();
+    Utils.closeQuietly(certificates, "certificates");
+    Utils.closeQuietly(tokens, "token validator");
   }
 
-  private static void verifySettings(Settings settings, boolean tlsEnabled) {
+  private static void verifySettings(Settings settings, ListenerSecurity security) {
     List<String> mechanisms = settings.getValue(SecuritySettings.SASL_MECHANISMS);
     if (SecuritySettings.hasAdminUser(settings) && mechanisms.isEmpty()) {
       throw new ConfigurationException(
           "kafka.admin.password has no effect without kafka.sasl.mechanisms; set both or neither");
     }
-    String host = settings.getValue(NodeSettings.BIND_HOST);
+    String name = security.listener().name();
+    if (security.usesSasl() && mechanisms.isEmpty()) {
+      throw new ConfigurationException(
+          "The listener " + name + " uses SASL, so it needs kafka.sasl.mechanisms");
+    }
+    String host = security.listener().bindHost();
     if (!Transport.isBeyondLoopback(host)) {
       return;
     }
-    if (!SecuritySettings.isAuthenticationRequired(settings)
+    if (!security.authenticatesClients()
         && !settings.getValue(SecuritySettings.ALLOW_UNAUTHENTICATED)) {
       throw new ConfigurationException(
-          "bind.host="
+          (name.equals(ClusterNodes.DEFAULT_LISTENER)
+                  ? "bind.host="
+                  : "kafka.listeners=" + name + "://")
               + host
               + " exposes the Kafka port beyond the loopback interface. Set kafka.sasl.mechanisms or kafka.tls.client.trust.file, or kafka.allow.unauthenticated=true on a trusted network");
     }
-    if (!tlsEnabled && mechanisms.contains(PlainSaslServer.PLAIN_MECHANISM)) {
+    if (security.protocol() == SecurityProtocol.SASL_PLAINTEXT
+        && mechanisms.contains(PlainSaslServer.PLAIN_MECHANISM)) {
       LOGGER.warn(
-          "SASL PLAIN sends passwords unencrypted, because kafka.tls.certificate.file is not set");
+          "SASL PLAIN sends passwords unencrypted on the listener {}, which does not use TLS",
+          name);
     }
   }
 }

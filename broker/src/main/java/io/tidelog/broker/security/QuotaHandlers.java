@@ -1,12 +1,14 @@
 package io.tidelog.broker.security;
 
 import io.tidelog.broker.network.KafkaRequest;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -21,6 +23,7 @@ import org.apache.kafka.common.requests.AlterClientQuotasResponse;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DescribeClientQuotasRequest;
 import org.apache.kafka.image.ClientQuotaImage;
+import org.apache.kafka.server.config.QuotaConfig;
 
 /** Answers DescribeClientQuotas and AlterClientQuotas. A quota that is not enforced is refused. */
 final class QuotaHandlers {
@@ -70,6 +73,9 @@ final class QuotaHandlers {
     if (entity.entries().isEmpty()) {
       throw new InvalidRequestException("The quota entity is empty");
     }
+    if (entity.entries().keySet().equals(Set.of(ClientQuotaEntity.IP))) {
+      return;
+    }
     entity
         .entries()
         .forEach(
@@ -77,7 +83,9 @@ final class QuotaHandlers {
               if (!type.equals(ClientQuotaEntity.USER)
                   && !type.equals(ClientQuotaEntity.CLIENT_ID)) {
                 throw new InvalidRequestException(
-                    "Quota entity type " + type + " is not supported; use user or client-id");
+                    "Quota entity type "
+                        + type
+                        + " is not supported; use user, client-id or both, or ip alone");
               }
               if ("".equals(name)) {
                 throw new InvalidRequestException(
@@ -96,6 +104,7 @@ final class QuotaHandlers {
     }
     List<ClientQuotaRecord.EntityData> sortedEntity =
         ClientQuotaImage.entityToData(entity).stream()
+            .map(QuotaHandlers::normalizeAddress)
             .sorted(Comparator.comparing(ClientQuotaRecord.EntityData::entityType))
             .toList();
     return operations.stream()
@@ -104,22 +113,41 @@ final class QuotaHandlers {
               var record = new ClientQuotaRecord().setEntity(sortedEntity).setKey(operation.key());
               return operation.value() == null
                   ? record.setRemove(true)
-                  : record.setValue(validateValue(operation.key(), operation.value()));
+                  : record.setValue(validateValue(entity, operation.key(), operation.value()));
             })
         .toList();
   }
 
-  private static double validateValue(String key, double value) {
-    if (!Quotas.TYPES_BY_KEY.containsKey(key)) {
+  private static ClientQuotaRecord.EntityData normalizeAddress(ClientQuotaRecord.EntityData part) {
+    if (!part.entityType().equals(ClientQuotaEntity.IP) || part.entityName() == null) {
+      return part;
+    }
+    try {
+      return part.setEntityName(InetAddress.ofLiteral(part.entityName()).getHostAddress());
+    } catch (IllegalArgumentException e) {
+      throw new InvalidRequestException(part.entityName() + " is not an IP address", e);
+    }
+  }
+
+  private static double validateValue(ClientQuotaEntity entity, String key, double value) {
+    Set<String> supportedKeys =
+        entity.entries().containsKey(ClientQuotaEntity.IP)
+            ? Set.of(QuotaConfig.IP_CONNECTION_RATE_OVERRIDE_CONFIG)
+            : Quotas.TYPES_BY_KEY.keySet();
+    if (!supportedKeys.contains(key)) {
+      throw new InvalidRequestException(
+          "Quota " + key + " is not supported; use one of " + new TreeSet<>(supportedKeys));
+    }
+    boolean fractional = key.equals(QuotaConfig.REQUEST_PERCENTAGE_OVERRIDE_CONFIG);
+    if (!(value > 0 && value <= (double) Long.MAX_VALUE)
+        || (!fractional && value != Math.rint(value))) {
       throw new InvalidRequestException(
           "Quota "
               + key
-              + " is not supported; use one of "
-              + new TreeSet<>(Quotas.TYPES_BY_KEY.keySet()));
-    }
-    if (!(value >= 1 && value <= (double) Long.MAX_VALUE) || value != Math.rint(value)) {
-      throw new InvalidRequestException(
-          "Quota " + key + "=" + value + " is not a positive integer");
+              + "="
+              + value
+              + " is not a positive "
+              + (fractional ? "number" : "integer"));
     }
     return value;
   }

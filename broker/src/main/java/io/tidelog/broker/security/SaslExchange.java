@@ -20,10 +20,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
-import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.SaslAuthenticateRequest;
-import org.apache.kafka.common.requests.SaslHandshakeRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +35,6 @@ final class SaslExchange extends ByteToMessageDecoder {
   private static final int MAX_BUFFERED_BYTES = 32 << 10;
   private static final int MAX_FRAME_COUNT = 8;
   private static final int MAX_FIELD_COUNT = 64;
-
-  /** Limits the rate at which one connection after another can guess passwords. */
-  private static final long FAILURE_DELAY_MS = 100;
 
   private final SaslSession session;
   private final EncodingHandler apiVersions;
@@ -108,7 +103,7 @@ final class SaslExchange extends ByteToMessageDecoder {
                 context.writeAndFlush(response);
                 failExchange(reason);
               },
-              FAILURE_DELAY_MS,
+              SaslSession.FAILURE_DELAY_MS,
               TimeUnit.MILLISECONDS);
       return;
     }
@@ -144,19 +139,12 @@ final class SaslExchange extends ByteToMessageDecoder {
               request.body().getErrorResponse(Errors.maybeUnwrapException(e)).data(),
               request.getVersion());
     }
-    return RequestCodec.frameResponse(request.context().header, body.encoder().get(), () -> {});
+    return RequestCodec.frameResponse(request.context().header, body.encoder().apply(0), () -> {});
   }
 
   private ResponseBody answerRequest(KafkaRequest request) {
-    return switch (request.body()) {
-      case SaslHandshakeRequest handshake ->
-          ResponseBody.fromMessage(session.selectMechanism(handshake), request.getVersion());
-      case SaslAuthenticateRequest token ->
-          ResponseBody.fromMessage(
-              new SaslAuthenticateResponseData()
-                  .setAuthBytes(session.evaluateToken(token.data().authBytes())),
-              request.getVersion());
-      default -> apiVersions.handleRequest(request, client).join();
-    };
+    return request.body() instanceof ApiVersionsRequest
+        ? apiVersions.handleRequest(request, client).join()
+        : ResponseBody.fromMessage(session.answerRequest(request.body()), request.getVersion());
   }
 }

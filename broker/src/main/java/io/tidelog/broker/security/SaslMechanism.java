@@ -13,4 +13,9 @@ interface SaslMechanism {
 
   /** Returns the user's name once the client has proved it. */
   @Nullable String getAuthenticatedUser();
+
+  /** Returns the wall time at which the authenticated user's credential expires. */
+  default long getExpirationTimeMs() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -2,31 +2,59 @@ package io.tidelog.broker.security;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.network.KafkaRequest;
 import java.security.InvalidKeyException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import javax.security.sasl.SaslException;
+import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.SaslAuthenticateRequest;
 import org.apache.kafka.common.requests.SaslHandshakeRequest;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The SASL negotiation of one connection. Nothing that the client sent is logged. A connection has
- * one request in progress, which serializes the calls.
+ * The SASL negotiations of one connection: the first, and each re-authentication (KIP-368). Nothing
+ * that the client sent is logged. A connection has one request in progress, which serializes the
+ * calls.
  */
 final class SaslSession {
-  private final List<String> mechanisms;
-  private final Credentials credentials;
+  /** Limits the rate at which one connection after another can guess passwords. */
+  static final long FAILURE_DELAY_MS = 100;
+
+  /**
+   * What the sessions of a broker share.
+   *
+   * @param maxLifetimeMs 0 if sessions do not expire
+   */
+  record Configuration(
+      List<String> mechanisms, Function<String, SaslMechanism> serverFactory, long maxLifetimeMs) {}
+
+  /** Closes the connection after a delay, and cancels the previous such request. */
+  @FunctionalInterface
+  interface CloseTimer {
+    void scheduleClose(long delayMs, String reason);
+  }
+
+  private final Configuration configuration;
+  private final CloseTimer closeTimer;
   private @Nullable SaslMechanism server;
+  private @Nullable KafkaPrincipal principal;
   private boolean rawTokens;
   private @Nullable String failure;
+  private long lifetimeMs;
 
-  SaslSession(List<String> mechanisms, Credentials credentials) {
-    this.mechanisms = mechanisms;
-    this.credentials = credentials;
+  SaslSession(Configuration configuration, CloseTimer closeTimer) {
+    this.configuration = configuration;
+    this.closeTimer = closeTimer;
   }
 
   /** Returns whether a request of the API may come next. */
@@ -47,28 +75,76 @@ final class SaslSession {
   }
 
   @Nullable KafkaPrincipal getPrincipal() {
-    String user = server == null ? null : server.getAuthenticatedUser();
-    return user == null ? null : new KafkaPrincipal(KafkaPrincipal.USER_TYPE, user);
+    return principal;
   }
 
-  SaslHandshakeResponseData selectMechanism(SaslHandshakeRequest request) {
+  /** Answers a SaslHandshake or SaslAuthenticate request that {@link #expectsApi} allows. */
+  ApiMessage answerRequest(AbstractRequest request) {
+    if (request instanceof SaslHandshakeRequest handshake) {
+      return selectMechanism(handshake);
+    }
+    byte[] challenge = evaluateToken(((SaslAuthenticateRequest) request).data().authBytes());
+    return new SaslAuthenticateResponseData()
+        .setAuthBytes(challenge)
+        .setSessionLifetimeMs(lifetimeMs);
+  }
+
+  /** Answers a SASL request of a connection that has authenticated. */
+  CompletableFuture<ApiMessage> reauthenticateClient(KafkaRequest request) {
+    if (failure != null || rawTokens || !expectsApi(request.body().apiKey().id)) {
+      throw new IllegalSaslStateException(
+          "The request is not the next step of a re-authentication");
+    }
+    try {
+      return CompletableFuture.completedFuture(answerRequest(request.body()));
+    } finally {
+      if (failure != null) {
+        closeTimer.scheduleClose(FAILURE_DELAY_MS, failure);
+      }
+    }
+  }
+
+  private SaslHandshakeResponseData selectMechanism(SaslHandshakeRequest request) {
+    List<String> mechanisms = configuration.mechanisms();
     var response = new SaslHandshakeResponseData().setMechanisms(mechanisms);
     if (!mechanisms.contains(request.data().mechanism())) {
       failure = "its SASL mechanism is not in " + SecuritySettings.SASL_MECHANISMS.key();
       return response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code());
     }
-    server = credentials.createServer(request.data().mechanism());
+    server = configuration.serverFactory().apply(request.data().mechanism());
     rawTokens = request.version() == 0;
     return response;
   }
 
   byte[] evaluateToken(byte[] token) {
     try {
-      return requireNonNull(server).evaluateToken(token);
+      SaslMechanism current = requireNonNull(server);
+      byte[] challenge = current.evaluateToken(token);
+      String user = current.getAuthenticatedUser();
+      if (user != null) {
+        startSession(
+            new KafkaPrincipal(KafkaPrincipal.USER_TYPE, user), current.getExpirationTimeMs());
+      }
+      return challenge;
     } catch (SaslException | InvalidKeyException | RuntimeException | StackOverflowError e) {
       // Kafka parses tokens with recursive patterns, and its exceptions may quote the token.
       failure = "its SASL credentials are invalid";
       throw new SaslAuthenticationException("Authentication failed: invalid user name or password");
+    }
+  }
+
+  private void startSession(KafkaPrincipal authenticated, long expirationTimeMs)
+      throws SaslException {
+    if (principal != null && !principal.equals(authenticated)) {
+      throw new SaslException("A re-authentication may not change the principal");
+    }
+    principal = authenticated;
+    server = null;
+    if (configuration.maxLifetimeMs() > 0) {
+      lifetimeMs =
+          Math.clamp(
+              expirationTimeMs - System.currentTimeMillis(), 1, configuration.maxLifetimeMs());
+      closeTimer.scheduleClose(lifetimeMs, "its SASL session has expired");
     }
   }
 }

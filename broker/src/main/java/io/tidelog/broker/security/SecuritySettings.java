@@ -2,13 +2,17 @@ package io.tidelog.broker.security;
 
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
+import java.net.InetAddress;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 import org.apache.kafka.common.utils.internals.SecurityUtils;
+import org.apache.kafka.server.util.Csv;
 
 /** The security settings of the Kafka listener. */
 public final class SecuritySettings {
@@ -23,7 +27,7 @@ public final class SecuritySettings {
       Setting.ofString(
           "kafka.tls.certificate.file",
           "",
-          "The PEM certificate chain of the Kafka listener; it must name advertised.host. Setting it turns on TLS for all Kafka clients.");
+          "The PEM certificate chain of the Kafka listeners; it must name their advertised hosts. Setting it turns on TLS for every listener without an explicit protocol. The kafka.tls files are reloaded when they change.");
   public static final Setting<String> TLS_KEY_FILE =
       Setting.ofString(
           "kafka.tls.key.file", "", "The PKCS#8 PEM private key of kafka.tls.certificate.file.");
@@ -31,7 +35,7 @@ public final class SecuritySettings {
       Setting.ofString(
           "kafka.tls.client.trust.file",
           "",
-          "The PEM certificates that issue client certificates. Setting it makes every client present one.");
+          "The PEM certificates that issue client certificates. Setting it makes clients present one, on SSL listeners and on those without an explicit protocol.");
   public static final Setting<SslPrincipalMapper> TLS_PRINCIPAL_RULES =
       Setting.of(
           "kafka.tls.principal.rules",
@@ -42,7 +46,7 @@ public final class SecuritySettings {
       Setting.ofList(
           "kafka.sasl.mechanisms",
           "",
-          "The SASL mechanisms, of PLAIN, SCRAM-SHA-256 and SCRAM-SHA-512. Setting it makes every client authenticate.",
+          "The SASL mechanisms, of PLAIN, SCRAM-SHA-256, SCRAM-SHA-512 and OAUTHBEARER. Setting it turns on SASL for every listener without an explicit protocol.",
           SecuritySettings::parseMechanism);
   public static final Setting<String> ADMIN_PASSWORD =
       Setting.ofSecret(
@@ -75,11 +79,57 @@ public final class SecuritySettings {
           false,
           "Whether the Kafka listener may bind beyond the loopback interface without SASL or client certificates.");
 
+  public static final Setting<String> OAUTH_JWKS_URL =
+      Setting.ofString(
+          "kafka.sasl.oauthbearer.jwks.endpoint.url",
+          "",
+          "The https: or file: URL of the JSON web key set that verifies OAUTHBEARER tokens.");
+  public static final Setting<String> OAUTH_AUDIENCE =
+      Setting.ofString(
+          "kafka.sasl.oauthbearer.expected.audience",
+          "",
+          "The audiences, separated by commas, of which a token must name one.");
+  public static final Setting<String> OAUTH_ISSUER =
+      Setting.ofString(
+          "kafka.sasl.oauthbearer.expected.issuer", "", "The issuer that a token must name.");
+  public static final Setting<String> OAUTH_USER_CLAIM =
+      Setting.ofString(
+          "kafka.sasl.oauthbearer.sub.claim.name",
+          "sub",
+          "The claim of a token that names the user.");
+  public static final Setting<Long> MAX_SESSION_MS =
+      Setting.ofLong(
+          "kafka.connections.max.reauth.ms",
+          0,
+          0,
+          Integer.MAX_VALUE,
+          "If positive, a SASL connection is closed unless it authenticates again within this time and before its token expires.");
+  public static final Setting<Integer> MAX_CONNECTIONS_PER_ADDRESS =
+      Setting.ofInt(
+          "kafka.max.connections.per.ip",
+          Integer.MAX_VALUE,
+          0,
+          Integer.MAX_VALUE,
+          "The most client connections that a broker accepts from one address.");
+  public static final Setting<Map<InetAddress, Integer>> MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES =
+      Setting.of(
+          "kafka.max.connections.per.ip.overrides",
+          "",
+          "Exceptions to kafka.max.connections.per.ip, as ADDRESS:COUNT separated by commas.",
+          SecuritySettings::parseAddressLimits);
+  public static final Setting<Integer> MAX_CONNECTION_RATE =
+      Setting.ofInt(
+          "kafka.max.connection.creation.rate",
+          Integer.MAX_VALUE,
+          1,
+          Integer.MAX_VALUE,
+          "The most new client connections per second on a broker. Further ones wait for up to 8 s, or are closed.");
+
   private SecuritySettings() {}
 
   static boolean isAuthenticationRequired(Settings settings) {
-    return !settings.getValue(SASL_MECHANISMS).isEmpty()
-        || !settings.getValue(TLS_CLIENT_TRUST_FILE).isEmpty();
+    return ListenerSecurity.listListeners(settings).stream()
+        .anyMatch(ListenerSecurity::authenticatesClients);
   }
 
   static boolean hasAdminUser(Settings settings) {
@@ -89,9 +139,25 @@ public final class SecuritySettings {
   private static String parseMechanism(String text) {
     String name = text.toUpperCase(Locale.ROOT);
     if (!name.equals(PlainSaslServer.PLAIN_MECHANISM)
+        && !name.equals(OAuthTokens.MECHANISM)
         && !org.apache.kafka.common.security.scram.internals.ScramMechanism.isScram(name)) {
-      throw new IllegalArgumentException("expected PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512");
+      throw new IllegalArgumentException(
+          "expected PLAIN, SCRAM-SHA-256, SCRAM-SHA-512 or OAUTHBEARER");
     }
     return name;
+  }
+
+  private static Map<InetAddress, Integer> parseAddressLimits(String text) {
+    Map<InetAddress, Integer> limits = new HashMap<>();
+    for (String entry : Csv.parseCsvList(text)) {
+      int separatorIndex = entry.lastIndexOf(':');
+      if (separatorIndex < 0) {
+        throw new IllegalArgumentException("expected ADDRESS:COUNT");
+      }
+      limits.put(
+          InetAddress.ofLiteral(entry.substring(0, separatorIndex).strip()),
+          Integer.parseInt(entry.substring(separatorIndex + 1).strip()));
+    }
+    return limits;
   }
 }

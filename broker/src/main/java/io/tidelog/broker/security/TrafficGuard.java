@@ -27,6 +27,11 @@ public final class TrafficGuard {
   private static final int CLIENT_ID_POSITION = 8;
 
   private static final int MAX_CACHED_TOPIC_COUNT = 1 << 13;
+
+  // request_percentage is charged an estimate, because a request's work is batched with others'.
+  private static final long REQUEST_TIME_NS = 30_000;
+  private static final long BYTE_TIME_NS = 1;
+
   private static final int UNDECIDED = -1;
   private static final int DENIED = 0;
   private static final int ALLOWED = 1;
@@ -125,7 +130,9 @@ public final class TrafficGuard {
     ClientQuotaManager manager = quotas.findManager(quotaType);
     return manager == null
         ? Integer.MAX_VALUE
-        : (int) manager.maxValueInQuotaWindow(session, requireNonNull(context).clientId());
+        : (int)
+            manager.maxValueInQuotaWindow(
+                session, quotas.limitClientId(quotaType, requireNonNull(context).clientId()));
   }
 
   /**
@@ -135,15 +142,17 @@ public final class TrafficGuard {
    * @return the throttle time for the response, in milliseconds
    */
   public int chargeBytes(int sizeBytes) {
-    ClientQuotaManager manager = quotas.findManager(quotaType);
-    int throttleMs =
-        manager == null
-            ? 0
-            : manager.recordAndGetThrottleTimeMs(
-                session, requireNonNull(context).clientId(), sizeBytes, System.currentTimeMillis());
+    return pauseConnection(
+        Math.max(
+            quotas.chargeQuota(
+                quotaType, requireNonNull(session), requireNonNull(context).clientId(), sizeBytes),
+            quotas.chargeThreadTime(
+                context, sizeBytes == 0 ? 0 : REQUEST_TIME_NS + sizeBytes * BYTE_TIME_NS)));
+  }
+
+  private int pauseConnection(int throttleMs) {
     if (throttleMs > 0) {
       connection.pauseRequests(throttleMs);
-      quotas.recordThrottle(quotaType, throttleMs);
     }
     return throttleMs;
   }

@@ -1,8 +1,10 @@
 package io.tidelog.cli.config;
 
 import io.tidelog.broker.BrokerMemory;
+import io.tidelog.broker.admin.TopicDefaultSettings;
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.membership.MembershipSettings;
+import io.tidelog.broker.network.ListenerAddressSettings;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.cli.http.HttpSettings;
@@ -71,9 +73,14 @@ public final class SettingsCatalog {
                   ObjectStoreSettings.class)),
           new Section(
               "Broker: clients",
-              List.of(BrokerMemory.class, ListenerSettings.class, MembershipSettings.class)),
+              List.of(
+                  BrokerMemory.class,
+                  ListenerSettings.class,
+                  ListenerAddressSettings.class,
+                  MembershipSettings.class)),
           new Section("Broker: WAL and hot cache", List.of(LogSettings.class)),
           new Section("Broker: topics, groups and transactions", List.of(ControlSettings.class)),
+          new Section("Broker: topic defaults", List.of(TopicDefaultSettings.class)),
           new Section("Broker: TLS, SASL and ACLs", List.of(SecuritySettings.class)),
           new Section("Broker: objects", List.of(HistorySettings.class)),
           new Section("Controller", List.of(ControllerSettings.class, SupervisorSettings.class)),

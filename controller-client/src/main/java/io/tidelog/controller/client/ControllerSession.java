@@ -7,6 +7,7 @@ import io.tidelog.common.Scheduler;
 import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
 import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerConfiguration;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.protocol.BrokerCommand.RegisterBroker;
@@ -37,7 +38,25 @@ public final class ControllerSession implements AutoCloseable {
       Address kafkaAddress,
       Address rpcAddress,
       String zone,
-      int partitionCapacity) {}
+      int partitionCapacity,
+      BrokerConfiguration configuration) {
+    public Identity(
+        int brokerId,
+        String hostId,
+        Address kafkaAddress,
+        Address rpcAddress,
+        String zone,
+        int partitionCapacity) {
+      this(
+          brokerId,
+          hostId,
+          kafkaAddress,
+          rpcAddress,
+          zone,
+          partitionCapacity,
+          BrokerConfiguration.EMPTY);
+    }
+  }
 
   /** Receives the controller's state on the broker's scheduler. */
   public interface Listener {
@@ -139,7 +158,8 @@ public final class ControllerSession implements AutoCloseable {
                 identity.kafkaAddress(),
                 identity.rpcAddress(),
                 identity.zone(),
-                identity.partitionCapacity())),
+                identity.partitionCapacity(),
+                identity.configuration())),
         this::handleRegistration);
   }
 

@@ -19,7 +19,8 @@ public record Broker(
     Phase phase,
     String zone,
     int partitionCapacity,
-    @Nullable Degradation degradation) {
+    @Nullable Degradation degradation,
+    BrokerConfiguration configuration) {
   public static final int NO_BROKER = -1;
 
   /** The life cycle of a registration. */
@@ -41,7 +42,17 @@ public record Broker(
       Address kafkaAddress,
       Address rpcAddress,
       Phase phase) {
-    this(brokerId, brokerEpoch, hostId, kafkaAddress, rpcAddress, phase, "", 0, null);
+    this(
+        brokerId,
+        brokerEpoch,
+        hostId,
+        kafkaAddress,
+        rpcAddress,
+        phase,
+        "",
+        0,
+        null,
+        BrokerConfiguration.EMPTY);
   }
 
   /** Returns whether the phase is ACTIVE or DRAINING. */
@@ -77,7 +88,8 @@ public record Broker(
         newPhase,
         zone,
         partitionCapacity,
-        degradation);
+        degradation,
+        configuration);
   }
 
   public Broker withDegradation(@Nullable Degradation newDegradation) {
@@ -90,6 +102,7 @@ public record Broker(
         phase,
         zone,
         partitionCapacity,
-        newDegradation);
+        newDegradation,
+        configuration);
   }
 }

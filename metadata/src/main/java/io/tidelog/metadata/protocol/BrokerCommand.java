@@ -2,6 +2,7 @@ package io.tidelog.metadata.protocol;
 
 import io.tidelog.common.Address;
 import io.tidelog.common.codec.Tag;
+import io.tidelog.metadata.model.BrokerConfiguration;
 import io.tidelog.metadata.model.OpenTransaction;
 import java.util.List;
 import java.util.UUID;
@@ -21,7 +22,8 @@ public sealed interface BrokerCommand extends Command {
       Address kafkaAddress,
       Address rpcAddress,
       String zone,
-      int partitionCapacity)
+      int partitionCapacity,
+      BrokerConfiguration configuration)
       implements BrokerCommand {
     /** Registers a broker of unknown zone and capacity. */
     public RegisterBroker(
@@ -31,6 +33,25 @@ public sealed interface BrokerCommand extends Command {
         Address kafkaAddress,
         Address rpcAddress) {
       this(brokerId, registrationId, hostId, kafkaAddress, rpcAddress, "", 0);
+    }
+
+    public RegisterBroker(
+        int brokerId,
+        UUID registrationId,
+        String hostId,
+        Address kafkaAddress,
+        Address rpcAddress,
+        String zone,
+        int partitionCapacity) {
+      this(
+          brokerId,
+          registrationId,
+          hostId,
+          kafkaAddress,
+          rpcAddress,
+          zone,
+          partitionCapacity,
+          BrokerConfiguration.EMPTY);
     }
   }
 

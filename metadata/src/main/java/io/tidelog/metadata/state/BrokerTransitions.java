@@ -79,7 +79,8 @@ final class BrokerTransitions {
             command.partitionCapacity(),
             previous != null && previous.hostId().equals(command.hostId())
                 ? previous.degradation()
-                : null));
+                : null,
+            command.configuration()));
     return brokerEpoch;
   }
 

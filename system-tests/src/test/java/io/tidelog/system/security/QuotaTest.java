@@ -8,17 +8,27 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.Address;
 import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.protocol.Batches;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
@@ -28,9 +38,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/**
- * Byte rate quotas. Durations are asserted only as lower bounds, which a slow machine meets too.
- */
+/** Client quotas. Durations are asserted only as lower bounds, which a slow machine meets too. */
 class QuotaTest {
   private static final int BYTES_PER_SECOND = 10_000;
 
@@ -108,12 +116,114 @@ class QuotaTest {
   @Test
   void refusesQuotasAndAclsThatItWouldNotEnforce() {
     var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "anyone"));
-    assertThrows(InvalidRequestException.class, () -> setQuota(entity, "request_percentage", 50.0));
+    assertThrows(
+        InvalidRequestException.class, () -> setQuota(entity, "controller_mutation_rate", 50.0));
     assertThrows(InvalidRequestException.class, () -> setQuota(entity, "producer_byte_rate", 0.0));
     assertThrows(
         SecurityDisabledException.class,
         () ->
             SECURE.allowOperations(ADMIN, "anyone", ResourceType.TOPIC, "any", AclOperation.READ));
+  }
+
+  @Test
+  void appliesConsumerQuotaAcrossNewConnections() {
+    SECURE.createUser(ADMIN, "reconnecting");
+    assertRoundTrip(
+        SECURE.getProperties("admin"), "reconnecting", List.of("x".repeat(5 * BURST_BYTES)));
+    setQuota(
+        new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "reconnecting")),
+        "consumer_byte_rate",
+        (double) BYTES_PER_SECOND);
+    long startNs = System.nanoTime();
+    int recordCount = 0;
+    for (int count = 0; count < 50; count++) {
+      try (WireClient client = SECURE.connectAs(0, "reconnecting")) {
+        FetchResponseData response =
+            client.callBroker(Batches.createFetchRequest("reconnecting", 0, 1), 12);
+        assertTrue(response.throttleTimeMs() > 0);
+        recordCount +=
+            response.responses().isEmpty()
+                ? 0
+                : Batches.readValues(Batches.getOnlyResult(response)).size();
+      }
+    }
+    long windowCount = 1 + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs) / 10;
+    assertTrue(recordCount >= 1 && recordCount <= windowCount, "recordCount=" + recordCount);
+  }
+
+  @Test
+  void throttlesRequestsBeyondTheirThreadTime() {
+    SECURE.createUser(ADMIN, "polling");
+    setQuota(
+        new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "polling")),
+        "request_percentage",
+        0.000_01);
+    try (WireClient client = SECURE.connectAs(0, "polling");
+        WireClient other = SECURE.connectAs(0, "admin")) {
+      var _ = client.callBroker(new MetadataRequestData(), 9);
+      long startNs = System.nanoTime();
+      assertEquals(
+          1000,
+          client.<MetadataResponseData>callBroker(new MetadataRequestData(), 9).throttleTimeMs());
+      assertEquals(
+          1000,
+          client
+              .<ListGroupsResponseData>callBroker(new ListGroupsRequestData(), 4)
+              .throttleTimeMs());
+      assertTrue(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) >= 1000);
+      assertEquals(
+          0, other.<MetadataResponseData>callBroker(new MetadataRequestData(), 9).throttleTimeMs());
+    }
+  }
+
+  @Test
+  void limitsTheRateAndTheNumberOfConnectionsOfOneAddress() {
+    setQuota(
+        new ClientQuotaEntity(Map.of(ClientQuotaEntity.IP, "127.0.0.2")),
+        "connection_creation_rate",
+        2.0);
+    assertTrue(
+        SECURE
+            .runTool(
+                "ConfigCommand",
+                "--alter --entity-type brokers --entity-default --add-config max.connections.per.ip.overrides=127.0.0.3:5")
+            .contains("Completed"));
+    long startNs = System.nanoTime();
+    long servedCount = countServedConnections("127.0.0.2", 40);
+    assertTrue(
+        servedCount >= 4
+            && servedCount <= 6 + 2 * TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs),
+        "servedCount=" + servedCount);
+    assertEquals(5, countServedConnections("127.0.0.3", 40));
+    assertEquals(40, countServedConnections("127.0.0.4", 40));
+  }
+
+  private static long countServedConnections(String localAddress, int connectionCount) {
+    Address broker = SECURE.cluster.getKafkaAddress(0);
+    List<WireClient> clients =
+        Stream.generate(
+                () ->
+                    new WireClient(
+                        assertDoesNotThrow(
+                            () ->
+                                new Socket(
+                                    broker.host(),
+                                    broker.port(),
+                                    InetAddress.ofLiteral(localAddress),
+                                    0))))
+            .limit(connectionCount)
+            .toList();
+    try {
+      return clients.stream()
+          .filter(
+              client -> {
+                client.sendRequest(new ApiVersionsRequestData(), 0);
+                return !client.isClosedByServer();
+              })
+          .count();
+    } finally {
+      clients.forEach(WireClient::close);
+    }
   }
 
   private static void setQuota(ClientQuotaEntity entity, String key, Double value) {

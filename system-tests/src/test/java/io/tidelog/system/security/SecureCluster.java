@@ -60,6 +60,8 @@ final class SecureCluster implements AutoCloseable {
   private static final X509Bundle AUTHORITY = createAuthority();
 
   final TestCluster cluster;
+  final Path certificateFile;
+  final Path keyFile;
   private final boolean tls;
 
   SecureCluster(int brokerCount, boolean tls, Map<String, String> overrides) {
@@ -67,11 +69,12 @@ final class SecureCluster implements AutoCloseable {
     Map<String, String> settings = new HashMap<>(overrides);
     settings.put("group.initial.rebalance.delay.ms", "0");
     settings.put("balancer.enabled", "false");
+    X509Bundle server = issueCertificate("CN=broker", AUTHORITY);
+    certificateFile = writeFile(server.getCertificatePathPEM());
+    keyFile = writeFile(server.getPrivateKeyPEM());
     if (tls) {
-      X509Bundle server = issueCertificate("CN=broker", AUTHORITY);
-      settings.put(
-          "kafka.tls.certificate.file", writeFile(server.getCertificatePathPEM()).toString());
-      settings.put("kafka.tls.key.file", writeFile(server.getPrivateKeyPEM()).toString());
+      settings.put("kafka.tls.certificate.file", certificateFile.toString());
+      settings.put("kafka.tls.key.file", keyFile.toString());
     }
     cluster = TestCluster.startCluster(brokerCount, settings);
   }

@@ -23,8 +23,7 @@ final class ClusterRules {
   private ClusterRules() {}
 
   static void addRules(Map<ApiKeys, Rule> rules) {
-    rules.put(ApiKeys.SASL_HANDSHAKE, Call::callHandler);
-    rules.put(ApiKeys.SASL_AUTHENTICATE, Call::callHandler);
+
     rules.put(ApiKeys.DESCRIBE_CLUSTER, ClusterRules::describeCluster);
     requireOperation(
         rules,

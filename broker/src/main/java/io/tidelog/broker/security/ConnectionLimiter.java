@@ -1,0 +1,163 @@
+package io.tidelog.broker.security;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.control.DynamicBrokerSettings;
+import io.tidelog.broker.limits.HeapShare;
+import io.tidelog.broker.limits.RateLimitedLogger;
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.ConnectionAdmission;
+import io.tidelog.broker.network.ListenerSettings;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the limits on the number and the rate of connections, and then authenticates.
+ * Thread-safe.
+ */
+final class ConnectionLimiter implements ConnectionAdmission {
+  private static final RateLimitedLogger LOGGER =
+      new RateLimitedLogger(LoggerFactory.getLogger(ConnectionLimiter.class));
+  private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
+  private static final int MAX_RESERVED_FILE_COUNT = 2000;
+  private static final long MAX_ADDRESS_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_BROKER_DELAY_NS = TimeUnit.SECONDS.toNanos(8);
+
+  private final DynamicBrokerSettings settings;
+  private final Quotas quotas;
+  private final Map<String, ChannelAuthenticator> authenticatorsByListener;
+  private final ConnectionTable<Channel> table = new ConnectionTable<>();
+  private final ConnectionRateLimit addressRates = new ConnectionRateLimit(MAX_ADDRESS_DELAY_NS);
+  private final ConnectionRateLimit brokerRate = new ConnectionRateLimit(MAX_BROKER_DELAY_NS);
+  private final int defaultMaxCount = computeDefaultMaxCount();
+
+  ConnectionLimiter(
+      DynamicBrokerSettings settings,
+      Quotas quotas,
+      Map<String, ChannelAuthenticator> authenticatorsByListener,
+      PrometheusRegistry metrics) {
+    this.settings = settings;
+    this.quotas = quotas;
+    this.authenticatorsByListener = authenticatorsByListener;
+    GaugeWithCallback.builder()
+        .name("tidelog_kafka_connections")
+        .help("Open client connections")
+        .callback(callback -> callback.call(table.getConnectionCount()))
+        .register(metrics);
+  }
+
+  @Override
+  public boolean requiresHandshake(String listenerName) {
+    return authenticatorsByListener.containsKey(listenerName);
+  }
+
+  @Override
+  public void admitChannel(Channel channel, ClientState client, Runnable onAdmitted) {
+    InetAddress address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    long delayNs = reserveCreation(address);
+    if (delayNs == ConnectionRateLimit.REFUSED) {
+      closeChannel(channel, address, "the rate of new connections exceeds its quota");
+      return;
+    }
+    int configuredCount = settings.getValue(ListenerSettings.MAX_CONNECTIONS);
+    int maxCount = configuredCount == 0 ? defaultMaxCount : configuredCount;
+    int maxCountPerAddress =
+        settings
+            .getValue(SecuritySettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES)
+            .getOrDefault(address, settings.getValue(SecuritySettings.MAX_CONNECTIONS_PER_ADDRESS));
+    Channel excess = table.addConnection(address, channel, maxCount, maxCountPerAddress);
+    if (excess != null) {
+      closeChannel(
+          excess,
+          address,
+          "kafka.max.connections=%d or kafka.max.connections.per.ip=%d is reached"
+              .formatted(maxCount, maxCountPerAddress));
+      if (excess.equals(channel)) {
+        return;
+      }
+    }
+    channel.closeFuture().addListener(_ -> table.removeConnection(address, channel));
+    if (delayNs == 0) {
+      authenticateChannel(channel, address, client, onAdmitted);
+      return;
+    }
+    channel.config().setAutoRead(false);
+    var _ =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  if (channel.isActive()) {
+                    authenticateChannel(channel, address, client, onAdmitted);
+                    channel.config().setAutoRead(true);
+                  }
+                },
+                delayNs,
+                TimeUnit.NANOSECONDS);
+  }
+
+  private long reserveCreation(InetAddress address) {
+    long nowNs = System.nanoTime();
+    long addressDelayNs =
+        addressRates.reserveConnection(address, quotas.getConnectionRate(address), nowNs);
+    if (addressDelayNs == ConnectionRateLimit.REFUSED) {
+      return addressDelayNs;
+    }
+    return Math.max(
+        addressDelayNs,
+        brokerRate.reserveConnection(
+            this, settings.getValue(SecuritySettings.MAX_CONNECTION_RATE), nowNs));
+  }
+
+  private void authenticateChannel(
+      Channel channel, InetAddress address, ClientState client, Runnable onAdmitted) {
+    ChannelAuthenticator authenticator = authenticatorsByListener.get(client.getListenerName());
+    if (authenticator != null) {
+      authenticator.authenticateChannel(
+          channel,
+          client,
+          () -> {
+            table.markEstablished(address, channel);
+            onAdmitted.run();
+          });
+      return;
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object message) {
+                table.markEstablished(address, channel);
+                context.pipeline().remove(this);
+                context.fireChannelRead(message);
+              }
+            });
+    onAdmitted.run();
+  }
+
+  private static void closeChannel(Channel channel, InetAddress cause, String reason) {
+    LOGGER.logEvent(
+        cause, () -> "Closing the connection from " + channel.remoteAddress() + ": " + reason);
+    var _ = channel.close();
+  }
+
+  /** Leaves file descriptors for the volumes, the object store and the other nodes. */
+  private static int computeDefaultMaxCount() {
+    long fileCount =
+        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getMaxFileDescriptorCount();
+    return (int)
+        Math.min(
+            HeapShare.getBytes(HEAP_BYTES_PER_CONNECTION),
+            fileCount - Math.min(fileCount / 2, MAX_RESERVED_FILE_COUNT));
+  }
+}

@@ -1,0 +1,141 @@
+package io.tidelog.broker.security;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Settings;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The TLS contexts of the Kafka listeners, which follow the certificate files. Thread-safe. */
+final class ListenerCertificates implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ListenerCertificates.class);
+  private static final long POLL_INTERVAL_MS = 1000;
+
+  private record Contexts(SslContext serverOnly, SslContext mutual) {}
+
+  private final String certificateFile;
+  private final String keyFile;
+  private final String trustFile;
+  private final ScheduledExecutorService poller =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofVirtual().name("certificate-reload").factory());
+  private volatile Contexts contexts;
+
+  /** Confined to the poller. */
+  private List<String> loadedContents;
+
+  ListenerCertificates(Settings settings) {
+    certificateFile = settings.getValue(SecuritySettings.TLS_CERTIFICATE_FILE);
+    keyFile = settings.getValue(SecuritySettings.TLS_KEY_FILE);
+    trustFile = settings.getValue(SecuritySettings.TLS_CLIENT_TRUST_FILE);
+    if (certificateFile.isEmpty() || keyFile.isEmpty()) {
+      throw new ConfigurationException(
+          "TLS needs both kafka.tls.certificate.file and kafka.tls.key.file");
+    }
+    loadedContents = readFiles();
+    contexts = createContexts();
+    var _ =
+        poller.scheduleWithFixedDelay(
+            this::reloadChangedFiles, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  SslContext getContext(boolean requiresCertificate) {
+    return requiresCertificate ? contexts.mutual() : contexts.serverOnly();
+  }
+
+  @Override
+  public void close() {
+    poller.shutdownNow();
+  }
+
+  private void reloadChangedFiles() {
+    List<String> contents = readFiles();
+    if (!contents.equals(loadedContents)) {
+      loadedContents = contents;
+      try {
+        contexts = createContexts();
+        LOGGER.info("Reloaded the kafka.tls files");
+      } catch (ConfigurationException e) {
+        LOGGER.warn("{}. The previous certificates stay in use", e.getMessage());
+      }
+    }
+  }
+
+  private List<String> readFiles() {
+    return Stream.of(certificateFile, keyFile, trustFile)
+        .map(
+            file -> {
+              try {
+                return Files.readString(Path.of(file), StandardCharsets.ISO_8859_1);
+              } catch (IOException e) {
+                return "";
+              }
+            })
+        .toList();
+  }
+
+  private Contexts createContexts() {
+    try {
+      SslContextBuilder builder =
+          SslContextBuilder.forServer(new File(certificateFile), new File(keyFile))
+              .protocols("TLSv1.3", "TLSv1.2");
+      SslContext serverOnly = builder.build();
+      verifyKeyPair(serverOnly);
+      return new Contexts(
+          serverOnly,
+          trustFile.isEmpty()
+              ? serverOnly
+              : builder.trustManager(new File(trustFile)).clientAuth(ClientAuth.REQUIRE).build());
+    } catch (SSLException | IllegalArgumentException | DecoderException e) {
+      throw new ConfigurationException("Cannot load the kafka.tls files: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Performs a handshake in memory, because a renewal replaces the two files one after the other.
+   */
+  private static void verifyKeyPair(SslContext context) throws SSLException {
+    SslHandler clientHandler =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build()
+            .newHandler(ByteBufAllocator.DEFAULT);
+    var client = new EmbeddedChannel(clientHandler);
+    var server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        server.writeInbound(client.outboundMessages().remove());
+        while (!server.outboundMessages().isEmpty()) {
+          client.writeInbound(server.outboundMessages().remove());
+        }
+      }
+      if (!clientHandler.handshakeFuture().isSuccess()) {
+        throw new SSLException("the key does not match the certificate");
+      }
+    } finally {
+      for (EmbeddedChannel channel : List.of(client, server)) {
+        var _ = channel.close();
+        channel.releaseOutbound();
+      }
+    }
+  }
+}
