@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.protocol.Errors;
@@ -63,9 +64,13 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   public int countBrokers() {
-    return new Deadline("Connecting to " + getBootstrap(), CONNECT_TIMEOUT)
-        .retryCall(() -> admin.describeCluster().nodes())
-        .size();
+    return listBrokers().size();
+  }
+
+  public List<Node> listBrokers() {
+    return List.copyOf(
+        new Deadline("Connecting to " + getBootstrap(), CONNECT_TIMEOUT)
+            .retryCall(() -> admin.describeCluster().nodes()));
   }
 
   /** Creates those of the topics that do not exist. */

@@ -83,6 +83,19 @@ public class KafkaConnection implements AutoCloseable {
     return AbstractResponse.parseResponse(receiveFrame(), pendingHeaders.remove()).data();
   }
 
+  /** Discards the next response, and returns its size in bytes. */
+  public int skipResponse() {
+    try {
+      var input = new DataInputStream(socket.getInputStream());
+      int sizeBytes = input.readInt();
+      input.skipNBytes(sizeBytes);
+      pendingHeaders.remove();
+      return sizeBytes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Returns the next response without its size field. */
   public ByteBuffer receiveFrame() {
     try {
