@@ -1,3 +1,4 @@
+{{- if .Values.autoscaler.enabled }}
 # Follows the broker count that the controller leader computes from the load. A metrics adapter must
 # expose max(tidelog_controller_desired_brokers) as an external metric; followers report 0.
 apiVersion: autoscaling/v2
@@ -6,8 +7,8 @@ metadata:
   name: broker
 spec:
   scaleTargetRef: {apiVersion: apps/v1, kind: StatefulSet, name: broker}
-  minReplicas: 3
-  maxReplicas: 120
+  minReplicas: {{ .Values.broker.replicas }}
+  maxReplicas: {{ .Values.autoscaler.maxReplicas }}
   metrics:
     - type: External
       external:
@@ -19,3 +20,4 @@ spec:
       stabilizationWindowSeconds: 300
       policies:
         - {type: Percent, value: 25, periodSeconds: 60}
+{{- end }}

@@ -1,0 +1,168 @@
+package io.tidelog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.config.SettingsOptions;
+import io.tidelog.cloud.object.ObjectStoreSettings;
+import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerClientSettings;
+import io.tidelog.controller.supervisor.SupervisorSettings;
+import io.tidelog.emulator.object.ObjectServiceSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Renders the chart, and checks it against the settings and their defaults. */
+class HelmChartTest {
+  private static final Path HELM = Path.of("../.tools/helm/bin/helm");
+  private static final String ENDPOINT = "settings.object\\.endpoints=https://rgw.example.com";
+
+  private List<JsonNode> resources;
+
+  @Test
+  void keepsTheQuorumAndSeparatesWritersFromStandbysByDefault() throws Exception {
+    renderChart(ENDPOINT);
+
+    assertEquals("OnDelete", getPods("controller").at("/updateStrategy/type").asText());
+    for (String role : List.of("broker", "controller")) {
+      assertEquals(
+          "kubernetes.io/hostname",
+          getPods(role)
+              .findValue("requiredDuringSchedulingIgnoredDuringExecution")
+              .at("/0/topologyKey")
+              .asText());
+      assertTrue(getPods(role).findValue("runAsNonRoot").asBoolean());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rbd", "device", "ec2"})
+  void givesEachPodValidSettings(String backend) throws Exception {
+    renderChart(ENDPOINT, "settings.volume\\.backend=" + backend);
+
+    Settings settings = loadSettings();
+    assertEquals(backend, settings.getValue(VolumeSettings.BACKEND));
+    assertEquals(7, settings.getValue(NodeSettings.NODE_ID));
+    assertEquals(
+        Map.of(
+            "rpc",
+            settings.getValue(NodeSettings.RPC_PORT),
+            "http",
+            settings.getValue(ProcessSettings.HTTP_PORT),
+            "kafka",
+            settings.getValue(ListenerSettings.KAFKA_PORT)),
+        getPods("broker")
+            .findValue("ports")
+            .valueStream()
+            .collect(
+                Collectors.toMap(
+                    port -> port.get("name").asText(), port -> port.get("containerPort").asInt())));
+    assertTrue(
+        getPods("broker").findValue("terminationGracePeriodSeconds").asLong() * 1000
+            > settings.getValue(ProcessSettings.SHUTDOWN_TIMEOUT_MS));
+  }
+
+  @Test
+  void addressesEveryPod() throws Exception {
+    renderChart("standIns.enabled=true", "standIns.replicas=2", "controller.replicas=5");
+
+    Settings settings = loadSettings();
+    int rpcPort = settings.getValue(NodeSettings.RPC_PORT);
+    assertEquals(
+        listAddresses("controller", "", rpcPort),
+        settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES).toString());
+    assertEquals(
+        listAddresses("volume-service", "", rpcPort),
+        settings.getValue(VolumeSettings.SERVICE_ADDRESSES).toString());
+    assertEquals(
+        listAddresses("object-service", "https://", settings.getValue(ObjectServiceSettings.PORT)),
+        settings.getValue(ObjectStoreSettings.ENDPOINTS).toString());
+  }
+
+  @Test
+  void leavesTheBrokerCountToAnAutoscalerWithTheControllersBounds() throws Exception {
+    renderChart(ENDPOINT, "autoscaler.enabled=true");
+
+    JsonNode autoscaler = getResource("HorizontalPodAutoscaler", "broker").get("spec");
+    assertNull(getPods("broker").get("replicas"));
+    assertEquals(
+        loadSettings().getValue(SupervisorSettings.AUTOSCALE_MIN_BROKERS),
+        autoscaler.get("minReplicas").asInt());
+    assertEquals(
+        loadSettings().getValue(SupervisorSettings.AUTOSCALE_MAX_BROKERS),
+        autoscaler.get("maxReplicas").asInt());
+  }
+
+  private void renderChart(String... values) throws Exception {
+    assumeTrue(Files.exists(HELM) || System.getenv("CI") != null, ".ci/run installs Helm");
+    Process helm =
+        new ProcessBuilder(
+                HELM.toString(), "template", "../deploy/helm", "--set", String.join(",", values))
+            .start();
+    resources =
+        new YAMLMapper()
+            .readerFor(JsonNode.class)
+            .<JsonNode>readValues(helm.getInputStream())
+            .readAll();
+    assertEquals(0, helm.waitFor(), new String(helm.getErrorStream().readAllBytes(), UTF_8));
+  }
+
+  /** Gives each of a broker's environment variables the value 7. */
+  private Settings loadSettings() throws IOException {
+    Path file =
+        Files.writeString(
+            Path.of("target", "helm.properties"),
+            getResource("ConfigMap", "tidelog").at("/data/tidelog.properties").asText());
+    Map<String, String> environment =
+        getPods("broker")
+            .findValue("env")
+            .valueStream()
+            .collect(Collectors.toMap(variable -> variable.get("name").asText(), _ -> "7"));
+    return new Settings(
+        CommandLine.populateCommand(new SettingsOptions(), "--config", file.toString())
+            .loadEntries(environment, key -> key));
+  }
+
+  private String listAddresses(String role, String prefix, int port) {
+    JsonNode pods = getPods(role);
+    return IntStream.range(0, pods.get("replicas").asInt())
+        .mapToObj(
+            index ->
+                "%s%s-%d.%s:%d"
+                    .formatted(prefix, role, index, pods.get("serviceName").asText(), port))
+        .toList()
+        .toString();
+  }
+
+  private JsonNode getPods(String role) {
+    return getResource("StatefulSet", role).get("spec");
+  }
+
+  private JsonNode getResource(String kind, String name) {
+    return resources.stream()
+        .filter(
+            resource ->
+                resource.path("kind").asText().equals(kind)
+                    && resource.at("/metadata/name").asText().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,40 @@
+{{- define "tidelog.labels" -}}
+{app.kubernetes.io/name: tidelog, app.kubernetes.io/component: {{ . }}}
+{{- end }}
+
+{{- define "tidelog.backend" -}}
+{{ ternary "service" (get .Values.settings "volume.backend" | lower) .Values.standIns.enabled }}
+{{- end }}
+
+{{/* Takes a format with the pod index, and the number of pods. */}}
+{{- define "tidelog.addresses" -}}
+{{ range $index := until (int (last .)) }}{{ if $index }},{{ end }}{{ printf (first $) $index }}{{ end }}
+{{- end }}
+
+{{- define "tidelog.properties" -}}
+{{- $settings := dict
+  "bind.host" "0.0.0.0"
+  "data.directory" "/var/lib/tidelog/data"
+  "controller.addresses" (include "tidelog.addresses" (list "controller-%d.controller:9093" .Values.controller.replicas))
+  "volume.rbd.user" "tidelog"
+  "volume.rbd.config.file" "/etc/ceph/ceph.conf"
+  "rpc.tls.trust.file" "/etc/tidelog-tls/ca.crt"
+  "rpc.tls.certificate.file" "/etc/tidelog-tls/tls.crt"
+  "rpc.tls.key.file" "/etc/tidelog-tls/tls.key"
+  "http.tls.enabled" true }}
+{{- $_ := mergeOverwrite $settings .Values.settings }}
+{{- if .Values.standIns.enabled }}
+{{- $_ := mergeOverwrite $settings (dict
+  "volume.backend" "service"
+  "volume.service.addresses" (include "tidelog.addresses" (list "volume-service-%d.volume-service:9093" .Values.standIns.replicas))
+  "object.endpoints" (include "tidelog.addresses" (list "https://object-service-%d.object-service:9000" .Values.standIns.replicas))
+  "object.tls.trust.file" "/etc/tidelog-tls/ca.crt"
+  "object.service.tls.certificate.file" "/etc/tidelog-tls/tls.crt"
+  "object.service.tls.key.file" "/etc/tidelog-tls/tls.key") }}
+{{- end }}
+{{- $_ := required "Set object.endpoints under `settings`." (get $settings "object.endpoints") }}
+{{- /* YAML numbers are floats, which would be printed with an exponent. */}}
+{{- range $key, $value := $settings }}
+{{ $key }}={{ if kindIs "string" $value }}{{ $value }}{{ else }}{{ toJson $value }}{{ end }}
+{{- end }}
+{{- end }}

@@ -1,0 +1,148 @@
+{{- $roles := dict "broker" .Values.broker "controller" .Values.controller }}
+{{- if .Values.standIns.enabled }}
+{{- $_ := merge $roles (dict "volume-service" .Values.standIns "object-service" .Values.standIns) }}
+{{- end }}
+{{- $backend := include "tidelog.backend" . }}
+{{- $usesDevices := has $backend (list "device" "ec2") }}
+{{- range $role, $values := $roles }}
+{{- $labels := include "tidelog.labels" $role }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $role }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{ $labels }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $role }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{ $labels }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $role }}
+spec:
+  serviceName: {{ $role }}
+  {{- if not (and (eq $role "broker") $.Values.autoscaler.enabled) }}
+  replicas: {{ $values.replicas }}
+  {{- end }}
+  # A controller becomes ready only together with its peers, and brokers scale in batches.
+  podManagementPolicy: Parallel
+  {{- if ne $role "broker" }}
+  # A rolling update ignores the disruption budget, and would delete one controller while another is down.
+  updateStrategy: {type: OnDelete}
+  {{- end }}
+  selector:
+    matchLabels: {{ $labels }}
+  template:
+    metadata:
+      labels: {{ $labels }}
+      annotations:
+        checksum/settings: {{ include "tidelog.properties" $ | sha256sum }}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      # A broker drains on SIGTERM, for up to shutdown.timeout.ms. After that, its standby takes over.
+      terminationGracePeriodSeconds: 150
+      securityContext:
+        fsGroup: 10001
+        seccompProfile: {type: RuntimeDefault}
+      {{- if $.Values.separateNodes }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{ $labels }}
+      {{- end }}
+      nodeSelector: {{ toJson ($values.nodeSelector | default dict) }}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {{ $labels }}
+      containers:
+        - name: node
+          image: {{ $.Values.image }}
+          {{- if eq $backend "ec2" }}
+          # A Nitro instance has its id in this attribute.
+          command: [bash, -c, 'TIDELOG_HOST_ID=`cat /sys/class/dmi/id/board_asset_tag` exec tidelog "$@"', tidelog]
+          {{- end }}
+          args: [{{ $role }}, --config, /etc/tidelog/tidelog.properties]
+          env:
+            - name: POD_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: TIDELOG_NODE_ID
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
+            - name: TIDELOG_NODE_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            - name: TIDELOG_ADVERTISED_HOST
+              value: $(POD_NAME).{{ $role }}.{{ $.Release.Namespace }}.svc
+            {{- if eq $backend "device" }}
+            - name: TIDELOG_HOST_ID
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            {{- end }}
+          envFrom:
+            - secretRef: {name: {{ $.Values.secrets.environment }}}
+          ports:
+            - {name: rpc, containerPort: 9093}
+            - {name: http, containerPort: 9094}
+            {{- if eq $role "broker" }}
+            - {name: kafka, containerPort: 9092}
+            {{- end }}
+          resources: {{ toJson $values.resources }}
+          # There is no liveness probe: a node that waits for its peers is not ready, and a restart would not help it.
+          readinessProbe:
+            httpGet: {path: /health, port: http, scheme: HTTPS}
+            periodSeconds: 2
+            timeoutSeconds: 5
+          securityContext:
+            readOnlyRootFilesystem: true
+            {{- if $usesDevices }}
+            privileged: true
+            runAsUser: 0
+            {{- else }}
+            runAsNonRoot: true
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
+            {{- end }}
+          volumeMounts:
+            - {name: settings, mountPath: /etc/tidelog, readOnly: true}
+            - {name: tls, mountPath: /etc/tidelog-tls, readOnly: true}
+            # For native libraries.
+            - {name: temporary, mountPath: /tmp}
+            {{- if $values.storage }}
+            - {name: data, mountPath: /var/lib/tidelog}
+            {{- end }}
+            {{- if eq $backend "rbd" }}
+            - {name: ceph, mountPath: /etc/ceph, readOnly: true}
+            {{- else if $usesDevices }}
+            - {name: devices, mountPath: /dev}
+            {{- end }}
+      volumes:
+        - {name: settings, configMap: {name: tidelog}}
+        - {name: tls, secret: {secretName: {{ $.Values.secrets.tls }}}}
+        - {name: temporary, emptyDir: {medium: Memory, sizeLimit: 64Mi}}
+        {{- if eq $backend "rbd" }}
+        - {name: ceph, secret: {secretName: {{ $.Values.secrets.ceph }}}}
+        {{- else if $usesDevices }}
+        - {name: devices, hostPath: {path: /dev}}
+        {{- end }}
+  {{- with $values.storage }}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: {{ . }}}
+  {{- end }}
+{{- end }}

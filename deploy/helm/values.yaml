@@ -1,0 +1,44 @@
+# See docs/kubernetes.md. Install one release per namespace.
+image: tidelog:0.1.0
+
+# The settings of all nodes; docs/configuration.md lists them. object.endpoints is required.
+settings:
+  volume.backend: rbd
+  # Only the network policy restricts Kafka clients. docs/security.md describes TLS, SASL and ACLs.
+  kafka.allow.unauthenticated: true
+
+# The names of existing Secrets.
+secrets:
+  environment: tidelog
+  tls: tidelog-tls
+  ceph: tidelog-ceph
+
+# Keeps the pods of each role on different nodes, so that a writer never shares one with its standbys.
+separateNodes: true
+
+broker:
+  replicas: 3
+  resources:
+    requests: {cpu: "2", memory: 6Gi}
+    limits: {memory: 6Gi}
+
+controller:
+  replicas: 3
+  storage: 20Gi
+  resources:
+    requests: {cpu: "1", memory: 3Gi}
+    limits: {memory: 3Gi}
+
+# Needs a metrics adapter that exposes max(tidelog_controller_desired_brokers) as an external metric.
+autoscaler:
+  enabled: false
+  maxReplicas: 120
+
+# Replaces both the volumes and the object store by single-copy stand-ins, for evaluation only.
+standIns:
+  enabled: false
+  replicas: 1
+  storage: 200Gi
+  resources:
+    requests: {cpu: "2", memory: 6Gi}
+    limits: {memory: 6Gi}
