@@ -1,5 +1,6 @@
 package io.tidelog.cli.http;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -105,6 +106,7 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   public void startServer(PrometheusRegistry registry, BooleanSupplier isReady) {
+GaugeWithCallback.builder().name("tidelog_node_unready").help("1 while /health answers 503").callback(callback -> callback.call(isReady.getAsBoolean() ? 0 : 1)).register(registry);
     addHandler(
         METRICS_PATH,
         request -> {

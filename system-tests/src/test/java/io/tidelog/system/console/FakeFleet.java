@@ -62,7 +62,8 @@ final class FakeFleet implements ConsoleBackend {
   volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
   volatile boolean hasLeader = true;
-  volatile int failedBrokerId = Broker.NO_BROKER;
+  volatile String additionalMetrics = "";
+volatile int failedBrokerId = Broker.NO_BROKER;
 
   private final long startTimeMs = System.currentTimeMillis();
   private final ClusterView view = createView();
@@ -149,8 +150,7 @@ final class FakeFleet implements ConsoleBackend {
   private Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers) {
     long elapsedMs = System.currentTimeMillis() - startTimeMs;
     MetricSamples samples =
-        MetricSamples.parseSamples(
-            """
+        MetricSamples.parseSamples(additionalMetrics +"""
             tidelog_log_wal_capacity_bytes 3221225472
             tidelog_produce_bytes_total %d
             tidelog_fetch_bytes_total %d
