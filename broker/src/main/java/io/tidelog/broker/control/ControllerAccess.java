@@ -1,5 +1,7 @@
 package io.tidelog.broker.control;
 
+import java.util.function.Supplier;
+import java.util.concurrent.Semaphore;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
@@ -23,10 +25,14 @@ public final class ControllerAccess {
   /** For requests that have no timeout, or one that is not positive. */
   public static final int DEFAULT_TIMEOUT_MS = 20_000;
 
-  private static final int MAX_TIMEOUT_MS = 120_000;
+  /** Bounds the calls that accumulate while no controller leader answers. */
+static final int MAX_PENDING_CALL_COUNT = 4096;
+
+private static final int MAX_TIMEOUT_MS = 120_000;
   private static final long RETRY_DELAY_MS = 100;
 
-  private final ControllerClient client;
+  private final Semaphore callPermits = new Semaphore(MAX_PENDING_CALL_COUNT);
+private final ControllerClient client;
   private final LogAccess logAccess;
   private final Scheduler scheduler;
   private final Executor executor;
@@ -77,7 +83,7 @@ public final class ControllerAccess {
   }
 
   public <R> CompletableFuture<R> runQuery(Query<R> query, int timeoutMs) {
-    return applyDeadline(client.runQuery(query), computeDeadlineNs(timeoutMs));
+    return startCall(() -> client.runQuery(query), computeDeadlineNs(timeoutMs));
   }
 
   /** Returns the Kafka error for an outcome of a command or of one of its items. */
@@ -93,7 +99,7 @@ public final class ControllerAccess {
   }
 
   private CompletableFuture<CommandResult> submitBefore(Command command, long deadlineNs) {
-    return applyDeadline(client.submitCommand(command), deadlineNs)
+    return startCall(() -> client.submitCommand(command), deadlineNs)
         .thenCompose(
             result -> {
               if (result.status() == CommandResult.Status.OK) {
@@ -110,7 +116,10 @@ public final class ControllerAccess {
             });
   }
 
-  private <T> CompletableFuture<T> applyDeadline(CompletableFuture<T> call, long deadlineNs) {
+  private <T> CompletableFuture<T> startCall(Supplier<CompletableFuture<T>> sendRequest, long deadlineNs) {
+if (!callPermits.tryAcquire()) { return CompletableFuture.failedFuture(Errors.REQUEST_TIMED_OUT.exception("Too many requests are waiting for the controller.")); }
+CompletableFuture<T> call = sendRequest.get();
+var _ = call.whenComplete((_, _) -> callPermits.release());
     scheduler.execute(
         () -> {
           Scheduler.Timer timer =
