@@ -3,7 +3,6 @@ package io.tidelog.cli.local;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsOptions;
-import io.tidelog.cli.node.JvmOptions;
 import io.tidelog.common.PrivateDirectories;
 import io.tidelog.common.settings.Settings;
 import java.io.File;

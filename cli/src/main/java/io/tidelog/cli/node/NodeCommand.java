@@ -1,5 +1,6 @@
 package io.tidelog.cli.node;
 
+import io.tidelog.cli.local.JvmOptions;
 import io.tidelog.cli.TidelogCommand;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;

@@ -1,9 +1,8 @@
-package io.tidelog.cli.node;
+package io.tidelog.cli.local;
 
 import io.tidelog.broker.BrokerMemory;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
-import io.tidelog.cli.local.StartupCache;
 import io.tidelog.common.settings.Settings;
 import java.util.ArrayList;
 import java.util.List;
