@@ -11,7 +11,7 @@ import io.tidelog.cli.health.ProblemFinder;
 import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
-import io.tidelog.cli.quorum.QuorumClient;
+import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.status.StatusReport.NodeStatus;
 import io.tidelog.cli.status.StatusReport.State;
 import io.tidelog.common.settings.NodeSettings;

@@ -1,4 +1,4 @@
-package io.tidelog.cli.quorum;
+package io.tidelog.cli.admin;
 
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.Address;
@@ -36,7 +36,7 @@ public final class QuorumClient implements AutoCloseable {
     return calls.stream().map(CompletableFuture::join).toList();
   }
 
-  Member openGate(int nodeId) {
+  public Member openGate(int nodeId) {
     return callMember(nodeId, true).join();
   }
 
