@@ -13,6 +13,7 @@ import io.tidelog.cli.command.ScaleCommand;
 import io.tidelog.cli.command.StatusCommand;
 import io.tidelog.cli.command.UpCommand;
 import io.tidelog.cli.config.OptionalModule;
+import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsReference;
 import io.tidelog.cli.history.HistoryCommands;
@@ -50,8 +51,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
     footer =
         "%n`tidelog help COMMAND` describes a command. In a checkout, `tidelog test` runs the linters and all tests, and `tidelog archive` builds the archive.")
 public final class TidelogCommand {
-  /** Read by the logging library whenever it creates a logger. */
-  public static final String LOG_LEVEL_PROPERTY = "org.slf4j.simpleLogger.log.io.tidelog";
 
   private static final int HELP_WIDTH = 100;
 
@@ -76,7 +75,7 @@ public final class TidelogCommand {
   private TidelogCommand() {}
 
   public static void main(String[] arguments) {
-    System.getProperties().putIfAbsent(LOG_LEVEL_PROPERTY, "warn");
+    System.getProperties().putIfAbsent(ProcessSettings.LOG_LEVEL_PROPERTY, "warn");
     // Kafka's clients warn of every retry, which obscures a command's own output during a failure.
     System.getProperties()
         .putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka.clients", "error");

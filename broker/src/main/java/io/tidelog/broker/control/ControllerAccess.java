@@ -1,7 +1,5 @@
 package io.tidelog.broker.control;
 
-import java.util.function.Supplier;
-import java.util.concurrent.Semaphore;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
@@ -10,9 +8,11 @@ import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.Query;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
@@ -26,13 +26,13 @@ public final class ControllerAccess {
   public static final int DEFAULT_TIMEOUT_MS = 20_000;
 
   /** Bounds the calls that accumulate while no controller leader answers. */
-static final int MAX_PENDING_CALL_COUNT = 4096;
+  static final int MAX_PENDING_CALL_COUNT = 4096;
 
-private static final int MAX_TIMEOUT_MS = 120_000;
+  private static final int MAX_TIMEOUT_MS = 120_000;
   private static final long RETRY_DELAY_MS = 100;
 
   private final Semaphore callPermits = new Semaphore(MAX_PENDING_CALL_COUNT);
-private final ControllerClient client;
+  private final ControllerClient client;
   private final LogAccess logAccess;
   private final Scheduler scheduler;
   private final Executor executor;
@@ -116,10 +116,14 @@ private final ControllerClient client;
             });
   }
 
-  private <T> CompletableFuture<T> startCall(Supplier<CompletableFuture<T>> sendRequest, long deadlineNs) {
-if (!callPermits.tryAcquire()) { return CompletableFuture.failedFuture(Errors.REQUEST_TIMED_OUT.exception("Too many requests are waiting for the controller.")); }
-CompletableFuture<T> call = sendRequest.get();
-var _ = call.whenComplete((_, _) -> callPermits.release());
+  private <T> CompletableFuture<T> startCall(
+      Supplier<CompletableFuture<T>> sendRequest, long deadlineNs) {
+    if (!callPermits.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          Errors.REQUEST_TIMED_OUT.exception("Too many requests are waiting for the controller."));
+    }
+    CompletableFuture<T> call = sendRequest.get();
+    var _ = call.whenComplete((_, _) -> callPermits.release());
     scheduler.execute(
         () -> {
           Scheduler.Timer timer =

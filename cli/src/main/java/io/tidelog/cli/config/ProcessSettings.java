@@ -6,6 +6,9 @@ import java.util.Locale;
 
 /** Settings of the process around a node. */
 public final class ProcessSettings {
+  /** Read by the logging library whenever it creates a logger. */
+  public static final String LOG_LEVEL_PROPERTY = "org.slf4j.simpleLogger.log.io.tidelog";
+
   private static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug", "trace");
   public static final Setting<Integer> HTTP_PORT =
       Setting.ofInt(

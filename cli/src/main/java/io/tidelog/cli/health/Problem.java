@@ -39,8 +39,11 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
     PARTITIONS_UNAVAILABLE(
         Severity.CRITICAL,
         "A takeover ends within seconds. If this lasts, check the volumes and read the controller leader's log."),
-    BROKER_NOT_READY(Severity.CRITICAL, "A thread is stuck, or the broker cannot use its storage. Read its log."),
-UPLOADS_FAILING(Severity.CRITICAL,
+    BROKER_NOT_READY(
+        Severity.CRITICAL,
+        "A thread is stuck, or the broker cannot use its storage. Read its log."),
+    UPLOADS_FAILING(
+        Severity.CRITICAL,
         "The WAL fills meanwhile. Read the error in the broker's log, and check its access to the object store."),
     WAL_NEARLY_FULL(
         Severity.CRITICAL,

@@ -59,8 +59,15 @@ public final class ProblemFinder {
     }
     checkBrokers(
         cluster, Kind.BROKER_UNRESPONSIVE, "There is no answer from", this::isUnresponsive);
-    checkBrokers(cluster, Kind.BROKER_NOT_READY, "The health check fails on", broker -> broker.broker().phase() == Broker.Phase.ACTIVE && broker.hasOpenWal() && getMetric(broker, "tidelog_node_unready") > 0);
-cluster.warnings().forEach(warning -> problems.add(Problem.of(Kind.FLEET_DEGRADED, warning)));
+    checkBrokers(
+        cluster,
+        Kind.BROKER_NOT_READY,
+        "The health check fails on",
+        broker ->
+            broker.broker().phase() == Broker.Phase.ACTIVE
+                && broker.hasOpenWal()
+                && getMetric(broker, "tidelog_node_unready") > 0);
+    cluster.warnings().forEach(warning -> problems.add(Problem.of(Kind.FLEET_DEGRADED, warning)));
   }
 
   private void checkWals(ClusterStatus cluster) {

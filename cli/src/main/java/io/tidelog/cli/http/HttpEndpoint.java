@@ -1,6 +1,5 @@
 package io.tidelog.cli.http;
 
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -9,6 +8,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -106,7 +106,11 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   public void startServer(PrometheusRegistry registry, BooleanSupplier isReady) {
-GaugeWithCallback.builder().name("tidelog_node_unready").help("1 while /health answers 503").callback(callback -> callback.call(isReady.getAsBoolean() ? 0 : 1)).register(registry);
+    GaugeWithCallback.builder()
+        .name("tidelog_node_unready")
+        .help("1 while /health answers 503")
+        .callback(callback -> callback.call(isReady.getAsBoolean() ? 0 : 1))
+        .register(registry);
     addHandler(
         METRICS_PATH,
         request -> {

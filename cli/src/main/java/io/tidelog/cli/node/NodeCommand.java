@@ -1,10 +1,9 @@
 package io.tidelog.cli.node;
 
-import io.tidelog.cli.local.JvmOptions;
-import io.tidelog.cli.TidelogCommand;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsOptions;
+import io.tidelog.cli.local.JvmOptions;
 import io.tidelog.common.settings.Settings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +33,7 @@ public final class NodeCommand implements Runnable {
     }
     System.setErr(new EscapingLogStream(System.err));
     System.setProperty(
-        TidelogCommand.LOG_LEVEL_PROPERTY, settings.getValue(ProcessSettings.LOG_LEVEL));
+        ProcessSettings.LOG_LEVEL_PROPERTY, settings.getValue(ProcessSettings.LOG_LEVEL));
     new NodeProcess(role, settings).runUntilRetired();
   }
 }

@@ -1,9 +1,9 @@
 package io.tidelog.cli.quorum;
 
-import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.admin.OperationException;
-import io.tidelog.cli.command.TargetOptions;
+import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.admin.QuorumClient.Member;
+import io.tidelog.cli.command.TargetOptions;
 import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import java.util.List;
 import java.util.Objects;

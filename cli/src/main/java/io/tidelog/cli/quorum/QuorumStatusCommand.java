@@ -1,11 +1,11 @@
 package io.tidelog.cli.quorum;
 
-import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.admin.QuorumClient;
+import io.tidelog.cli.admin.QuorumClient.Member;
 import io.tidelog.cli.command.TargetOptions;
 import io.tidelog.cli.command.TimeoutOption;
-import io.tidelog.cli.admin.QuorumClient.Member;
 import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,7 +1,7 @@
 package io.tidelog.cli.quorum;
 
-import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.command.TargetOptions;
 import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;

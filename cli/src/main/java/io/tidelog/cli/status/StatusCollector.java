@@ -2,6 +2,7 @@ package io.tidelog.cli.status;
 
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.health.HealthSample;
@@ -11,7 +12,6 @@ import io.tidelog.cli.health.ProblemFinder;
 import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
-import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.status.StatusReport.NodeStatus;
 import io.tidelog.cli.status.StatusReport.State;
 import io.tidelog.common.settings.NodeSettings;

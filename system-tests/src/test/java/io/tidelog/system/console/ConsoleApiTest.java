@@ -53,14 +53,16 @@ class ConsoleApiTest {
   }
 
   @Test
-void reportsBrokersWhoseHealthCheckFails() throws IOException {
-try (var server = new ConsoleServer(Map.of())) {
-server.fleet.additionalMetrics = "tidelog_node_unready 1\n";
-String response = sendRequest(server, "GET /api/overview", "localhost", "", "");
-assertTrue(response.contains("The health check fails on brokers 0, 1, "), response);
-} }
+  void reportsBrokersWhoseHealthCheckFails() throws IOException {
+    try (var server = new ConsoleServer(Map.of())) {
+      server.fleet.additionalMetrics = "tidelog_node_unready 1\n";
+      String response = sendRequest(server, "GET /api/overview", "localhost", "", "");
+      assertTrue(response.contains("The health check fails on brokers 0, 1, "), response);
+    }
+  }
 
-@Test void recordsNeedTheOperatorToken() throws IOException {
+  @Test
+  void recordsNeedTheOperatorToken() throws IOException {
     try (var server = new ConsoleServer(Map.of())) {
       String route = "GET /api/records?topic=telemetry-0001&partition=0";
       assertStatus(401, sendRequest(server, route, "localhost", "", ""));

@@ -63,7 +63,7 @@ final class FakeFleet implements ConsoleBackend {
 
   volatile boolean hasLeader = true;
   volatile String additionalMetrics = "";
-volatile int failedBrokerId = Broker.NO_BROKER;
+  volatile int failedBrokerId = Broker.NO_BROKER;
 
   private final long startTimeMs = System.currentTimeMillis();
   private final ClusterView view = createView();
@@ -150,7 +150,9 @@ volatile int failedBrokerId = Broker.NO_BROKER;
   private Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers) {
     long elapsedMs = System.currentTimeMillis() - startTimeMs;
     MetricSamples samples =
-        MetricSamples.parseSamples(additionalMetrics +"""
+        MetricSamples.parseSamples(
+            additionalMetrics
+                + """
             tidelog_log_wal_capacity_bytes 3221225472
             tidelog_produce_bytes_total %d
             tidelog_fetch_bytes_total %d
@@ -159,12 +161,12 @@ volatile int failedBrokerId = Broker.NO_BROKER;
             tidelog_produce_latency_seconds_bucket{le="0.004"} %5$d
             tidelog_produce_latency_seconds_bucket{le="+Inf"} %5$d
             """
-                .formatted(
-                    25_000 * elapsedMs,
-                    100_000 * elapsedMs,
-                    25_000 * elapsedMs,
-                    elapsedMs,
-                    2 * elapsedMs));
+                    .formatted(
+                        25_000 * elapsedMs,
+                        100_000 * elapsedMs,
+                        25_000 * elapsedMs,
+                        elapsedMs,
+                        2 * elapsedMs));
     return brokers.stream().collect(Collectors.toMap(Broker::brokerId, _ -> samples));
   }
 

@@ -1,6 +1,6 @@
 package io.tidelog.tools.faults;
 
-import io.tidelog.cli.TidelogCommand;
+import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.tools.checker.ClientTrace;
 import io.tidelog.tools.checker.TraceReport;
@@ -58,7 +58,7 @@ public final class FaultTestCommand implements Callable<Integer> {
             "-XX:ParallelGCThreads=4",
             "-Dorg.slf4j.simpleLogger.logFile="
                 + Files.createDirectories(outputDirectory).resolve("clients.log"),
-            "-D" + TidelogCommand.LOG_LEVEL_PROPERTY + "=info");
+            "-D" + ProcessSettings.LOG_LEVEL_PROPERTY + "=info");
     return Sandbox.repeatInside(specification, jvmOptions);
   }
 
