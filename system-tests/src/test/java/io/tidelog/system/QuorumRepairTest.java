@@ -1,12 +1,18 @@
 package io.tidelog.system;
 
 import static io.tidelog.system.CommandRun.runCommand;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.controller.ControllerStorage;
+import io.tidelog.emulator.volume.VolumeServiceAdmin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
@@ -67,6 +73,37 @@ class QuorumRepairTest {
       topic.produceRecords(10);
       topic.verifyRecords();
     }
+  }
+
+  @Test
+  void replacesOneLostMirrorVolumeAutomaticallyAndBothOnRequest() {
+    try (var cluster = TestCluster.startCluster(1, 3, Map.of());
+        var storage = new ControllerStorage(cluster.getCluster().getClientSettings(), "test");
+        var volumes = new VolumeServiceAdmin(cluster.getCluster().getClientSettings())) {
+      TestCluster.waitUntil(
+          "the first pair is listed", () -> listMirrorVolumeIds(storage).size() == 2);
+      List<String> firstPair = listMirrorVolumeIds(storage);
+
+      assertTrue(volumes.destroyVolume(firstPair.getFirst()));
+      TestCluster.waitUntil(
+          "the first pair is deleted",
+          () -> Collections.disjoint(firstPair, listMirrorVolumeIds(storage)));
+      TestCluster.waitUntil("the second pair is listed", () -> listMirrorVolumeIds(storage).size() == 2);
+      listMirrorVolumeIds(storage).forEach(volumeId -> assertTrue(volumes.destroyVolume(volumeId)));
+      waitForOutput("do not exist", "quorum", "status", "--dir", cluster.getDirectory());
+      runCommand(0, "quorum", "open-gate", "--confirm", "--dir", cluster.getDirectory());
+
+      var topic = new VerifiedTopic(cluster.getBootstrap(), "events", 1);
+      topic.produceRecords(10);
+      topic.verifyRecords();
+    }
+  }
+
+  private static List<String> listMirrorVolumeIds(ControllerStorage storage) {
+    return storage.getContext().volumeManager().listVolumes().join().stream()
+        .filter(volume -> volume.clientToken().startsWith("mirror-"))
+        .map(VolumeManager.VolumeDescription::volumeId)
+        .toList();
   }
 
   static void waitForOutput(String expected, Object... arguments) {

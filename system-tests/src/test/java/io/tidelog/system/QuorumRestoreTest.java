@@ -193,6 +193,26 @@ class QuorumRestoreTest {
     }
   }
 
+  @Test
+  void aRunningBrokerRefusesTheControllerOfAnotherCluster() throws IOException {
+    try (var cluster = TestCluster.startCluster(1, Map.of())) {
+      loseControllers(cluster);
+      LocalNode objectService = cluster.getCluster().getNode(Role.OBJECT_SERVICE, 0);
+      objectService.killProcess();
+      Utils.delete(objectService.getDataDirectory().toFile());
+
+      objectService.restartProcess();
+      cluster.getCluster().getNode(Role.CONTROLLER, 0).restartProcess();
+
+      TestCluster.waitUntil(
+          "the broker logs its refusal",
+          () -> cluster.getBroker(0).readLogTail().contains("Refused the controller"));
+      try (var admin = cluster.createClusterAdmin()) {
+        assertEquals(List.of(), admin.describeCluster().brokers());
+      }
+    }
+  }
+
   private static Object[] createRestoreArguments(TestCluster cluster, String... options) {
     Path dataDirectory =
         cluster.getCluster().getNodes(Role.CONTROLLER).getLast().getDataDirectory();

@@ -16,7 +16,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
-/** Ratis's settings and directory layout. journal/controller-consensus.md explains the choices. */
+/** Ratis's settings. journal/controller-consensus.md explains the choices. */
 final class RaftConfiguration {
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   static final int MAX_ENTRY_SIZE_BYTES = ConsensusLog.MAX_ENTRY_SIZE_BYTES + 1024;
@@ -45,10 +45,10 @@ final class RaftConfiguration {
   private static void configureLog(RaftProperties properties) {
     // Ratis truncates the log at a damaged entry. A torn last entry was never acknowledged. Any
     // other
-    // lost suffix comes back from a peer through the recovery gate, or fails the mirror's check.
+    // lost suffix comes back from a peer through the recovery barrier, or fails the mirror's check.
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     // Commit index entries would double the fsyncs. They only guard against an empty voter, as the
-    // recovery gate does.
+    // recovery barrier does.
     Log.setLogMetadataEnabled(properties, false);
     // Requests arrive one at a time, so a follower need not queue appends on another thread.
     Log.setAppendEntriesComposeEnabled(properties, false);
@@ -59,7 +59,7 @@ final class RaftConfiguration {
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("32MB"));
     RaftServerConfigKeys.Write.setElementLimit(properties, 1024);
     RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("32MB"));
-    // Commands are idempotent, and no request is repeated under the same call id.
+    // No request is repeated under the same call id.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(1000));
   }
 

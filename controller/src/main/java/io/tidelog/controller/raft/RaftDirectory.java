@@ -28,7 +28,7 @@ public final class RaftDirectory {
 
   /**
    * Fills an empty or missing directory with one snapshot. If the other controllers start empty,
-   * the recovery gate lets only this one become the leader.
+   * the recovery barrier lets only this one become the leader.
    */
   public static void createFromSnapshot(Path dataDirectory, long term, long index, byte[] snapshot)
       throws IOException {

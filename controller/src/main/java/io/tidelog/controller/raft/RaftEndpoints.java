@@ -1,6 +1,6 @@
 package io.tidelog.controller.raft;
 
-import io.tidelog.controller.raft.RecoveryGate.PeerReport;
+import io.tidelog.controller.raft.RecoveryBarrier.PeerReport;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
@@ -19,12 +19,12 @@ import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the peers' requests through the recovery gate to Ratis, one at a time on the given
+ * Passes the peers' requests through the recovery barrier to Ratis, one at a time on the given
  * executor, and answers only once their effects are durable.
  */
 final class RaftEndpoints {
   private final RaftServer.Division division;
-  private final RecoveryGate gate;
+  private final RecoveryBarrier barrier;
   private final RaftMonitor monitor;
   private final StorageSync storageSync;
   private final Executor executor;
@@ -34,13 +34,13 @@ final class RaftEndpoints {
 
   RaftEndpoints(
       RaftServer.Division division,
-      RecoveryGate gate,
+      RecoveryBarrier barrier,
       RaftMonitor monitor,
       StorageSync storageSync,
       Executor executor) {
     this.monitor = monitor;
     this.division = division;
-    this.gate = gate;
+    this.barrier = barrier;
     this.storageSync = storageSync;
     this.executor = executor;
   }
@@ -58,7 +58,7 @@ final class RaftEndpoints {
         RaftProtocol.CONFIRM_TERM,
         term ->
             CompletableFuture.completedFuture(
-                gate.permitsLeader(term) && division.getInfo().getCurrentTerm() <= term));
+                barrier.permitsLeader(term) && division.getInfo().getCurrentTerm() <= term));
   }
 
   private <Q, R> void addBlockingHandler(
@@ -80,7 +80,7 @@ final class RaftEndpoints {
   private byte[] handleVoteRequest(byte[] bytes) throws IOException {
     var request = RequestVoteRequestProto.parseFrom(bytes);
     verifyRecipient(request.getServerRequest());
-    RaftTransport.verifyVoteRequest(gate, request);
+    RaftTransport.verifyVoteRequest(barrier, request);
     var reply = division.getRaftServer().requestVote(request);
     if (!request.getPreVote()) {
       storageSync.syncVote();
@@ -134,16 +134,16 @@ final class RaftEndpoints {
         term,
         lastEntry.isBelow(snapshotEnd) ? snapshotEnd : lastEntry,
         leaderTerm,
-        gate.getMinLeaderTerm(term),
+        barrier.getMinLeaderTerm(term),
         monitor.getVerifiedLeaderTerm());
   }
 
   private void verifyLeader(RaftRpcRequestProto header, long leaderTerm) throws IOException {
     verifyRecipient(header);
-    if (!gate.permitsLeader(leaderTerm)) {
+    if (!barrier.permitsLeader(leaderTerm)) {
       throw new IOException(
           "The recovery gate refused the leader of term=%d; awaitedPeerIds=%s"
-              .formatted(leaderTerm, gate.getAwaitedPeerIds()));
+              .formatted(leaderTerm, barrier.getAwaitedPeerIds()));
     }
   }
 

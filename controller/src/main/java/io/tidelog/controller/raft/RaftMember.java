@@ -48,7 +48,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   private final RaftOptions options;
   private final RaftTransport transport;
   private final Peers peers;
-  private final RecoveryGate gate;
+  private final RecoveryBarrier barrier;
   private final RaftStateMachine stateMachine;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -73,13 +73,13 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
     this.state = state;
     this.options = options;
     peers = Peers.fromSettings(settings, eventLoop);
-    gate = new RecoveryGate(peers.getRemoteIds());
+    barrier = new RecoveryBarrier(peers.getRemoteIds());
     Path dataDirectory = Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY)).toAbsolutePath();
     var storageSync = new StorageSync(RatisInternals.getLogDirectory(dataDirectory));
-    transport = new RaftTransport(peers, gate, storageSync);
+    transport = new RaftTransport(peers, barrier, storageSync);
     monitor =
         new RaftMonitor(
-            new EventLoopScheduler(eventLoop, new Object()), peers, gate, leaderTermListener);
+            new EventLoopScheduler(eventLoop, new Object()), peers, barrier, leaderTermListener);
     stateMachine = new RaftStateMachine(state, dataDirectory, storageSync, monitor::requestCheck);
     try {
       Files.createDirectories(dataDirectory);
@@ -96,7 +96,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
           "Cannot load data.directory=%s: %s. If its files are damaged, move them elsewhere and %s."
               .formatted(dataDirectory, e.getMessage(), repair));
     }
-    new RaftEndpoints(division, gate, monitor, storageSync, peerExecutor).addHandlers(rpcServer);
+    new RaftEndpoints(division, barrier, monitor, storageSync, peerExecutor).addHandlers(rpcServer);
     monitor.startMonitoring(division, stateMachine);
   }
 
@@ -154,7 +154,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
         getLeaderTerm() != NOT_LEADER,
         term,
         applied.index(),
-        gate.getAwaitedPeerIds(),
+        barrier.getAwaitedPeerIds(),
         caughtUp,
         state.getMirrorStatus());
   }

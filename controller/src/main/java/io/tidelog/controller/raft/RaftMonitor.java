@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Collects the peers' reports for the recovery gate, reports changes of the leadership, and stops
- * the process if Ratis has failed. Confined to its scheduler, except where noted.
+ * Collects the peers' reports for the recovery barrier, reports changes of the leadership, and
+ * stops the process if Ratis has failed. Confined to its scheduler, except where noted.
  */
 final class RaftMonitor implements AutoCloseable {
   private record Member(RaftServer.Division division, RaftStateMachine stateMachine) {}
@@ -25,7 +25,7 @@ final class RaftMonitor implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final Peers peers;
-  private final RecoveryGate gate;
+  private final RecoveryBarrier barrier;
   private final Runnable leaderTermListener;
   private volatile @Nullable Member member;
   private volatile long verifiedLeaderTerm = NOT_LEADER;
@@ -33,10 +33,11 @@ final class RaftMonitor implements AutoCloseable {
   private long reportedLeaderTerm = NOT_LEADER;
   private long failedReportCount;
 
-  RaftMonitor(Scheduler scheduler, Peers peers, RecoveryGate gate, Runnable leaderTermListener) {
+  RaftMonitor(
+      Scheduler scheduler, Peers peers, RecoveryBarrier barrier, Runnable leaderTermListener) {
     this.scheduler = scheduler;
     this.peers = peers;
-    this.gate = gate;
+    this.barrier = barrier;
     this.leaderTermListener = leaderTermListener;
   }
 
@@ -57,9 +58,9 @@ final class RaftMonitor implements AutoCloseable {
 
   /** Thread-safe. */
   void overrideGate() {
-    List<Integer> awaitedPeerIds = gate.getAwaitedPeerIds();
-    gate.applyOverride();
-    if (!awaitedPeerIds.isEmpty() && gate.getAwaitedPeerIds().isEmpty()) {
+    List<Integer> awaitedPeerIds = barrier.getAwaitedPeerIds();
+    barrier.applyOverride();
+    if (!awaitedPeerIds.isEmpty() && barrier.getAwaitedPeerIds().isEmpty()) {
       LOG.warn("An operator opened the recovery gate without controllers {}", awaitedPeerIds);
     }
   }
@@ -126,7 +127,8 @@ final class RaftMonitor implements AutoCloseable {
   }
 
   /**
-   * Repeats until the log is verified, since a later report may open the gate or lower its floor.
+   * Repeats until the log is verified, since a later report may open the barrier or lower its
+   * floor.
    */
   private void requestReport(int peerId) {
     Member current = member;
@@ -137,17 +139,17 @@ final class RaftMonitor implements AutoCloseable {
     scheduler.onCompletion(
         peers.callPeer(peerId, RaftProtocol.REPORT_STATE, peerId, REPORT_TIMEOUT_MS),
         report -> {
-          gate.recordReport(peerId, report);
+          barrier.recordReport(peerId, report);
           var applied = LogPosition.of(current.stateMachine().getLastAppliedTermIndex());
           if (report.verifiedLeaderTerm() != NOT_LEADER
               && report.verifiedLeaderTerm() == applied.term()
-              && gate.reachesFloor(applied)) {
+              && barrier.reachesFloor(applied)) {
             logVerified = true;
           }
           repeat.run();
         },
         error -> {
-          if (gate.getAwaitedPeerIds().contains(peerId)
+          if (barrier.getAwaitedPeerIds().contains(peerId)
               && ++failedReportCount % FAILED_REPORTS_PER_WARNING == 0) {
             LOG.warn("The recovery gate waits for controller {}: {}", peerId, error.getMessage());
           }

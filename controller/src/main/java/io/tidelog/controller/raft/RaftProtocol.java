@@ -1,7 +1,7 @@
 package io.tidelog.controller.raft;
 
 import io.tidelog.controller.mirror.MirrorStatus;
-import io.tidelog.controller.raft.RecoveryGate.PeerReport;
+import io.tidelog.controller.raft.RecoveryBarrier.PeerReport;
 import io.tidelog.rpc.RpcMethod;
 import java.util.List;
 
@@ -15,7 +15,8 @@ public final class RaftProtocol {
       new RpcMethod<>("raft.installSnapshot.v1", byte[].class, byte[].class);
 
   /**
-   * Gives the id that the caller expects, and is answered also while the recovery gate is closed.
+   * Gives the id that the caller expects, and is answered also while the recovery barrier is
+   * closed.
    */
   static final RpcMethod<Integer, PeerReport> REPORT_STATE =
       new RpcMethod<>("raft.reportState.v1", Integer.class, PeerReport.class);
@@ -35,8 +36,8 @@ public final class RaftProtocol {
       new RpcMethod<>("raft.confirmVerifiedLog.v1", Long.class, Boolean.class);
 
   /**
-   * Returns the status. If given true, it first overrides the recovery gate, and replaces a mirror
-   * whose missing volume stops the leader.
+   * Returns the status. If given true, it first overrides the recovery barrier, and replaces a
+   * mirror whose missing volume stops the leader.
    */
   public static final RpcMethod<Boolean, MemberStatus> DESCRIBE_MEMBER =
       new RpcMethod<>("raft.describeMember.v1", Boolean.class, MemberStatus.class);
@@ -44,7 +45,7 @@ public final class RaftProtocol {
   /**
    * One controller's part in the quorum.
    *
-   * @param awaitedPeerIds the controllers for which its recovery gate waits
+   * @param awaitedPeerIds the controllers for which its recovery barrier waits
    * @param caughtUp whether it has applied the log up to the term of a current leader that serves
    */
   public record MemberStatus(

@@ -39,25 +39,25 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private static final long REQUEST_TIMEOUT_MS = 10_000;
 
   private final Peers peers;
-  private final RecoveryGate gate;
+  private final RecoveryBarrier barrier;
   private final StorageSync storageSync;
   private final VoteConfirmer voteConfirmer;
   private volatile long nextCandidacyTimeNs = System.nanoTime();
 
-  RaftTransport(Peers peers, RecoveryGate gate, StorageSync storageSync) {
+  RaftTransport(Peers peers, RecoveryBarrier barrier, StorageSync storageSync) {
     this.peers = peers;
-    this.gate = gate;
+    this.barrier = barrier;
     this.storageSync = storageSync;
     voteConfirmer = new VoteConfirmer(peers);
   }
 
-  /** Throws unless the recovery gate permits {@code request}. */
-  static void verifyVoteRequest(RecoveryGate gate, RequestVoteRequestProto request)
+  /** Throws unless the recovery barrier permits {@code request}. */
+  static void verifyVoteRequest(RecoveryBarrier barrier, RequestVoteRequestProto request)
       throws IOException {
     var lastEntry =
         LogPosition.of(
             request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
-    if (!gate.permitsVote(request.getCandidateTerm(), lastEntry, request.getPreVote())) {
+    if (!barrier.permitsVote(request.getCandidateTerm(), lastEntry, request.getPreVote())) {
       throw new IOException(
           "The recovery gate refused a vote for term=%d, lastEntry=%s"
               .formatted(request.getCandidateTerm(), lastEntry));
@@ -74,7 +74,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     if (System.nanoTime() - nextCandidacyTimeNs < 0) {
       throw new IOException("This controller has just stepped down");
     }
-    verifyVoteRequest(gate, request);
+    verifyVoteRequest(barrier, request);
     if (!request.getPreVote()) {
       storageSync.syncVote();
     }

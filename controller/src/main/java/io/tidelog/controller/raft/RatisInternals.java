@@ -60,8 +60,8 @@ final class RatisInternals {
 
   /**
    * Removes the voter's last entry from its reply. Ratis ignores the vote of an empty log, which
-   * would block an election after an override of the recovery gate. The voter's gate has already
-   * compared the candidate's log with its floor.
+   * would block an election after an override of the recovery barrier. The voter's barrier has
+   * already compared the candidate's log with its floor.
    */
   static RequestVoteReplyProto removeLastEntry(RequestVoteReplyProto reply) {
     return reply.toBuilder().clearLastEntry().build();
@@ -69,7 +69,7 @@ final class RatisInternals {
 
   /**
    * Ratis replaces the file with the term and the vote even if writing the new one failed, so a
-   * full disk leaves it empty. This makes it an older disk, which the recovery gate covers: the
+   * full disk leaves it empty. This makes it an older disk, which the recovery barrier covers: the
    * term is the last entry's, and there is no vote.
    */
   static void repairMetadata(Path dataDirectory) throws IOException {

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * that an earlier process wrote. Thread-safe.
  */
 final class StorageSync {
-  /** Term numbers expose a file that was replaced under the same name. */
+  /**
+   * A change of {@code currentTerm} or {@code lastEntryTerm} may replace a file under the same
+   * name.
+   */
   private record DirectoryState(Set<Path> files, long currentTerm, long lastEntryTerm) {}
 
   private final Path logDirectory;

@@ -11,23 +11,25 @@ import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps a controller whose disk may be empty or old from contradicting what it did before. A
-/// restart cannot be told from a rollback, so the gate applies to every start. Thread-safe.
+/// restart cannot be told from a rollback, so the barrier applies to every start. Messages, the
+/// manual and `quorum open-gate` call it the recovery gate. Thread-safe.
 ///
 /// Every vote and acknowledgement that this controller has forgotten is known to one of its peers.
-/// The gate is closed until their reports give a lower bound, the floor, for its term and its log:
+/// The barrier is closed until their reports give a lower bound, the floor, for its term and its
+/// log:
 ///
 /// - Once all peers have reported, the floor is their highest term and entry.
-/// - Once a leader has reported, and a majority with open gates is in its term, the floor is that
-///   leader's term and entry.
+/// - Once a leader has reported, and a majority with open barriers is in its term, the floor is
+///   that leader's term and entry.
 ///
 /// It then refuses candidates, this controller included, whose log is below the floor, votes up to
 /// the floor's term, and leaders of earlier terms. The second row relies on [VoteConfirmer].
-final class RecoveryGate {
+final class RecoveryBarrier {
   /**
    * A peer's state at some time after this process started.
    *
    * @param leaderTerm the term in which the peer leads, or 0
-   * @param minLeaderTerm the lowest term whose leader it accepts, or 0 while its gate is closed
+   * @param minLeaderTerm the lowest term whose leader it accepts, or 0 while its barrier is closed
    * @param verifiedLeaderTerm the last term in which it led with a verified log, or 0
    */
   record PeerReport(
@@ -46,7 +48,7 @@ final class RecoveryGate {
   @GuardedBy("this")
   private final Map<Integer, PeerReport> lastReportByPeerId = new HashMap<>();
 
-  /** The last entry of the leader through which the gate opened. */
+  /** The last entry of the leader through which the barrier opened. */
   @GuardedBy("this")
   private @Nullable LogPosition leaderEntry;
 
@@ -56,7 +58,7 @@ final class RecoveryGate {
   @GuardedBy("this")
   private boolean open;
 
-  RecoveryGate(List<Integer> peerIds) {
+  RecoveryBarrier(List<Integer> peerIds) {
     this.peerIds = peerIds;
     majorityCount = peerIds.size() / 2 + 1;
     open = peerIds.isEmpty();
@@ -85,12 +87,12 @@ final class RecoveryGate {
     }
   }
 
-  /** Opens the gate without the other peers, if those that have reported can form a majority. */
+  /** Opens the barrier without the other peers, if those that have reported can form a majority. */
   synchronized void applyOverride() {
     open |= lowestEntryByPeerId.size() + 1 >= majorityCount;
   }
 
-  /** Returns the peers for whose report the gate waits. */
+  /** Returns the peers for whose report the barrier waits. */
   synchronized List<Integer> getAwaitedPeerIds() {
     Set<Integer> reportedIds = lowestEntryByPeerId.keySet();
     return open ? List.of() : peerIds.stream().filter(id -> !reportedIds.contains(id)).toList();
@@ -101,7 +103,7 @@ final class RecoveryGate {
     return open ? Math.max(currentTerm, floorTerm) : 0;
   }
 
-  /** Returns whether the gate is open and {@code lastEntry} is not below the floor. */
+  /** Returns whether the barrier is open and {@code lastEntry} is not below the floor. */
   synchronized boolean reachesFloor(LogPosition lastEntry) {
     if (leaderEntry != null && !hasAllReports()) {
       return !lastEntry.isBelow(leaderEntry);

@@ -4,61 +4,61 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.controller.raft.RecoveryGate.PeerReport;
+import io.tidelog.controller.raft.RecoveryBarrier.PeerReport;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class RecoveryGateTest {
+class RecoveryBarrierTest {
   private static final LogPosition FLOOR = new LogPosition(4, 20);
 
-  private final RecoveryGate gate = new RecoveryGate(List.of(1, 2));
+  private final RecoveryBarrier barrier = new RecoveryBarrier(List.of(1, 2));
 
   @BeforeEach
   void recordFirstReport() {
-    gate.recordReport(1, createReport(5, new LogPosition(3, 30)));
+    barrier.recordReport(1, createReport(5, new LogPosition(3, 30)));
   }
 
   @Test
   void refusesEverythingUntilBothPeersHaveReported() {
-    assertFalse(gate.permitsVote(9, new LogPosition(8, 99), true));
-    assertFalse(gate.permitsLeader(9));
-    assertEquals(List.of(2), gate.getAwaitedPeerIds());
+    assertFalse(barrier.permitsVote(9, new LogPosition(8, 99), true));
+    assertFalse(barrier.permitsLeader(9));
+    assertEquals(List.of(2), barrier.getAwaitedPeerIds());
   }
 
   @Test
   void refusesLogsAndTermsBelowTheFloor() {
-    gate.recordReport(2, createReport(4, FLOOR));
-    assertTrue(gate.permitsVote(6, FLOOR, false));
-    assertFalse(gate.permitsVote(6, new LogPosition(4, 19), false));
-    assertFalse(gate.permitsVote(6, new LogPosition(3, 30), true));
-    assertFalse(gate.permitsVote(5, FLOOR, false));
-    assertTrue(gate.permitsVote(4, FLOOR, true));
-    assertTrue(gate.permitsLeader(5));
-    assertFalse(gate.permitsLeader(4));
+    barrier.recordReport(2, createReport(4, FLOOR));
+    assertTrue(barrier.permitsVote(6, FLOOR, false));
+    assertFalse(barrier.permitsVote(6, new LogPosition(4, 19), false));
+    assertFalse(barrier.permitsVote(6, new LogPosition(3, 30), true));
+    assertFalse(barrier.permitsVote(5, FLOOR, false));
+    assertTrue(barrier.permitsVote(4, FLOOR, true));
+    assertTrue(barrier.permitsLeader(5));
+    assertFalse(barrier.permitsLeader(4));
   }
 
   @Test
   void laterReportLowersTheFloorAndNeverRaisesIt() {
-    gate.recordReport(2, createReport(4, new LogPosition(4, 21)));
-    gate.recordReport(2, createReport(4, FLOOR));
-    gate.recordReport(2, createReport(7, new LogPosition(7, 50)));
-    assertTrue(gate.permitsVote(6, FLOOR, false));
+    barrier.recordReport(2, createReport(4, new LogPosition(4, 21)));
+    barrier.recordReport(2, createReport(4, FLOOR));
+    barrier.recordReport(2, createReport(7, new LogPosition(7, 50)));
+    assertTrue(barrier.permitsVote(6, FLOOR, false));
   }
 
   @Test
   void overrideNeedsOneReportAndKeepsItsFloor() {
-    var isolated = new RecoveryGate(List.of(1, 2));
+    var isolated = new RecoveryBarrier(List.of(1, 2));
     isolated.applyOverride();
     assertFalse(isolated.permitsLeader(9));
-    gate.applyOverride();
-    assertTrue(gate.permitsVote(6, new LogPosition(3, 30), false));
-    assertFalse(gate.permitsVote(6, new LogPosition(3, 29), false));
+    barrier.applyOverride();
+    assertTrue(barrier.permitsVote(6, new LogPosition(3, 30), false));
+    assertFalse(barrier.permitsVote(6, new LogPosition(3, 29), false));
   }
 
   @Test
   void opensWithoutOneOfFourPeersOnlyThroughALeaderThatAMajorityFollows() {
-    var member = new RecoveryGate(List.of(1, 2, 3, 4));
+    var member = new RecoveryBarrier(List.of(1, 2, 3, 4));
     var follower = new PeerReport(4, new LogPosition(4, 10), 0, 4, 0);
     List.of(1, 2, 3).forEach(peerId -> member.recordReport(peerId, follower));
     assertFalse(member.permitsLeader(4), "the missing peer may be the leader");
