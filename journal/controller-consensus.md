@@ -26,7 +26,7 @@ an empty or an older disk. A takeover needs four commits in sequence, so commit 
 | The leader never lowers a match index, so an emptied follower does not catch up (7 of 7 trials) | `FollowerAppender`, one request at a time |
 | The read index asks followers once per commit index, so an idle deposed leader passes it | `confirmLeadership` asks a peer for each query |
 | No fsync of directories, received snapshots, or entries that an earlier process wrote | `StorageSync` |
-| A long pause closes the server | The threshold is 100 years |
+| A long pause closes the server | The pause monitor's thread is stopped, which also saves 3 wake-ups a second |
 | A full disk publishes an empty `raft-meta`, and the controller never starts again. The fault test found this | `RatisInternals.repairMetadata` rebuilds the term from the last entry and drops the vote, which is an older disk |
 | A snapshot that arrives while the previous one is loading is never loaded. The fault test found this | `RaftEndpoints` refuses it meanwhile. The end of a load was first inferred from the thread's `TIMED_WAITING` state; `RatisInternals` now reads the updater's state field, and a test pins the classes that were audited |
 | An unformatted directory is cleared, snapshot included | See `controller-backup.md` |

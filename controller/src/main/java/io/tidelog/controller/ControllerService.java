@@ -81,7 +81,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
         RaftProtocol.DESCRIBE_MEMBER,
         override -> {
           if (override) {
-            raftMember.overrideGate();
+            raftMember.overrideBarrier();
             scheduler.execute(log::replaceMissingMirror);
           }
           return CompletableFuture.completedFuture(raftMember.getStatus());

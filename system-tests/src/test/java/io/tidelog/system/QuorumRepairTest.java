@@ -88,7 +88,8 @@ class QuorumRepairTest {
       TestCluster.waitUntil(
           "the first pair is deleted",
           () -> Collections.disjoint(firstPair, listMirrorVolumeIds(storage)));
-      TestCluster.waitUntil("the second pair is listed", () -> listMirrorVolumeIds(storage).size() == 2);
+      TestCluster.waitUntil(
+          "the second pair is listed", () -> listMirrorVolumeIds(storage).size() == 2);
       listMirrorVolumeIds(storage).forEach(volumeId -> assertTrue(volumes.destroyVolume(volumeId)));
       waitForOutput("do not exist", "quorum", "status", "--dir", cluster.getDirectory());
       runCommand(0, "quorum", "open-gate", "--confirm", "--dir", cluster.getDirectory());

@@ -49,6 +49,7 @@ public final class MirrorLeader implements AutoCloseable {
   private @Nullable MirrorRotation rotation;
 
   private @Nullable MirrorCheck check;
+  private int heartbeatVolumeIndex;
   private boolean verified;
   private boolean creatingPair;
   private long rollbackCount;
@@ -120,7 +121,8 @@ public final class MirrorLeader implements AutoCloseable {
     } else if (pair.isUnreachable()) {
       consensus.requestStepDown();
     } else if (rotation != null) {
-      pair.getVolumes().forEach(MirrorVolume::sendLeaderHeartbeat);
+      heartbeatVolumeIndex = (heartbeatVolumeIndex + 1) % MirrorPair.VOLUME_COUNT;
+      pair.getVolumes().get(heartbeatVolumeIndex).sendLeaderHeartbeat();
       rotation.reconcilePairs();
     }
   }

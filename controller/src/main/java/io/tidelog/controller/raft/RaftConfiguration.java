@@ -38,8 +38,6 @@ final class RaftConfiguration {
     Rpc.setTimeoutMin(properties, toDuration(timeoutMs));
     Rpc.setTimeoutMax(properties, toDuration(timeoutMs * 3 / 2));
     LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(timeoutMs));
-    // By default a long pause of the process closes the server.
-    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
   }
 
   private static void configureLog(RaftProperties properties) {

@@ -124,6 +124,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   private RaftServer.Division startServer() throws IOException {
     try {
       server.start();
+      RatisInternals.stopPauseMonitor(server);
       RaftServer.Division started = server.getDivision(RaftConfiguration.GROUP_ID);
       int storedCount = started.getRaftConf().getAllPeers().size();
       if (storedCount != peers.addresses().size()) {
@@ -160,8 +161,8 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   }
 
   /** Lets this member vote without the reports of the peers that are down. */
-  public void overrideGate() {
-    monitor.overrideGate();
+  public void overrideBarrier() {
+    monitor.overrideBarrier();
   }
 
   @Override

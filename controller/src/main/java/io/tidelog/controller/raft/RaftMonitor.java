@@ -57,7 +57,7 @@ final class RaftMonitor implements AutoCloseable {
   }
 
   /** Thread-safe. */
-  void overrideGate() {
+  void overrideBarrier() {
     List<Integer> awaitedPeerIds = barrier.getAwaitedPeerIds();
     barrier.applyOverride();
     if (!awaitedPeerIds.isEmpty() && barrier.getAwaitedPeerIds().isEmpty()) {

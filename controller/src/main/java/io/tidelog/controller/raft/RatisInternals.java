@@ -15,6 +15,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,20 @@ final class RatisInternals {
       return state.get(updater).equals(reloading.get(null));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis's StateMachineUpdater has changed", e);
+    }
+  }
+
+  /**
+   * Stops the thread that closes the server after a long pause of the process. A paused leader
+   * steps down without it, once it has missed its followers' replies or sees a higher term.
+   */
+  static void stopPauseMonitor(RaftServer server) {
+    try {
+      Field monitor = server.getClass().getDeclaredField("pauseMonitor");
+      monitor.setAccessible(true);
+      ((JvmPauseMonitor) monitor.get(server)).stop();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis's RaftServerProxy has changed", e);
     }
   }
 

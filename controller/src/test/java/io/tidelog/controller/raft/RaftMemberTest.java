@@ -134,7 +134,7 @@ class RaftMemberTest {
       RaftMember member = quorum.getMember(nodeId).raft;
       waitUntil(
           () -> {
-            member.overrideGate();
+            member.overrideBarrier();
             return member.getStatus().awaitedPeerIds().isEmpty();
           });
     }

@@ -2,6 +2,7 @@ package io.tidelog.controller.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.controller.QuorumFixtures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** SnapshotInstallationTest covers {@link RatisInternals#isLoadingSnapshot}. */
 class RatisInternalsTest {
@@ -49,6 +51,18 @@ class RatisInternalsTest {
         new TreeMap<>(AUDITED_CHECKSUMS),
         checksums,
         "Review RatisInternals, FollowerAppender and StorageSync against the changed classes, using journal/controller-consensus.md");
+  }
+
+  @Test
+  void aMemberHasNoPauseMonitor(@TempDir Path directory) {
+    try (var quorum = new TestQuorum(directory, 1)) {
+      quorum.startMembers(0);
+
+      QuorumFixtures.waitUntil(
+          () ->
+              Thread.getAllStackTraces().keySet().stream()
+                  .noneMatch(thread -> thread.getName().startsWith("JvmPauseMonitor")));
+    }
   }
 
   @Test
