@@ -38,6 +38,11 @@ public final class Leadership implements AutoCloseable {
     supervisor.startSupervision();
   }
 
+  /** See {@link Supervisor#findRefusal}. */
+  public @Nullable CommandResult findRefusal(Command command) {
+    return supervisor.findRefusal(command);
+  }
+
   public void onCommandApplied(Command command, CommandResult result) {
     supervisor.onCommandApplied(command, result);
     polls.onStateChanged();

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class ClientPathSampler {
   private static final Logger LOG = LoggerFactory.getLogger(ClientPathSampler.class);
   private static final int MAX_CONNECTION_COUNT = 1_024;
+  private static final int MAX_ACTIVE_CONNECTION_COUNT = 96;
   private static final int MAX_HOST_COUNT = 32;
   private static final long MAX_IDLE_TIME_MS = 1_000;
 
@@ -34,7 +35,12 @@ final class ClientPathSampler {
     var roundTripMsByHash = new TreeMap<Integer, Integer>();
     var info = new EpollTcpInfo();
     Iterator<Channel> iterator = channels.iterator();
-    for (int count = 0; count < MAX_CONNECTION_COUNT && iterator.hasNext(); count++) {
+    int activeCount = 0;
+    for (int count = 0;
+        count < MAX_CONNECTION_COUNT
+            && activeCount < MAX_ACTIVE_CONNECTION_COUNT
+            && iterator.hasNext();
+        count++) {
       var channel = (EpollSocketChannel) iterator.next();
       InetSocketAddress address = channel.remoteAddress();
       try {
@@ -45,6 +51,7 @@ final class ClientPathSampler {
       }
       boolean unreachable = info.retransmits() >= UNREACHABLE_RETRANSMISSION_COUNT;
       if (address != null && (unreachable || info.lastDataSent() < MAX_IDLE_TIME_MS)) {
+        activeCount++;
         long roundTripMs =
             unreachable ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.toMillis(info.rtt());
         roundTripMsByHash.merge(

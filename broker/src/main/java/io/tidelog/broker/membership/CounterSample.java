@@ -1,5 +1,6 @@
 package io.tidelog.broker.membership;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -7,7 +8,7 @@ import io.prometheus.metrics.model.snapshots.DataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidelog.metadata.model.BrokerHealth;
-import java.time.Duration;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
  * data path counts nothing twice.
  */
 record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
+  private static final OperatingSystemMXBean OPERATING_SYSTEM =
+      (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
   private static final String PRODUCE_LATENCY = "tidelog_produce_latency_seconds";
   private static final String FETCH_RESPONSES = "tidelog_fetch_responses";
   private static final String LOG_EVENTS = "tidelog_log_events";
@@ -25,7 +28,7 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
   static CounterSample takeSample(PrometheusRegistry registry) {
     return new CounterSample(
         System.nanoTime(),
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
+        OPERATING_SYSTEM.getProcessCpuTime(),
         registry.scrape(
             name ->
                 Stream.of(PRODUCE_LATENCY, FETCH_RESPONSES, LOG_EVENTS)

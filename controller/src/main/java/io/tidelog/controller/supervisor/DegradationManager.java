@@ -65,6 +65,7 @@ final class DegradationManager {
   private final TakeoverPlanner takeovers;
   private final SlowVolumeServices slowServices;
   private final DegradationDetector detector;
+  private final FleetSlowdown slowdown;
   private final long confirmationMs;
   private final Map<Integer, Timers> timersByBrokerId = new HashMap<>();
   private Map<Integer, Symptom> symptoms = Map.of();
@@ -80,6 +81,7 @@ final class DegradationManager {
     this.takeovers = takeovers;
     this.slowServices = slowServices;
     detector = new DegradationDetector(context, loads);
+    slowdown = new FleetSlowdown(context, loads);
     confirmationMs = 2L * context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);
   }
 
@@ -93,8 +95,15 @@ final class DegradationManager {
     context.scheduleMs(0, () -> setWeight(writer, Cause.SLOW_VOLUME, MIN_WEIGHT_PERCENT));
   }
 
+  /** Returns whether a writer's request to retire its slow WAL should be submitted. */
+  boolean admitRetirement(long walEpoch) {
+    Wal wal = context.getFleet().findWal(walEpoch);
+    return wal == null || slowdown.admitRetirement(wal.holderBrokerId());
+  }
+
   void reconcileDegradations() {
     long nowMs = context.getTimeMs();
+    slowdown.updateObservations();
     symptoms = detector.findSymptoms();
     timersByBrokerId.keySet().removeIf(brokerId -> context.getFleet().findBroker(brokerId) == null);
     for (Broker broker : context.getFleet().getBrokers()) {
@@ -128,7 +137,7 @@ final class DegradationManager {
             Math.clamp(2 * timers.evacuationMs, STEP_INTERVAL_MS, MAX_EVACUATION_MS);
         setWeight(broker, cause, 0);
       }
-    } else if (context.getTimeMs() >= timers.nextReductionMs) {
+    } else if (context.getTimeMs() >= timers.nextReductionMs && !slowdown.isFleetSlow()) {
       if (timers.increaseTimeMs != null) {
         boolean recurring = context.getTimeMs() - timers.increaseTimeMs < MAX_REFILL_INTERVAL_MS;
         timers.refillIntervalMs =
@@ -184,6 +193,8 @@ final class DegradationManager {
           || isCapacityMissing()) {
         setWeight(broker, degradation.cause(), MIN_WEIGHT_PERCENT);
       }
+    } else if (degradation.cause() == Cause.SLOW_VOLUME && slowdown.isFleetSlow()) {
+      setWeight(broker, degradation.cause(), 100); // Its volume was only the first to be slow.
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
     } else if (nowMs - timers.stepStartMs >= timers.refillIntervalMs) {

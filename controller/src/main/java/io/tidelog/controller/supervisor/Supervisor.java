@@ -117,6 +117,19 @@ public final class Supervisor implements AutoCloseable {
     }
   }
 
+  /** Returns the answer to a broker's command that should not be submitted, or null. */
+  public @Nullable CommandResult findRefusal(Command command) {
+    return command instanceof BrokerCommand.RetireSlowWal(long walEpoch)
+            && !degradations.admitRetirement(walEpoch)
+        ? new CommandResult(
+            CommandResult.Status.UNAVAILABLE,
+            "walEpoch=" + walEpoch + " is kept because most WALs are slow",
+            state.getVersion(),
+            0,
+            List.of())
+        : null;
+  }
+
   /** Must be called for each command, before the next one is applied. */
   public void onCommandApplied(Command command, CommandResult result) {
     if (context.isClosed() || result.status() != CommandResult.Status.OK) {

@@ -100,8 +100,27 @@ class DegradationTest {
   void movesNothingInThirtyMinutesOfOverloadWithUnevenLatencies() {
     SimulatedFleet fleet = createLoadedFleet(6);
     fleet.getRunningBrokers().forEach(broker -> broker.maxBytesPerSecond = 5e6);
+    fleet.writeLatencyMsByWal = _ -> 400;
+    assertStateUnchangedFor(fleet, 1_200);
     fleet.writeLatencyMsByWal = _ -> fleet.random.nextInt(400, 2000);
     assertStateUnchangedFor(fleet, 1_800_000);
+  }
+
+  @Test
+  void retiresOnlyTheWalThatMakesNoProgressInAnOverloadedFleet() {
+    SimulatedFleet fleet = createLoadedFleet(6);
+    fleet.writeLatencyMsByWal = _ -> 400;
+    fleet.scheduler.runFor(2_000);
+    fleet.writeLatencyMsByWal = _ -> 3_000;
+    List<Wal> wals = fleet.state.getFleet().getTargetWals();
+    Wal stalledWal = fleet.getWal(1);
+    fleet.getBroker(1).volumeStalledWalEpoch = stalledWal.walEpoch();
+    fleet.scheduler.runFor(15_000);
+    assertEquals(
+        List.of(stalledWal),
+        wals.stream()
+            .filter(wal -> !fleet.state.getFleet().getTargetWals().contains(wal))
+            .toList());
   }
 
   @Test

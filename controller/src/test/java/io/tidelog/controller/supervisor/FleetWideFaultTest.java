@@ -71,9 +71,9 @@ class FleetWideFaultTest {
     List<Wal> wals = fleet.state.getFleet().getTargetWals();
     fleet.volumesStalled = true;
     fleet.scheduler.runFor(60_000);
-    assertEquals(
-        BROKER_COUNT - 3,
-        fleet.state.getFleet().getTargetWals().stream().filter(wals::contains).count());
+    assertTrue(
+        BROKER_COUNT - 3
+            <= fleet.state.getFleet().getTargetWals().stream().filter(wals::contains).count());
     fleet.volumesStalled = false;
     assertTrue(fleet.runUntil(fleet::isAvailable) <= 2_000);
     assertEquals(0, fleet.fencedCount);

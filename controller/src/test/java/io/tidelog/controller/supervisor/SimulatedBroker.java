@@ -26,6 +26,7 @@ final class SimulatedBroker {
 
   private static final int STEPS_PER_HEARTBEAT = 10;
   private static final int STEPS_PER_SECOND = 50;
+  private static final int STALL_TIMEOUT_MS = 1500;
 
   final int brokerId;
   boolean paused;
@@ -45,6 +46,9 @@ final class SimulatedBroker {
 
   /** Added to its mean Produce latency. */
   int congestionMs;
+
+  /** The WAL whose volume completes no write, or 0. */
+  long volumeStalledWalEpoch;
 
   /** The produced bytes per second that would use all its CPU time. */
   double maxBytesPerSecond = Double.MAX_VALUE;
@@ -138,7 +142,10 @@ final class SimulatedBroker {
       connectedEpoch = brokerEpoch;
     }
     boolean hasClients = connectedEpoch == brokerEpoch && !loads.isEmpty();
-    if (clientRoundTripMs == BrokerHealth.MAX_ROUND_TRIP_MS || fleet.volumesStalled) {
+    if (clientRoundTripMs == BrokerHealth.MAX_ROUND_TRIP_MS
+        || fleet.volumesStalled
+        || wals.stream()
+            .anyMatch(wal -> wal.isWritable() && wal.walEpoch() == volumeStalledWalEpoch)) {
       loads.clear();
     }
     long bytesPerSecond = loads.stream().mapToLong(PartitionLoad::bytesInPerSecond).sum();
@@ -175,11 +182,18 @@ final class SimulatedBroker {
   }
 
   private void advanceWal(Wal wal, boolean newSecond) {
-    if (fleet.volumesStalled) {
-      if (newSecond && wal.phase() == Wal.Phase.OPEN) {
-        fleet.submitCommand(new BrokerCommand.RetireSlowWal(wal.walEpoch()));
-      }
-    } else if (wal.phase() == Wal.Phase.ASSIGNED) {
+    boolean stalled = fleet.volumesStalled || volumeStalledWalEpoch == wal.walEpoch();
+    var retirement = new BrokerCommand.RetireSlowWal(wal.walEpoch());
+    if (newSecond
+        && wal.phase() == Wal.Phase.OPEN
+        && (stalled || fleet.writeLatencyMsByWal.applyAsInt(wal) > STALL_TIMEOUT_MS)
+        && fleet.getSupervisor().findRefusal(retirement) == null) {
+      fleet.submitCommand(retirement);
+    }
+    if (stalled) {
+      return;
+    }
+    if (wal.phase() == Wal.Phase.ASSIGNED) {
       fleet.submitCommand(new BrokerCommand.OpenWal(wal.walEpoch()));
     } else if (!wal.awaitsRecovery()) {
       commitHandoffs(wal);

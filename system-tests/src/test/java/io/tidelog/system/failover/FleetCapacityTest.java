@@ -7,10 +7,12 @@ import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.compatibility.WireClient;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -45,9 +47,16 @@ class FleetCapacityTest {
 
   @Test
   void reportsZonesAsRacks() {
-    try (var client = new WireClient(FIXTURE.cluster.getKafkaAddress(0))) {
+    try (Admin admin = FIXTURE.cluster.createKafkaAdmin();
+        var client = new WireClient(FIXTURE.cluster.getKafkaAddress(0))) {
       List<String> expectedRacks = Arrays.asList("zone-a", "zone-b", null);
 
+      assertEquals(
+          expectedRacks,
+          KafkaClients.getResult(admin.describeCluster().nodes()).stream()
+              .sorted(Comparator.comparingInt(Node::id))
+              .map(Node::rack)
+              .toList());
       MetadataResponseData metadata = client.callBroker(new MetadataRequestData(), 8);
       assertEquals(
           expectedRacks, metadata.brokers().stream().map(broker -> broker.rack()).toList());
