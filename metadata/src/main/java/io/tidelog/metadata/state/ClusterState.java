@@ -149,7 +149,9 @@ public final class ClusterState {
   private long applyBrokerCommand(BrokerCommand command) {
     switch (command) {
       case BrokerCommand.RegisterBroker register -> {
-        return new BrokerTransitions(tables).registerBroker(register);
+        long brokerEpoch = new BrokerTransitions(tables).registerBroker(register);
+        new TopicDefaultTransitions(tables).adoptStaticDefaults();
+        return brokerEpoch;
       }
       case BrokerCommand.AllocateProducerIds(int count) -> {
         return new BrokerTransitions(tables).allocateProducerIds(count);
@@ -190,8 +192,10 @@ public final class ClusterState {
         new BrokerTransitions(tables).completeDrain(brokerId, brokerEpoch);
         tables.history.cancelJobs(brokerEpoch);
       }
-      case SupervisorCommand.RemoveBroker(int brokerId, long brokerEpoch) ->
-          new BrokerTransitions(tables).removeBroker(brokerId, brokerEpoch);
+      case SupervisorCommand.RemoveBroker(int brokerId, long brokerEpoch) -> {
+        new BrokerTransitions(tables).removeBroker(brokerId, brokerEpoch);
+        new TopicDefaultTransitions(tables).adoptStaticDefaults();
+      }
       case SupervisorCommand.AssignRecoverer assign ->
           new WalTransitions(tables).assignRecoverer(assign);
       case SupervisorCommand.RemoveWal(long walEpoch) ->

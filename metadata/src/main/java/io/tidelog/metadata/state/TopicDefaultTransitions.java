@@ -2,8 +2,10 @@ package io.tidelog.metadata.state;
 
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicDefaultEntries;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Keeps each topic's copy of the cluster's topic defaults equal to the {@link TopicDefaultEntries}.
@@ -23,5 +25,32 @@ final class TopicDefaultTransitions {
         tables.replaceTopic(topic, topic.withConfigs(topic.configs(), defaults));
       }
     }
+  }
+
+  /**
+   * Adopts the topic defaults of the brokers' settings once all registered brokers have the same,
+   * so that one broker with an outdated settings file cannot shorten the retention of every topic.
+   */
+  void adoptStaticDefaults() {
+    List<Map<String, String>> candidates =
+        tables.fleet.getBrokers().stream()
+            .map(broker -> broker.configuration().topicDefaults())
+            .distinct()
+            .toList();
+    if (candidates.size() != 1
+        || candidates
+            .getFirst()
+            .equals(
+                TopicDefaultEntries.readDefaults(
+                    tables.topics.getEntries(), TopicDefaultEntries.STATIC_PRECEDENCE))) {
+      return;
+    }
+    String prefix = TopicDefaultEntries.getKeyPrefix(TopicDefaultEntries.STATIC_PRECEDENCE);
+    Map<String, byte[]> entries = new TreeMap<>(tables.topics.getEntries());
+    entries.keySet().removeIf(key -> key.startsWith(prefix));
+    candidates
+        .getFirst()
+        .forEach((key, value) -> entries.put(prefix + key, value.getBytes(StandardCharsets.UTF_8)));
+    replaceEntries(entries);
   }
 }
