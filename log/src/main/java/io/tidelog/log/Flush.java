@@ -71,7 +71,7 @@ final class Flush {
   private void addBatches(SegmentBatches segment) {
     for (int batch = 0; batch < segment.batchCount(); batch++) {
       int index = segment.batchIndexes()[batch];
-      SegmentSlice.Builder builder = buildersByKey.get(DataEntries.getKey(segment.buffer(), index));
+      SegmentSlice.Builder builder = buildersByKey.get(segment.getKey(index));
       if (builder != null) {
         builder.addIfInRange(segment, index);
       }

@@ -1,5 +1,7 @@
 package io.tidelog.log;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
@@ -23,6 +25,8 @@ final class LostTails implements SegmentSource {
   /** The data entries of the only segment. */
   private final ByteBuf entries = Unpooled.buffer();
 
+private final Map<Integer, TailKey> keysByIndex = new HashMap<>();
+
   @Override
   public CompletableFuture<SegmentBatches> acquireSegment(long number, Purpose purpose) {
     var builder = new SegmentBatches.Builder();
@@ -31,7 +35,7 @@ final class LostTails implements SegmentSource {
         0,
         entries.writerIndex(),
         (_, buffer, index) -> builder.addBatch(buffer, index));
-    return CompletableFuture.completedFuture(builder.build());
+    return CompletableFuture.completedFuture(builder.build(Map.copyOf(keysByIndex)));
   }
 
   @Override
@@ -65,14 +69,11 @@ final class LostTails implements SegmentSource {
   private void appendBatch(WalTail tail, ByteBuf batch) {
     int index = entries.writerIndex();
     entries.writeZero(DataEntries.HEADER_SIZE_BYTES + batch.readableBytes());
-    tail.applyBatch(
-        0,
-        entries,
-        DataEntries.writeEntry(
-            entries, index, tail.key.partitionId(), batch, 0, batch.readableBytes()));
-  }
+    int batchIndex = DataEntries.writeEntry(entries, index, tail.key.partitionId(), batch, 0, batch.readableBytes());
+keysByIndex.put(batchIndex, tail.key);
+tail.applyBatch(0, entries, batchIndex); }
 
-  private static ByteBuf createAbortMarker(OpenTransaction open, long offset) {
+private static ByteBuf createAbortMarker(OpenTransaction open, long offset) {
     return Unpooled.wrappedBuffer(
         MemoryRecords.withEndTransactionMarker(
                 offset,

@@ -1,5 +1,7 @@
 package io.tidelog.log;
 
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
@@ -11,8 +13,9 @@ import java.util.stream.IntStream;
  * buffer is retained.
  *
  * @param batchIndexes where each batch starts in {@code buffer}; has at least {@code batchCount}
+ * @param explicitKeys by index, the tails of the batches that have no leader epoch
  */
-record SegmentBatches(ByteBuf buffer, int[] batchIndexes, int batchCount) {
+record SegmentBatches(ByteBuf buffer, int[] batchIndexes, int batchCount, Map<Integer, TailKey> explicitKeys) {
   /** Collects batches. Later additions do not affect an earlier result. Not thread-safe. */
   static final class Builder {
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
@@ -29,9 +32,9 @@ record SegmentBatches(ByteBuf buffer, int[] batchIndexes, int batchCount) {
       batchIndexes[batchCount++] = index;
     }
 
-    SegmentBatches build() {
-      return new SegmentBatches(buffer, batchIndexes, batchCount);
-    }
+    SegmentBatches build() { return build(Map.of()); }
+
+SegmentBatches build(Map<Integer, TailKey> explicitKeys) { return new SegmentBatches(buffer, batchIndexes, batchCount, explicitKeys); }
   }
 
   SegmentBatches retainBuffer() {
@@ -44,11 +47,13 @@ record SegmentBatches(ByteBuf buffer, int[] batchIndexes, int batchCount) {
     return Arrays.stream(batchIndexes, 0, batchCount)
         .filter(
             index ->
-                DataEntries.getKey(buffer, index).equals(key)
+                getKey(index).equals(key)
                     && endsInRange(index, startOffset, endOffset));
   }
 
-  boolean endsInRange(int index, long startOffset, long endOffset) {
+  TailKey getKey(int index) { return explicitKeys.isEmpty() ? DataEntries.getKey(buffer, index) : requireNonNull(explicitKeys.get(index)); }
+
+boolean endsInRange(int index, long startOffset, long endOffset) {
     long batchEndOffset = RecordBatches.getEndOffset(buffer, index);
     return batchEndOffset > startOffset && batchEndOffset <= endOffset;
   }
