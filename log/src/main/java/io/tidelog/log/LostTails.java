@@ -1,7 +1,5 @@
 package io.tidelog.log;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
@@ -9,7 +7,9 @@ import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Tail;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
@@ -25,7 +25,7 @@ final class LostTails implements SegmentSource {
   /** The data entries of the only segment. */
   private final ByteBuf entries = Unpooled.buffer();
 
-private final Map<Integer, TailKey> keysByIndex = new HashMap<>();
+  private final Map<Integer, TailKey> keysByIndex = new HashMap<>();
 
   @Override
   public CompletableFuture<SegmentBatches> acquireSegment(long number, Purpose purpose) {
@@ -69,11 +69,14 @@ private final Map<Integer, TailKey> keysByIndex = new HashMap<>();
   private void appendBatch(WalTail tail, ByteBuf batch) {
     int index = entries.writerIndex();
     entries.writeZero(DataEntries.HEADER_SIZE_BYTES + batch.readableBytes());
-    int batchIndex = DataEntries.writeEntry(entries, index, tail.key.partitionId(), batch, 0, batch.readableBytes());
-keysByIndex.put(batchIndex, tail.key);
-tail.applyBatch(0, entries, batchIndex); }
+    int batchIndex =
+        DataEntries.writeEntry(
+            entries, index, tail.key.partitionId(), batch, 0, batch.readableBytes());
+    keysByIndex.put(batchIndex, tail.key);
+    tail.applyBatch(0, entries, batchIndex);
+  }
 
-private static ByteBuf createAbortMarker(OpenTransaction open, long offset) {
+  private static ByteBuf createAbortMarker(OpenTransaction open, long offset) {
     return Unpooled.wrappedBuffer(
         MemoryRecords.withEndTransactionMarker(
                 offset,

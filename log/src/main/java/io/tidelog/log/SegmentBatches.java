@@ -1,11 +1,12 @@
 package io.tidelog.log;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -15,7 +16,8 @@ import java.util.stream.IntStream;
  * @param batchIndexes where each batch starts in {@code buffer}; has at least {@code batchCount}
  * @param explicitKeys by index, the tails of the batches that have no leader epoch
  */
-record SegmentBatches(ByteBuf buffer, int[] batchIndexes, int batchCount, Map<Integer, TailKey> explicitKeys) {
+record SegmentBatches(
+    ByteBuf buffer, int[] batchIndexes, int batchCount, Map<Integer, TailKey> explicitKeys) {
   /** Collects batches. Later additions do not affect an earlier result. Not thread-safe. */
   static final class Builder {
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
@@ -32,9 +34,13 @@ record SegmentBatches(ByteBuf buffer, int[] batchIndexes, int batchCount, Map<In
       batchIndexes[batchCount++] = index;
     }
 
-    SegmentBatches build() { return build(Map.of()); }
+    SegmentBatches build() {
+      return build(Map.of());
+    }
 
-SegmentBatches build(Map<Integer, TailKey> explicitKeys) { return new SegmentBatches(buffer, batchIndexes, batchCount, explicitKeys); }
+    SegmentBatches build(Map<Integer, TailKey> explicitKeys) {
+      return new SegmentBatches(buffer, batchIndexes, batchCount, explicitKeys);
+    }
   }
 
   SegmentBatches retainBuffer() {
@@ -45,15 +51,16 @@ SegmentBatches build(Map<Integer, TailKey> explicitKeys) { return new SegmentBat
   /** Returns the indexes of the tail's batches that end in (startOffset, endOffset]. */
   IntStream findBatches(TailKey key, long startOffset, long endOffset) {
     return Arrays.stream(batchIndexes, 0, batchCount)
-        .filter(
-            index ->
-                getKey(index).equals(key)
-                    && endsInRange(index, startOffset, endOffset));
+        .filter(index -> getKey(index).equals(key) && endsInRange(index, startOffset, endOffset));
   }
 
-  TailKey getKey(int index) { return explicitKeys.isEmpty() ? DataEntries.getKey(buffer, index) : requireNonNull(explicitKeys.get(index)); }
+  TailKey getKey(int index) {
+    return explicitKeys.isEmpty()
+        ? DataEntries.getKey(buffer, index)
+        : requireNonNull(explicitKeys.get(index));
+  }
 
-boolean endsInRange(int index, long startOffset, long endOffset) {
+  boolean endsInRange(int index, long startOffset, long endOffset) {
     long batchEndOffset = RecordBatches.getEndOffset(buffer, index);
     return batchEndOffset > startOffset && batchEndOffset <= endOffset;
   }
