@@ -80,7 +80,7 @@ public final class Librdkafka implements ClientLibrary {
   }
 
   private static final int EVENT_ERROR = 0x8;
-  private static final int ERROR_TEXT_SIZE_BYTES = 512;
+  static final int ERROR_TEXT_SIZE_BYTES = 512;
   private static final int MESSAGE_SIZE_BYTES = 72;
   private static final int LIST_SIZE_BYTES = 16;
   private static final int LIST_ELEMENT_SIZE_BYTES = 64;

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class LibrdkafkaProducer implements ProducerClient {
   private static final int METADATA_TIMEOUT_MS = 60_000;
   private static final int TRANSACTION_CALL_TIMEOUT_MS = 15_000;
+  private static final int VERSION_2_3 = 0x02030000;
   private static final long FULL_QUEUE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   // Constants of rdkafka.h, without the prefix RD_KAFKA_.
@@ -58,6 +59,19 @@ public final class LibrdkafkaProducer implements ProducerClient {
     return errorCode == 0
         ? Optional.empty()
         : Optional.of(library.callString("err2name", errorCode));
+  }
+
+  /**
+   * Returns whether a defect of librdkafka before 2.3 has ended this producer. Those versions count
+   * a batch that timed out as acknowledged, so a sequence error for its retry is fatal.
+   */
+  public boolean hasRewoundSequenceDefect() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment text = arena.allocate(Librdkafka.ERROR_TEXT_SIZE_BYTES);
+      return library.callInt("version") < VERSION_2_3
+          && library.callInt("fatal_error", client, text, text.byteSize()) != 0
+          && text.getString(0).contains("rewound sequence number");
+    }
   }
 
   @Override

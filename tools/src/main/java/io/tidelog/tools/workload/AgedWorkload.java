@@ -163,11 +163,15 @@ public final class AgedWorkload {
         // The purged record is never retried, so it counts as a send without idempotence.
         new RecordingProducer(context, name, producer.client(), false, RecordFormat.PLAIN)
             .sendRecord(partition);
-        ((LibrdkafkaProducer) producer.client()).purgeQueue();
+        var client = (LibrdkafkaProducer) producer.client();
+        client.purgeQueue();
         // The library's broker thread purges asynchronously.
         Thread.sleep(1000);
-        producer.client().waitForCallbacks(Workload.PROGRESS_TIMEOUT);
-        producer.sendRecord(partition);
+        client.waitForCallbacks(Workload.PROGRESS_TIMEOUT);
+        // The gap is real, so no response avoids that defect once a fault has made this send time
+        // out.
+        producer.sendRecord(
+            partition, Event.NO_TRANSACTION, () -> !client.hasRewoundSequenceDefect());
       }
     }
   }

@@ -10,6 +10,7 @@ import io.tidelog.tools.client.RecordNotSentException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +36,11 @@ record RecordingProducer(
    * injected fault lasts, so its errors are violations.
    */
   void sendRecord(TopicPartition partition) {
-    sendRecord(partition, Event.NO_TRANSACTION, idempotent);
+    sendRecord(partition, Event.NO_TRANSACTION, this::idempotent);
   }
 
-  /** Sends a new value. An error is a violation if {@code mustSucceed} is set. */
-  void sendRecord(TopicPartition partition, long transactionId, boolean mustSucceed) {
+  /** Sends a new value. An error is a violation if {@code mustSucceed} then holds. */
+  void sendRecord(TopicPartition partition, long transactionId, BooleanSupplier mustSucceed) {
     long valueId = context.allocateValueId();
     long startNs = context.getTimeNs();
     client.sendRecord(
@@ -56,7 +57,7 @@ record RecordingProducer(
                   context.getTimeNs(),
                   toOutcome(error),
                   offset));
-          if (error != null && mustSucceed) {
+          if (error != null && mustSucceed.getAsBoolean()) {
             context
                 .getTrace()
                 .addFailure(

@@ -33,7 +33,7 @@ final class RecreatedTopicWriter implements Actor {
 
   @Override
   public void runStep() throws InterruptedException {
-    producer.sendRecord(partition, Event.NO_TRANSACTION, false);
+    producer.sendRecord(partition, Event.NO_TRANSACTION, () -> false);
     Thread.sleep(SEND_INTERVAL_MS);
     producer.client().pollCallbacks(0);
     if (producer.reportFatalSequenceError()) {

@@ -87,7 +87,7 @@ final class TransactionWriter implements Actor {
       producer.beginTransaction();
       for (int count = 1 + random.nextInt(MAX_RECORD_COUNT); count > 0; count--) {
         recorder.sendRecord(
-            partitions.get(random.nextInt(partitions.size())), transactionId, false);
+            partitions.get(random.nextInt(partitions.size())), transactionId, () -> false);
       }
       producer.sendOffset(context.qualifyName(name), offsetPartition, transactionId);
       int percentile = random.nextInt(100);
