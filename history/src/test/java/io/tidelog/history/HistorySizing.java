@@ -183,6 +183,7 @@ public final class HistorySizing {
     scheduler.runUntil(verification::isDone, 10_000 * HOUR_MS);
     BucketVerifier.Report report = verification.join();
     assertEquals(List.of(), report.problems());
+    store.stallsDataReads = true;
     long maxIndexReadCount = 0;
     long maxSeekMs = 0;
     for (int seek = 0; seek < 1000; seek++) {

@@ -33,6 +33,7 @@ class HistorySizingTest {
     assertTrue(figures.writesPerGb() <= 13.5, figures.toString());
     assertTrue(figures.writtenPerIngestedByte() <= 1.25, figures.toString());
     assertTrue(figures.storedPerLiveByte() <= 1.1, figures.toString());
+    assertTrue(figures.rootBytesPerPartitionAndHour() > 0, figures.toString());
     assertEquals(2, figures.maxSeekIndexReadCount());
   }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.format.ObjectContent;
 import io.tidelog.history.format.ObjectFooter;
@@ -22,6 +23,7 @@ final class SizedStore implements ObjectStore {
   long otherWriteCount;
   long indexReadCount;
   long dataReadCount;
+  boolean stallsDataReads;
 
   private final Scheduler scheduler;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -57,13 +59,20 @@ final class SizedStore implements ObjectStore {
         });
   }
 
-  /** Counts a read of a data object and never answers it. */
+  /**
+   * Counts a read of a data object and then stalls it or reports the object missing, which a job
+   * tolerates.
+   */
   @Override
   public CompletableFuture<ByteBuf> readRange(String key, long position, int sizeBytes) {
     byte[] content = objects.get(key).content();
     if (content == null) {
       dataReadCount++;
-      return new CompletableFuture<>();
+      return stallsDataReads
+          ? new CompletableFuture<>()
+          : CompletableFuture.failedFuture(
+              new ObjectStoreException(
+                  ObjectStoreException.Kind.NOT_FOUND, "No content for key=" + key, null));
     }
     indexReadCount++;
     return scheduleResponse(

@@ -303,7 +303,7 @@ final class HistoryLifecycleTest {
   @Test
   void rebuildsADeletedRootObject() {
     TopicPartition partition = HISTORY.createTopic("repaired", Map.of());
-    HISTORY.produceRecords(partition, 0, 1000, timeMs);
+    HISTORY.produceRecords(partition, 0, 3000, timeMs);
     HISTORY.evictFromHotCache(partition);
     // A job that is running may still replace the deleted object.
     TestCluster.waitUntil(
@@ -319,7 +319,7 @@ final class HistoryLifecycleTest {
           HISTORY.store.deleteObjects(List.of(key)).join();
           return HISTORY.runHistoryCommand(0, "repair").contains("Rebuilt " + key);
         });
-    assertRecords(0, 1000, HISTORY.readRecords(partition, 0));
+    assertRecords(0, 3000, HISTORY.readRecords(partition, 0));
   }
 
   private static Map<String, String> loadObjectStoreSettings() {

@@ -1,9 +1,11 @@
 package io.tidelog.system.history;
 
 import static io.tidelog.system.history.HistoryCluster.assertRecords;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.emulator.object.ObjectFault;
 import io.tidelog.emulator.object.ObjectServiceAdmin;
@@ -132,6 +134,28 @@ final class ObjectStoreFaultTest {
                     .sum()
                 == 100);
     assertRecords(0, 100, HISTORY.readRecords(partition, 0));
+  }
+
+  @Test
+  void servesHistoryWhileNoControllerLeads() {
+    TopicPartition partition = HISTORY.createTopic("leaderless", Map.of());
+    HISTORY.produceRecords(partition, 0, 3000, timeMs);
+    HISTORY.evictFromHotCache(partition);
+    TestCluster.waitUntil(
+        "the partition has a root page",
+        () -> HISTORY.describeIndex(partition).history().root() != null);
+    assertRecords(2999, 3000, HISTORY.readRecords(partition, 999));
+    List<LocalNode> controllers = HISTORY.cluster.getCluster().getNodes(Role.CONTROLLER);
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    controllers.forEach(LocalNode::pauseProcess);
+    try (var consumer = HISTORY.createConsumer(partition, 0)) {
+      // The cached index must exceed its time to live of 5 s.
+      assertDoesNotThrow(() -> Thread.sleep(6000));
+      HistoryCluster.pollUntil(consumer, records, () -> records.size() >= 3000);
+    } finally {
+      controllers.forEach(LocalNode::resumeProcess);
+    }
+    assertRecords(0, 3000, records);
   }
 
   private static long countCacheMisses() {
