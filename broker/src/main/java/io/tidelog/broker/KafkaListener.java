@@ -90,7 +90,8 @@ public final class KafkaListener implements AutoCloseable {
             apis.getTransactionVerifier(),
             this::getWorker,
             traffic,
-            pacer);
+            pacer,
+            log.getScheduler()::getWallTimeMs);
     endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
     endpoints.put(
         ApiKeys.FETCH,

@@ -18,6 +18,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -31,6 +32,7 @@ public final class ProduceService {
   final TrafficMetrics metrics;
   final MemoryBudget memory;
   private final Function<Connection, Executor> getWorker;
+  private final LongSupplier clockMs;
   private final int maxDecompressedBytes;
   private final List<ProduceLoop> loops;
 
@@ -46,7 +48,9 @@ public final class ProduceService {
       TransactionVerifier verifier,
       Function<Connection, Executor> getWorker,
       TrafficMetrics metrics,
-      Pacer pacer) {
+      Pacer pacer,
+      LongSupplier clockMs) {
+    this.clockMs = clockMs;
     this.directory = directory;
     this.memory = memory;
     this.getWorker = getWorker;
@@ -93,6 +97,6 @@ public final class ProduceService {
   }
 
   private RequestValidator createValidator() {
-    return new RequestValidator(directory.getLog(), maxDecompressedBytes);
+    return new RequestValidator(directory.getLog(), clockMs, maxDecompressedBytes);
   }
 }

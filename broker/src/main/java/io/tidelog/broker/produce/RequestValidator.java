@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.Log;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.storage.internals.log.LogConfig;
@@ -25,9 +26,11 @@ final class RequestValidator {
 
   private final BatchValidator batchValidator = new BatchValidator();
   private final Log log;
+  private final LongSupplier clockMs;
   private final int maxDecompressedBytes;
 
-  RequestValidator(Log log, int maxDecompressedBytes) {
+  RequestValidator(Log log, LongSupplier clockMs, int maxDecompressedBytes) {
+    this.clockMs = clockMs;
     this.log = log;
     this.maxDecompressedBytes = maxDecompressedBytes;
   }
@@ -39,7 +42,7 @@ final class RequestValidator {
    */
   @CanIgnoreReturnValue
   boolean validateEntries(ProduceRequest request, ByteBuf buffer, int startIndex, Mode mode) {
-    long nowMs = System.currentTimeMillis();
+    long nowMs = clockMs.getAsLong();
     batchValidator.beginRequest(
         request.version,
         nowMs,

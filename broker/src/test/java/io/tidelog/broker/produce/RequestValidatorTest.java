@@ -26,7 +26,7 @@ class RequestValidatorTest {
   @Test
   void appliesTheCurrentBatchLimitOfTheLogToEachRequest() {
     var limitBytes = new AtomicInteger(Integer.MAX_VALUE);
-    var validator = new RequestValidator(createLog(limitBytes), 1 << 20);
+    var validator = new RequestValidator(createLog(limitBytes), () -> 0, 1 << 20);
     MemoryRecords batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1000]));
     assertEquals(Errors.NONE, validateBatch(validator, batch));
