@@ -43,6 +43,31 @@ An evacuated broker has no clients, so it shows no client symptom, and a client 
 statistics. Without a further rule, the refill would run to 100% on a broker that nobody can reach. The load estimates follow
 their partitions, so the controller knows that traffic should arrive, and treats its absence for 6 s as the symptom.
 
+## Results
+
+Each row is one run on a local cluster, on a machine that other jobs shared. Its kernel has no `netem`, so loss and delay ran only
+in the simulated fleet.
+
+| Fault | Result |
+|---|---|
+| One of three brokers cannot send to the clients | It owned no partition after 4.4 s |
+| It cannot send to the other brokers | 3.3 s |
+| One of two volume services is limited to 100 IOPS | Both WALs on it were retired about 6 s after the traffic began, and both new ones were on the other service |
+| Four brokers share one core, and accept under half of the offered load for 130 s | No move |
+| All volumes stall for 60 s | Three of five WALs were replaced when the stall ended, which took 0.5 s |
+
+## An overload that the simulation missed
+
+Four brokers whose volumes were limited to 2 MB/s got 14 MB/s. The comparisons selected nobody, but writes waited for more than
+`wal.stall.timeout.ms`, so the brokers themselves asked to retire their WALs. The limit of three at a time did not help, since
+each replacement finished quickly. They replaced 20 WALs in 30 s, and the accepted rate fell below 1 MB/s. The simulated brokers
+had not modeled that request.
+
+| Option | Outcome |
+|---|---|
+| The state machine refuses a second retirement by a degraded broker | Not built: the loop continues at the pace of the refill, and one broker has most of the load meanwhile |
+| The leader refuses the requests while over two thirds of the brokers are slow | Chosen. The same load caused no replacement in 95 s. A WAL that completes nothing while others do is still replaced |
+
 ## Speed
 
 The first idea was to take `traffic / CPU utilization` as a broker's capacity. Fixed costs make a lightly loaded broker look

@@ -28,6 +28,13 @@ the survivor before the second was recovered, so those 100 partitions are exempt
 | A rolling restart | One broker got every partition in three of five runs | Telling each broker its standbys needs a new part of the update | A broker gets its WAL only once the volume has a standby. That also removed the balancer's own rule for such WALs |
 | An outage of the object store | The autoscaler went to its minimum | The offered load cannot be measured behind backpressure | The count holds during any fault, and otherwise falls by a quarter per minute |
 
+Two client problems came from the same frequent changes. Each was run on a local cluster before and after the change.
+
+| Client | Before | Options | After |
+|---|---|---|---|
+| 50 kafka-go writers, three kills | 0, 2 and 13 failed sends | Naming a live broker as an interim leader could trigger KafkaJS's loss of records. The Metadata response waits for the takeover instead | No failed send |
+| 30 idle Java 2.8.2 producers whose three brokers are replaced | All 30 failed | Keeping a drained broker for `metadata.max.age.ms` would add 5 minutes to each drain. Closing its connections makes the clients refresh at once, so 3 s suffice | None failed |
+
 One attempt made things worse. A correction that stops once the outliers are near their share leaves the other brokers less
 even than a full plan does. Beside a hot partition, which is a permanent imbalance, noise then moved a partition of 6% of a
 broker's load eight times in ten simulated minutes. A correction now needs a margin of the partition's own size, up to 6%, and

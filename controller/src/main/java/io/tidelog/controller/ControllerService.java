@@ -76,7 +76,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     server.addHandler(ControllerProtocol.AWAIT_LEADER_TERM, leaderTermPolls::awaitChange);
     server.addHandler(
         ControllerProtocol.SUBMIT,
-        command -> callLeadership(_ -> requireNonNull(submit).apply(command)));
+        command -> callLeadership(leader -> submitCommand(leader, command)));
     server.addHandler(
         RaftProtocol.DESCRIBE_MEMBER,
         override -> {
@@ -214,6 +214,13 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
                         new IOException("This controller is not the leader"))
                     : action.apply(leadership)));
     return started.thenCompose(response -> response);
+  }
+
+  private CompletableFuture<CommandResult> submitCommand(Leadership leader, Command command) {
+    CommandResult refusal = leader.findRefusal(command);
+    return refusal != null
+        ? CompletableFuture.completedFuture(refusal)
+        : requireNonNull(submit).apply(command);
   }
 
   private CompletableFuture<QueryResponse> answerQuery(

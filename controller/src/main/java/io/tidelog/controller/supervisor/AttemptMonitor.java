@@ -210,7 +210,7 @@ final class AttemptMonitor {
         delayNextBatch(sourceWalEpoch, batch, nowMs);
       }
     } else if (source.awaitsRecovery()) {
-      batch.progressTimeMs = nowMs; // RecoveryManager times this phase.
+      batch.progressTimeMs = nowMs; // RecoveryManager has the timeout for a recovery.
     } else if (nowMs - batch.progressTimeMs > TIMEOUT_MS) {
       context.submitCommand(
           new AbortKey(sourceWalEpoch),

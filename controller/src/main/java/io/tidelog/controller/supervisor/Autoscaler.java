@@ -66,7 +66,7 @@ final class Autoscaler {
     minBrokerCount = settings.getValue(SupervisorSettings.AUTOSCALE_MIN_BROKERS);
     maxBrokerCount = settings.getValue(SupervisorSettings.AUTOSCALE_MAX_BROKERS);
     downDelayMs = settings.getValue(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
-    // A new leader knows no load yet, so it assumes that the current fleet was needed.
+    // A new leader has no load reports, so desiredBrokerCount starts at the current size.
     desiredBrokerCount = clampBrokerCount(context.getFleet().getActiveBrokers().size());
     nextStepTimeMs = context.getTimeMs() + downDelayMs;
     nextCallTimeMs = context.getTimeMs() + CALL_INTERVAL_MS;

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
-  /** A plan that changes no broker's load by this fraction of the mean only follows noise. */
+  /** A plan is discarded unless it changes some broker's load by this fraction of the mean. */
   private static final double MIN_LOAD_CHANGE = 0.06;
 
   private static final long PERSISTENCE_MS = 5_000;

@@ -109,7 +109,7 @@ final class FailureDetector {
       brokerEpochs.add(broker.brokerEpoch());
       Session session = getSession(broker);
       if (gapMs > MAX_RECONCILIATION_GAP_MS) {
-        // This process was paused, so the missing heartbeats say nothing about the broker.
+        // The leader was paused for gapMs, which does not count toward heartbeatAgeMs.
         session.lastContactMs = Math.min(nowMs, session.lastContactMs + gapMs);
       }
       long heartbeatAgeMs = nowMs - session.lastContactMs;

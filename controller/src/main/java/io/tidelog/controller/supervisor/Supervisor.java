@@ -190,7 +190,7 @@ public final class Supervisor implements AutoCloseable {
     }
   }
 
-  /** The steps of a takeover come first. */
+  /** Submits the commands of takeovers before those of planned moves and of the volume pool. */
   private void reconcileState() {
     detector.reconcileSessions();
     attempts.reconcileAttempts();

@@ -96,7 +96,8 @@ final class UpdateBuilder {
             : tables.fleet.getHeldWals(brokerId).stream()
                 .map(Wal::walEpoch)
                 .collect(Collectors.toSet());
-    // Tails that are not kept current would mislead a broker that later recovers their WAL.
+    // Omit the tails outside heldWalEpochs: they get no updates, so a recoverer would read stale
+    // ones.
     return partitions
         .map(partition -> partition.involvesAny(heldWalEpochs) ? partition : partition.toRoute())
         .toList();
