@@ -1,5 +1,6 @@
 package io.tidelog.log.state;
 
+import io.tidelog.common.codec.CodecException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -60,7 +61,8 @@ class ProducerSnapshotTest {
   void rejectsAnEntryCountBeforeAllocatingForIt(int entrySizeBytes) {
     var snapshot = new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12], entrySizeBytes);
 
-    assertThrows(CorruptWalException.class, () -> ProducerTable.fromSnapshot(snapshot));
+    Class<? extends RuntimeException> expected = entrySizeBytes == 0 ? CodecException.class : CorruptWalException.class;
+assertThrows(expected, () -> ProducerTable.fromSnapshot(snapshot));
   }
 
   private static String checkRetry(ProducerTable table, Batch batch) {

@@ -1,5 +1,7 @@
 package io.tidelog.system.console;
 
+import io.tidelog.cli.admin.Polling;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
@@ -82,15 +84,12 @@ final class Browser implements AutoCloseable {
   }
 
   void waitForTexts(String selector, Predicate<List<String>> condition) {
-    TestCluster.waitUntil(
-        selector + " has the expected text", () -> condition.test(getTexts(selector)));
+    assertTrue(Polling.pollUntil(TestCluster.TIMEOUT, () -> condition.test(getTexts(selector))), () -> "%s has texts=%s, and the page has errors=%s".formatted(selector, getTexts(selector), getTexts(".error:not([hidden])")));
   }
 
   /** Waits until a match of {@code selector} contains {@code expected}. */
   void waitForText(String selector, String expected) {
-    TestCluster.waitUntil(
-        selector + " contains " + expected,
-        () -> getTexts(selector).stream().anyMatch(text -> text.contains(expected)));
+    waitForTexts(selector, texts -> texts.stream().anyMatch(text -> text.contains(expected)));
   }
 
   void clickElement(String selector) {
