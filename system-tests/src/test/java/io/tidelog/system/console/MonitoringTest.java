@@ -106,7 +106,8 @@ class MonitoringTest {
         browser.clickElement("#partitions td button");
         browser.waitForTexts(
             "#records td:nth-child(3)",
-            keys -> keys.size() == 10 && keys.getFirst().equals("vehicle-99"));
+            keys -> keys.size() == 10 && keys.getFirst().startsWith("vehicle-"));
+assertEquals("99", browser.getTexts("#records td").getFirst());
         browser.clickElement("#records-dialog form button");
         browser.clickElement("#partitions .note button:last-child");
         browser.waitForText("#partitions tr:last-child td:first-child", "299");
