@@ -1,6 +1,6 @@
 package io.tidelog.cli.command;
 
-import io.tidelog.cli.http.HttpSettings;
+import io.tidelog.cli.config.HttpSettings;
 import io.tidelog.cli.local.LocalCluster;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

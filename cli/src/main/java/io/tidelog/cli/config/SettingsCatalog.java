@@ -7,7 +7,6 @@ import io.tidelog.broker.membership.MembershipSettings;
 import io.tidelog.broker.network.ListenerAddressSettings;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.security.SecuritySettings;
-import io.tidelog.cli.http.HttpSettings;
 import io.tidelog.cloud.device.DeviceSettings;
 import io.tidelog.cloud.ec2.Ec2Settings;
 import io.tidelog.cloud.object.ObjectStoreSettings;

@@ -1,5 +1,6 @@
 package io.tidelog.cli.http;
 
+import io.tidelog.cli.config.HttpSettings;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import java.net.InetSocketAddress;

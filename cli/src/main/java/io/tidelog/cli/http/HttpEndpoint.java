@@ -1,5 +1,6 @@
 package io.tidelog.cli.http;
 
+import io.tidelog.cli.config.HttpSettings;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;

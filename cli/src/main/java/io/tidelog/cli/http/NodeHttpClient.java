@@ -1,5 +1,6 @@
 package io.tidelog.cli.http;
 
+import io.tidelog.cli.config.HttpSettings;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;

@@ -10,7 +10,7 @@ import io.tidelog.cli.admin.ProgressReporter;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsCatalog;
-import io.tidelog.cli.http.HttpSettings;
+import io.tidelog.cli.config.HttpSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;

@@ -1,4 +1,4 @@
-package io.tidelog.cli.http;
+package io.tidelog.cli.config;
 
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.Setting;
