@@ -1,10 +1,10 @@
 package io.tidelog.cli.http;
 
-import io.tidelog.cli.config.HttpSettings;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.tidelog.cli.config.HttpSettings;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;

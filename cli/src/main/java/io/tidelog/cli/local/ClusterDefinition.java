@@ -1,8 +1,8 @@
 package io.tidelog.cli.local;
 
+import io.tidelog.cli.config.HttpSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsOptions;
-import io.tidelog.cli.config.HttpSettings;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.rbd.RbdSettings;
 import io.tidelog.cloud.volume.VolumeSettings;

@@ -3,7 +3,7 @@ package io.tidelog.cli.local;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsOptions;
-import io.tidelog.common.PrivateDirectories;
+import io.tidelog.common.settings.PrivateDirectories;
 import io.tidelog.common.settings.Settings;
 import java.io.File;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.tidelog.controller.raft;
 
-import io.tidelog.common.PrivateDirectories;
+import io.tidelog.common.settings.PrivateDirectories;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

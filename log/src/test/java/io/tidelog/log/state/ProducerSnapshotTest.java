@@ -1,9 +1,9 @@
 package io.tidelog.log.state;
 
-import io.tidelog.common.codec.CodecException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.tidelog.common.codec.CodecException;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.wal.CorruptWalException;
 import java.util.ArrayList;
@@ -61,8 +61,9 @@ class ProducerSnapshotTest {
   void rejectsAnEntryCountBeforeAllocatingForIt(int entrySizeBytes) {
     var snapshot = new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12], entrySizeBytes);
 
-    Class<? extends RuntimeException> expected = entrySizeBytes == 0 ? CodecException.class : CorruptWalException.class;
-assertThrows(expected, () -> ProducerTable.fromSnapshot(snapshot));
+    Class<? extends RuntimeException> expected =
+        entrySizeBytes == 0 ? CodecException.class : CorruptWalException.class;
+    assertThrows(expected, () -> ProducerTable.fromSnapshot(snapshot));
   }
 
   private static String checkRetry(ProducerTable table, Batch batch) {

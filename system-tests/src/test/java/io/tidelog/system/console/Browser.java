@@ -1,7 +1,8 @@
 package io.tidelog.system.console;
 
-import io.tidelog.cli.admin.Polling;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.cli.admin.Polling;
 import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
@@ -84,7 +85,11 @@ final class Browser implements AutoCloseable {
   }
 
   void waitForTexts(String selector, Predicate<List<String>> condition) {
-    assertTrue(Polling.pollUntil(TestCluster.TIMEOUT, () -> condition.test(getTexts(selector))), () -> "%s has texts=%s, and the page has errors=%s".formatted(selector, getTexts(selector), getTexts(".error:not([hidden])")));
+    assertTrue(
+        Polling.pollUntil(TestCluster.TIMEOUT, () -> condition.test(getTexts(selector))),
+        () ->
+            "%s has texts=%s, and the page has errors=%s"
+                .formatted(selector, getTexts(selector), getTexts(".error:not([hidden])")));
   }
 
   /** Waits until a match of {@code selector} contains {@code expected}. */

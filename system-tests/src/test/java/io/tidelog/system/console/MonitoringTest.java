@@ -107,7 +107,7 @@ class MonitoringTest {
         browser.waitForTexts(
             "#records td:nth-child(3)",
             keys -> keys.size() == 10 && keys.getFirst().startsWith("vehicle-"));
-assertEquals("99", browser.getTexts("#records td").getFirst());
+        assertEquals("99", browser.getTexts("#records td").getFirst());
         browser.clickElement("#records-dialog form button");
         browser.clickElement("#partitions .note button:last-child");
         browser.waitForText("#partitions tr:last-child td:first-child", "299");

@@ -1,6 +1,5 @@
-package io.tidelog.common;
+package io.tidelog.common.settings;
 
-import io.tidelog.common.settings.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
