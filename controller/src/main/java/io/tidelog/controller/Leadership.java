@@ -24,13 +24,10 @@ public final class Leadership implements AutoCloseable {
   private final UpdatePolls polls;
   private final ClockAgreement clocks;
   private final Supervisor supervisor;
-  private final @Nullable BackupWriter backups;
+  private final BackupWriter backups;
 
   public Leadership(
-      Scheduler scheduler,
-      ClusterState state,
-      Supervisor supervisor,
-      @Nullable BackupWriter backups) {
+      Scheduler scheduler, ClusterState state, Supervisor supervisor, BackupWriter backups) {
     this.backups = backups;
     polls = new UpdatePolls(scheduler, state);
     clocks = new ClockAgreement(scheduler, () -> state.getFleet().getBrokers());
@@ -61,7 +58,7 @@ public final class Leadership implements AutoCloseable {
     if (query instanceof ClockQuery<R> clockQuery) {
       return clocks.answerQuery(clockQuery);
     }
-    return backups != null && query instanceof HistoryQuery.FindJob request
+    return query instanceof HistoryQuery.FindJob request
         ? query.getResultType().cast(backups.findJob(request))
         : supervisor.runQuery(query);
   }
@@ -74,9 +71,7 @@ public final class Leadership implements AutoCloseable {
   @Override
   public void close() {
     supervisor.close();
-    if (backups != null) {
-      backups.close();
-    }
+    backups.close();
     polls.close();
   }
 }
