@@ -144,7 +144,7 @@ final class ObjectStoreFaultTest {
     TestCluster.waitUntil(
         "the partition has a root page",
         () -> HISTORY.describeIndex(partition).history().root() != null);
-    assertRecords(2999, 3000, HISTORY.readRecords(partition, 999));
+    assertRecords(2999, 3000, HISTORY.readRecords(partition, 2999));
     List<LocalNode> controllers = HISTORY.cluster.getCluster().getNodes(Role.CONTROLLER);
     List<ConsumerRecord<String, String>> records = new ArrayList<>();
     controllers.forEach(LocalNode::pauseProcess);
