@@ -59,7 +59,6 @@ public final class BrokerNode implements Node {
    */
   private static final long LOG_PROGRESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
-  private static final int WORKER_COUNT = 2;
   private static final int UPLOAD_CONNECTION_COUNT = 16;
   private static final int READ_CONNECTION_COUNT = 96;
   private static final int MAINTENANCE_CONNECTION_COUNT = 16;
@@ -68,9 +67,9 @@ public final class BrokerNode implements Node {
 
   private final EventLoopGroup rpcLoop = Transport.createGroup("rpc", 1);
   private final EventLoopGroup historyLoop = Transport.createGroup("history", 1);
-  private final ExecutorService logWorker = createWorkers("log-worker");
-  private final ExecutorService searchWorker = createWorkers("log-search");
-  private final ExecutorService historyWorker = createWorkers("history-worker");
+  private final ExecutorService logWorker = createWorkers("log-worker", 2);
+  private final ExecutorService searchWorker = createWorkers("log-search", 2);
+  private final ExecutorService historyWorker = createWorkers("history-worker", 4);
   private final int brokerId;
   private final NetworkLoops networkLoops;
   private final Scheduler scheduler;
@@ -264,7 +263,7 @@ public final class BrokerNode implements Node {
     }
   }
 
-  private static ExecutorService createWorkers(String name) {
-    return Executors.newFixedThreadPool(WORKER_COUNT, new DefaultThreadFactory(name, true));
+  private static ExecutorService createWorkers(String name, int threadCount) {
+    return Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
 import io.tidelog.wal.Ring;
@@ -112,7 +113,9 @@ final class Flusher {
   private void failFlush(Flush flush, Throwable error) {
     LOG.warn("Flush of walEpoch={} failed: {}", wal.walEpoch(), error.toString());
     context.countEvent(
-        error instanceof CorruptWalException ? LogEvent.WAL_CORRUPT : LogEvent.FLUSH_FAILED);
+        error instanceof CorruptWalException || error instanceof CorruptDataException
+            ? LogEvent.WAL_CORRUPT
+            : LogEvent.FLUSH_FAILED);
     retryTimeNs = context.scheduler.getTimeNs() + RETRY_DELAY_NS;
     flushing = false;
     flush.releaseSegments();

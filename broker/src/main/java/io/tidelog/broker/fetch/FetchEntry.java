@@ -29,7 +29,13 @@ final class FetchEntry {
   /** The number of the last full request that listed this partition. */
   int fullRequestNumber;
 
-  boolean removed;
+  /**
+   * Whether the client has taken the partition out of its session. A Java consumer does so whenever
+   * it has buffered records, so the entry stays for a while.
+   */
+  boolean forgotten;
+
+  boolean listedSinceCheck;
 
   /** Whether the entry is in the session's list of candidates. */
   boolean candidate;
@@ -75,6 +81,11 @@ final class FetchEntry {
     this.topic = topic;
     this.partitionIndex = partitionIndex;
     partitionId = topic.getPartitionId(partitionIndex);
+  }
+
+  void markAsForgotten() {
+    forgotten = true;
+    sentHighWatermark = -1;
   }
 
   void setFetchOffset(long offset) {

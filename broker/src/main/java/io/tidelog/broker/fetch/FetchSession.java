@@ -35,6 +35,7 @@ final class FetchSession {
   private int nextEpoch;
   private int fullRequestNumber;
   private long responseNumber;
+  private boolean hasForgottenEntries;
 
   /** Includes the entries of unknown partitions, which are only candidates, until one response. */
   private int entryCount;
@@ -73,8 +74,10 @@ final class FetchSession {
 
   /** Makes the next response evaluate {@code entry}, whose partition has changed. */
   void onEntryChanged(FetchEntry entry) {
-    addCandidate(entry);
-    onChanged.run();
+    if (!entry.forgotten) {
+      addCandidate(entry);
+      onChanged.run();
+    }
   }
 
   /** Reads the request's partitions, and returns the error of the whole request. */
@@ -135,14 +138,16 @@ final class FetchSession {
           partitionCount--) {
         FetchEntry entry = entries.get(topic.getPartitionId(reader.readInt()));
         if (entry != null) {
-          removeEntry(entry);
-          anyRemoved = true;
+          entry.markAsForgotten();
+          hasForgottenEntries = true;
+          anyRemoved |= entry.candidate;
+          entry.candidate = false;
         }
       }
       reader.skipTaggedFields();
     }
     if (anyRemoved) {
-      candidates.removeIf(entry -> entry.removed);
+      candidates.removeIf(entry -> entry.forgotten);
     }
     return true;
   }
@@ -179,6 +184,22 @@ final class FetchSession {
     metrics.recordFetch(recordBytes);
   }
 
+  /** Removes the forgotten entries that no request has listed since the previous call. */
+  void removeForgottenEntries() {
+    if (!hasForgottenEntries) {
+      return;
+    }
+    hasForgottenEntries = false;
+    for (FetchEntry entry : List.copyOf(entries.values())) {
+      if (entry.forgotten && !entry.listedSinceCheck) {
+        removeEntry(entry);
+      } else {
+        hasForgottenEntries |= entry.forgotten;
+        entry.listedSinceCheck = false;
+      }
+    }
+  }
+
   void discardColdReads() {
     candidates.forEach(FetchEntry::discardColdRead);
   }
@@ -203,6 +224,8 @@ final class FetchSession {
         FetchEntry entry = findOrAddEntry(topic, reader.readInt());
         readPosition(entry, request.version, reader);
         entry.fullRequestNumber = fullRequestNumber;
+        entry.forgotten = false;
+        entry.listedSinceCheck = true;
         addCandidate(entry);
         allKnown &= entry.partitionId >= 0 && guard.isTopicAllowed(topic);
         remainingCount--;
@@ -263,6 +286,5 @@ final class FetchSession {
     service.getLoop(connection).removeSubscriber(entry);
     releaseEntry();
     entry.setPartition(null);
-    entry.removed = true;
   }
 }

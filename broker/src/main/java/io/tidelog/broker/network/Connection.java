@@ -236,9 +236,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (activeSinceCheck) {
       lastActiveNs = nowNs;
     }
-    boolean receivingLargeRequest =
-        input.getBacklog().capacity() > RequestInput.SMALL_BUFFER_BYTES && reading;
-    if (requestStartedSinceCheck || !receivingLargeRequest) {
+
+    if (requestStartedSinceCheck || !isReceivingLargeRequest()) {
       receiveStartNs = nowNs;
     }
     activeSinceCheck = false;
@@ -295,6 +294,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         buffer.release();
       }
     }
+  }
+
+  boolean isReceivingLargeRequest() {
+    return input.getBacklog().capacity() > RequestInput.SMALL_BUFFER_BYTES && reading;
   }
 
   long getRecentCost() {

@@ -9,6 +9,7 @@ import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -48,6 +49,9 @@ final class PacedIoHandler implements IoHandler {
   /** How often a loop that always has tasks polls the volume's channel. */
   private static final long BUSY_POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
+  /** The time after which a pass over the sockets leaves large requests to the next pass. */
+  private static final long LARGE_REQUESTS_TIME_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private final EventExecutor eventLoop;
   private final Pacer pacer;
   private final IoHandler allChannels;
@@ -57,6 +61,7 @@ final class PacedIoHandler implements IoHandler {
   @SuppressWarnings("UnusedVariable") // See RequestProcessor.prefetchState.
   private int prefetchResult;
 
+  private int passCount;
   private long lastPollNs = System.nanoTime();
   private long lastUnpacedPollNs = lastPollNs;
   private long timerExpiryNs = lastPollNs;
@@ -130,7 +135,14 @@ final class PacedIoHandler implements IoHandler {
       sum += readableConnections.get(index).prefetchState();
     }
     prefetchResult += sum;
-    readableConnections.forEach(Connection::readSocket);
+    // A socket that is skipped stays readable. The rotation gives each its turn.
+    Collections.rotate(readableConnections, passCount++);
+    long largeRequestsEndNs = System.nanoTime() + LARGE_REQUESTS_TIME_NS;
+    for (Connection connection : readableConnections) {
+      if (!connection.isReceivingLargeRequest() || System.nanoTime() - largeRequestsEndNs < 0) {
+        connection.readSocket();
+      }
+    }
     readableConnections.clear();
   }
 }

@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
  * past the request's end throws {@link MalformedRequestException}.
  */
 public final class WireReader {
+  /** Clients send a few in a request, and each costs time but may be only two bytes long. */
+  private static final int MAX_TAGGED_FIELD_COUNT = 1 << 17;
+
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int startIndex;
   private int index;
   private int endIndex;
   private boolean flexible;
+  private long taggedFieldCount;
 
   /** Starts at {@code startIndex}, with the encoding of non-flexible versions. */
   public void wrapBuffer(ByteBuf buffer, int startIndex, int sizeBytes) {
@@ -24,6 +28,7 @@ public final class WireReader {
     index = startIndex;
     endIndex = startIndex + sizeBytes;
     flexible = false;
+    taggedFieldCount = 0;
   }
 
   /** Selects compact lengths and tagged fields for the following reads. */
@@ -110,6 +115,10 @@ public final class WireReader {
   public void skipTaggedFields() {
     if (flexible) {
       for (int remaining = readUnsignedVarint(); remaining > 0; remaining--) {
+        if (++taggedFieldCount > MAX_TAGGED_FIELD_COUNT) {
+          throw new MalformedRequestException(
+              "The request has more than " + MAX_TAGGED_FIELD_COUNT + " tagged fields");
+        }
         readUnsignedVarint();
         skipBytes(readUnsignedVarint());
       }

@@ -79,6 +79,16 @@ final class ProducerEntries implements AutoCloseable {
     return buffer.getLong(slot) == 0 ? NO_ENTRY : slot;
   }
 
+  /** Loads the slots that {@link #findEntry} probably needs, without a branch on their contents. */
+  long prefetchEntry(long producerId) {
+    if (entryCount == 0) {
+      return 0;
+    }
+    int slot = getFirstSlot(producerId);
+    return buffer.getLong(slot)
+        + buffer.getLong(Math.min(slot + ENTRY_SIZE_BYTES, buffer.capacity() - ENTRY_SIZE_BYTES));
+  }
+
   /** Adds a zeroed entry for a producer that {@link #findEntry} has not found. */
   int addEntry(long producerId) {
     if ((entryCount + 1L) * ENTRY_SIZE_BYTES * 4 > buffer.capacity() * 3L) {

@@ -102,6 +102,10 @@ final class ProducerTable {
     return entries.getBuffer().capacity();
   }
 
+  long prefetchEntry(long producerId) {
+    return entries.prefetchEntry(producerId);
+  }
+
   /** See {@link ProducerEntries#findEntry}. */
   int findEntry(long producerId) {
     return entries.findEntry(producerId);

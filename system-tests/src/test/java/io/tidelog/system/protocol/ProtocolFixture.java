@@ -49,11 +49,15 @@ final class ProtocolFixture implements AutoCloseable {
 
   /** Returns a connection to the owner of the new topic. */
   WireClient createTopic(String name, int partitionCount) {
+    return createTopic(name, partitionCount, Map.of());
+  }
+
+  WireClient createTopic(String name, int partitionCount, Map<String, String> configs) {
     var assignments =
         IntStream.range(0, partitionCount)
             .boxed()
             .collect(Collectors.toMap(index -> index, _ -> List.of(0)));
-    getResult(admin.createTopics(List.of(new NewTopic(name, assignments))).all());
+    getResult(admin.createTopics(List.of(new NewTopic(name, assignments).configs(configs))).all());
     return awaitOwner(name, 0);
   }
 
@@ -129,7 +133,7 @@ final class ProtocolFixture implements AutoCloseable {
     failover.close();
   }
 
-  private WireClient awaitOwner(String name, int brokerId) {
+  WireClient awaitOwner(String name, int brokerId) {
     WireClient client = connectTo(brokerId);
     TestCluster.waitUntil(
         "broker " + brokerId + " serves " + name,

@@ -1,0 +1,229 @@
+package io.tidelog.system.protocol;
+
+import static io.tidelog.system.protocol.Batches.createBatch;
+import static io.tidelog.system.protocol.ProtocolFixture.FETCH_VERSION;
+import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
+import static io.tidelog.system.protocol.ProtocolFixture.assertError;
+import static io.tidelog.system.protocol.ProtocolFixture.fetchPartition;
+import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.compatibility.WireClient;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Costly Produce, Fetch and ListOffsets requests on a broker with the smallest memory budget. Each
+ * is answered, and another client is served while it is in progress.
+ */
+class DataPathLimitsTest {
+  @AutoClose
+  private static final ProtocolFixture FIXTURE =
+      new ProtocolFixture(
+          1,
+          Map.of(
+              "memory.bytes",
+              "1536MiB",
+              "flush.interval.ms",
+              "600000",
+              "broker.suspicion.timeout.ms",
+              "3000",
+              "broker.session.timeout.ms",
+              "3000"));
+
+  @AutoClose private static final WireClient OTHER_CLIENT = FIXTURE.createTopic("other", 1);
+
+  private static final long BROKER_EPOCH = getBrokerEpoch();
+
+  private final List<WireClient> clients = new ArrayList<>();
+
+  @AfterEach
+  void verifyBrokerIsUnharmed() {
+    clients.forEach(WireClient::close);
+    assertOtherClientIsServed();
+    assertEquals(BROKER_EPOCH, getBrokerEpoch());
+    TestCluster.waitUntil("all buffers are released", () -> getBufferedBytes() == 0);
+  }
+
+  @Test
+  void holdsNoCopyOfLargeBatchesForConsumersThatStopReading() {
+    WireClient producer = createTopic("large", 1, Map.of("max.message.bytes", "8000000"));
+    assertAppended(0, produceBatch(producer, "large", createBatch("x".repeat(7_000_000))));
+    double responseCount = FIXTURE.getMetric(0, "tidelog_fetch_responses_total");
+
+    // Their copies would take 1.4 GB, which is twice the broker's direct memory.
+    for (int count = 0; count < 200; count++) {
+      openConnection().sendRequest(Batches.createFetchRequest("large", 0, 1), FETCH_VERSION);
+    }
+    TestCluster.waitUntil(
+        "every request is answered",
+        () -> FIXTURE.getMetric(0, "tidelog_fetch_responses_total") >= responseCount + 200);
+
+    assertOtherClientIsServed();
+    assertTrue(getBufferedBytes() < 1 << 20, "bufferedBytes=" + getBufferedBytes());
+  }
+
+  @Test
+  void findsTheHighestTimestampAmongHighlyCompressedBatches() {
+    WireClient client = createTopic("zeros", 1, Map.of());
+    long firstTimestamp = System.currentTimeMillis();
+    var value = new byte[900_000];
+    for (int offset = 0; offset < 1000; offset++) {
+      assertAppended(
+          offset,
+          produceBatch(
+              client,
+              "zeros",
+              MemoryRecords.withRecords(
+                  Compression.zstd().build(), new SimpleRecord(firstTimestamp + offset, value))));
+    }
+
+    var result = ProtocolFixture.listOffset(client, "zeros", ListOffsetsRequest.MAX_TIMESTAMP);
+
+    assertEquals(List.of(999L, firstTimestamp + 999), List.of(result.offset(), result.timestamp()));
+  }
+
+  @Test
+  void validatesGzipBatchesOfEmptyBlocksOffTheNetworkThreads() {
+    createTopic("gzip", 1, Map.of());
+    MemoryRecords batch = createBatchOfEmptyBlocks(200_000);
+    List<WireClient> senders = Stream.generate(this::openConnection).limit(50).toList();
+
+    senders.forEach(
+        sender ->
+            sender.sendRequest(
+                Batches.createProduceRequest("gzip", batch), ProtocolFixture.PRODUCE_VERSION));
+    assertOtherClientIsServed();
+
+    TestCluster.waitUntil(
+        "every batch is appended",
+        () ->
+            ProtocolFixture.listOffset(OTHER_CLIENT, "gzip", ListOffsetsRequest.LATEST_TIMESTAMP)
+                    .offset()
+                == senders.size());
+  }
+
+  @Test
+  void keepsNoUnknownPartitionAfterItsResponse() {
+    // Keeping them would take 1 GB, which is twice the heap.
+    FetchRequestData request = Batches.createFetchRequest("absent", 0, 60_000).setSessionEpoch(0);
+    for (int count = 0; count < 80; count++) {
+      FetchResponseData response = openConnection().callBroker(request, FETCH_VERSION);
+      assertEquals(0, response.sessionId());
+      assertError(Errors.UNKNOWN_TOPIC_OR_PARTITION, Batches.getOnlyResult(response).errorCode());
+    }
+  }
+
+  @Test
+  void refusesFetchSessionsBeyondOneTenantsShare() {
+    createTopic("wide", 10_000, Map.of());
+    FetchRequestData request = Batches.createFetchRequest("wide", 0, 10_000).setSessionEpoch(0);
+
+    assertThrows(
+        UncheckedIOException.class,
+        () ->
+            IntStream.range(0, 100)
+                .forEach(_ -> openConnection().callBroker(request, FETCH_VERSION)));
+
+    assertTrue(clients.size() > 10, "sessionCount=" + clients.size());
+    assertOtherClientIsServed();
+  }
+
+  @Test
+  void servesEveryLaggingPartitionOfAClientWithoutASession() {
+    WireClient client = createTopic("lagging", 16, Map.of());
+    ProduceRequestData produce =
+        Batches.createProduceRequest("lagging", createBatch("x".repeat(10_000)));
+    for (int count = 0; count < 16 * 20; count++) {
+      produce.topicData().iterator().next().partitionData().getFirst().setIndex(count % 16);
+      assertAppended(
+          count / 16,
+          Batches.getOnlyResult(
+              client.<ProduceResponseData>callBroker(produce, ProtocolFixture.PRODUCE_VERSION)));
+    }
+    FetchRequestData request = Batches.createFetchRequest("lagging", 0, 16).setMaxBytes(25_000);
+
+    Set<Integer> servedIndexes = new HashSet<>();
+    for (int count = 0; count < 16; count++) {
+      client
+          .<FetchResponseData>callBroker(request, FETCH_VERSION)
+          .responses()
+          .getFirst()
+          .partitions()
+          .stream()
+          .filter(partition -> !Batches.readValues(partition).isEmpty())
+          .forEach(partition -> servedIndexes.add(partition.partitionIndex()));
+    }
+
+    assertEquals(16, servedIndexes.size());
+  }
+
+  /** Returns a valid batch of one record, whose deflate stream starts with empty stored blocks. */
+  private static MemoryRecords createBatchOfEmptyBlocks(int blockCount) {
+    ByteBuffer valid =
+        MemoryRecords.withRecords(Compression.gzip().build(), Batches.createRecords("value"))
+            .buffer();
+    byte[] emptyBlock = {0, 0, 0, -1, -1};
+    int deflateIndex = RecordBatches.HEADER_SIZE_BYTES + 10;
+    ByteBuffer padded =
+        ByteBuffer.allocate(valid.limit() + blockCount * emptyBlock.length)
+            .put(valid.slice(0, deflateIndex));
+    IntStream.range(0, blockCount).forEach(_ -> padded.put(emptyBlock));
+    padded.put(valid.position(deflateIndex)).flip();
+    return Batches.editBatch(
+        MemoryRecords.readableRecords(padded),
+        batch ->
+            batch.putInt(
+                RecordBatches.LENGTH_OFFSET,
+                batch.limit() - RecordBatches.LENGTH_OFFSET - Integer.BYTES));
+  }
+
+  private static void assertOtherClientIsServed() {
+    long offset = produceBatch(OTHER_CLIENT, "other", createBatch("probe")).baseOffset();
+    assertEquals(
+        List.of("probe"), Batches.readValues(fetchPartition(OTHER_CLIENT, "other", offset)));
+  }
+
+  private static double getBufferedBytes() {
+    return FIXTURE.getMetric(0, "tidelog_kafka_buffered_bytes");
+  }
+
+  private static long getBrokerEpoch() {
+    return FIXTURE.failover.admin.fetchView().brokers().get(0).brokerEpoch();
+  }
+
+  @CanIgnoreReturnValue
+  private WireClient createTopic(String name, int partitionCount, Map<String, String> configs) {
+    clients.add(FIXTURE.createTopic(name, partitionCount, configs));
+    return clients.getLast();
+  }
+
+  private WireClient openConnection() {
+    clients.add(FIXTURE.connectTo(0));
+    return clients.getLast();
+  }
+}
