@@ -49,16 +49,19 @@ final class ProtocolFixture implements AutoCloseable {
 
   /** Returns a connection to the owner of the new topic. */
   WireClient createTopic(String name, int partitionCount) {
-    return createTopic(name, partitionCount, Map.of());
-  }
-
-  WireClient createTopic(String name, int partitionCount, Map<String, String> configs) {
+    
     var assignments =
         IntStream.range(0, partitionCount)
             .boxed()
             .collect(Collectors.toMap(index -> index, _ -> List.of(0)));
-    getResult(admin.createTopics(List.of(new NewTopic(name, assignments).configs(configs))).all());
+    getResult(admin.createTopics(List.of(new NewTopic(name, assignments))).all());
     return awaitOwner(name, 0);
+  }
+
+  /** As {@link #createTopic(String, int)}, with topic settings, and for any number of partitions. */
+  WireClient createTopic(String name, int partitionCount, Map<String, String> configs) {
+    getResult(admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(configs))).all());
+    return moveTopic(name, 0);
   }
 
   /** Returns a connection to the new owner. */
