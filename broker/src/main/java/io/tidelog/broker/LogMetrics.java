@@ -1,16 +1,31 @@
 package io.tidelog.broker;
 
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidelog.log.BrokerLog;
 import io.tidelog.log.LogEvent;
 import io.tidelog.log.LogStatistics;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
 /** Exposes the statistics and the event counts of a log. */
-final class LogMetrics {
+final class LogMetrics implements MultiCollector {
+  private record Gauge(String name, String help, ToLongFunction<LogStatistics> getValue) {}
+
+  /**
+   * After this time a scrape reports the statistics of the last second, instead of current ones.
+   */
+  private static final long TIMEOUT_MS = 200;
+
+  private final List<Gauge> gauges = new ArrayList<>();
   private final BrokerLog log;
   private final PrometheusRegistry registry;
 
@@ -41,16 +56,38 @@ final class LogMetrics {
         "state_bytes",
         "Size of the partition states, mostly producer entries",
         LogStatistics::stateBytes);
+    registry.register(metrics);
     metrics.addEventCounter();
   }
 
+  @Override
+  public List<String> getPrometheusNames() {
+    return gauges.stream().map(Gauge::name).toList();
+  }
+
+  @Override
+  public MetricSnapshots collect() {
+    LogStatistics statistics =
+        CompletableFuture.supplyAsync(log::getStatistics, log.getScheduler())
+            .completeOnTimeout(log.getRecentStatistics(), TIMEOUT_MS, TimeUnit.MILLISECONDS)
+            .join();
+    return new MetricSnapshots(
+        gauges.stream()
+            .<MetricSnapshot>map(
+                gauge ->
+                    GaugeSnapshot.builder()
+                        .name(gauge.name())
+                        .help(gauge.help())
+                        .dataPoint(
+                            GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                                .value((double) gauge.getValue().applyAsLong(statistics))
+                                .build())
+                        .build())
+            .toList());
+  }
+
   private void addGauge(String name, String help, ToLongFunction<LogStatistics> getValue) {
-    GaugeWithCallback.builder()
-        .name("tidelog_log_" + name)
-        .help(help)
-        .callback(
-            callback -> callback.call((double) getValue.applyAsLong(log.getRecentStatistics())))
-        .register(registry);
+    gauges.add(new Gauge("tidelog_log_" + name, help, getValue));
   }
 
   private void addEventCounter() {

@@ -41,7 +41,7 @@ public final class BrokerLog implements Log {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerLog.class);
 
   private static final long LOAD_WINDOW_MS = 2000;
-  private static final int TICKS_PER_STATISTICS = 2;
+  private static final int TICKS_PER_STATISTICS = 4;
 
   private final Map<Long, HeldWal> heldWalsByHolderEpoch = new TreeMap<>();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
@@ -136,7 +136,7 @@ public final class BrokerLog implements Log {
     return wal != null && wal.phase() == Wal.Phase.OPEN;
   }
 
-  /** Returns {@link #getStatistics} as of the last half second. Any thread may call this. */
+  /** Returns {@link #getStatistics} as of the last second. Any thread may call this. */
   public LogStatistics getRecentStatistics() {
     return statistics;
   }

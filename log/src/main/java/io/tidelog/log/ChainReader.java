@@ -30,7 +30,6 @@ final class ChainReader {
   private static final long TAIL_TIMEOUT_MS = 3_000;
   private static final long RETRY_DELAY_MS = 25;
   private static final int MAX_RETRY_COUNT = 8;
-  private static final int UNKNOWN_LEADER_EPOCH = -1;
 
   private final LogContext context;
   private final OwnedPartition partition;
@@ -79,7 +78,7 @@ final class ChainReader {
                   .history()
                   .readBatches(
                       partitionId, offset, link.endOffset(), maxBytes, link.uploadedOffset())),
-          read -> completeRead(result, fillGap(read, offset), recent),
+          read -> completeRead(result, read, recent),
           result::completeExceptionally);
       return;
     }
@@ -100,19 +99,6 @@ final class ChainReader {
                 recent),
         () -> readLink(offset, endOffset, maxBytes, result),
         result);
-  }
-
-  /** Key compaction can remove every batch of a range, which a consumer must still pass. */
-  private static ReadResult fillGap(ReadResult read, long offset) {
-    if (read.batches().isReadable()) {
-      return read;
-    }
-    read.batches().release();
-    long endOffset = Math.min(read.nextOffset(), offset + Integer.MAX_VALUE);
-    return new ReadResult(
-        RecordBatches.createEmptyBatch(offset, endOffset, UNKNOWN_LEADER_EPOCH),
-        endOffset,
-        List.of());
   }
 
   private static void completeRead(

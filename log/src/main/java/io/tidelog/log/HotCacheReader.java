@@ -44,6 +44,14 @@ final class HotCacheReader implements HotReader {
   }
 
   @Override
+  public long prefetchState(ReadablePartition partition) {
+    var owned = (OwnedPartition) partition;
+    return index.getField(owned.getLastEntryId(), BASE_OFFSET)
+        + owned.getStatus().ordinal()
+        + owned.getLogStartOffset();
+  }
+
+  @Override
   public boolean readBatches(
       ReadablePartition partition, BatchRange range, BatchConsumer consumer) {
     return readRange(((OwnedPartition) partition).getHotCache(), range, consumer);

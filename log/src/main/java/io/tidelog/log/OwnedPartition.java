@@ -211,7 +211,7 @@ final class OwnedPartition implements LeaderPartition {
     return lastTicket
         + tail.hotBatches.getLastEntryId()
         + tail.getRunListSizeBytes()
-        + (producerId < 0 ? 0 : state.getProducerEpoch(producerId));
+        + state.prefetchProducer(producerId);
   }
 
   @Override

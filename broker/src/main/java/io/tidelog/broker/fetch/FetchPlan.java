@@ -35,6 +35,9 @@ final class FetchPlan {
   private boolean truncated;
   private boolean awaitingOwnership;
 
+  @SuppressWarnings("UnusedVariable") // See HotReader.prefetchState.
+  private long prefetchResult;
+
   FetchPlan(FetchRequest request, Connection connection, FetchEvaluator evaluator) {
     this.request = request;
     this.connection = connection;
@@ -61,6 +64,14 @@ final class FetchPlan {
     hasErrors = false;
     truncated = false;
     awaitingOwnership = false;
+    long sum = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      FetchEntry entry = entries.get(index);
+      sum +=
+          entry.hotRange.getSizeBytes()
+              + (entry.partition == null ? 0 : hotReader.prefetchState(entry.partition));
+    }
+    prefetchResult += sum;
     List<FetchEntry> ordered =
         rotate ? entries.stream().sorted(LEAST_RECENTLY_SERVED).toList() : entries;
     for (int index = 0; index < ordered.size(); index++) {

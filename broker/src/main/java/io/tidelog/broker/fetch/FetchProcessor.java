@@ -138,6 +138,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   @Override
   public void onPeriodicCheck(long nowNs) {
+    session.removeForgottenEntries();
     if (nowNs - lastResponseNs > COLD_RESULT_LIFETIME_NS && nowNs - deadlineNs > 0) {
       session.discardColdReads();
     }

@@ -17,7 +17,8 @@ public final class Pacer {
   // A cycle with more work than this saves little more, and the work itself adds latency.
   private static final double MAX_CYCLE_BYTES = 512 << 10;
 
-  private static final int CYCLES_PER_FETCH = 3; private static final int CYCLES_PER_FETCH_OF_MANY = 5;
+  private static final int CYCLES_PER_FETCH = 3;
+  private static final int CYCLES_PER_FETCH_OF_MANY = 5;
 
   /** With more waiting consumers on a loop, their responses cost more than the records in them. */
   private static final int MANY_CONSUMERS_COUNT = 64;
@@ -56,7 +57,8 @@ public final class Pacer {
   /** Returns the least time between two responses to a tail consumer. */
   public long getFetchIntervalNs(long nowNs, int waitingConsumerCount) {
     // Responses follow confirmations, whose time within a cycle varies.
-    int cycleCount = waitingConsumerCount > MANY_CONSUMERS_COUNT ? CYCLES_PER_FETCH_OF_MANY : CYCLES_PER_FETCH;
+    int cycleCount =
+        waitingConsumerCount > MANY_CONSUMERS_COUNT ? CYCLES_PER_FETCH_OF_MANY : CYCLES_PER_FETCH;
     return getCycleNs(nowNs) * (2 * cycleCount - 1) / 2;
   }
 

@@ -70,9 +70,13 @@ final class ProduceRequest {
   void refuseUnauthorizedEntries(TrafficGuard guard) {
     boolean transactionAllowed =
         transactionalId == null || guard.isTransactionAllowed(transactionalId);
+    boolean allowed = false;
     for (int index = 0; index < entryCount; index++) {
       ProduceEntry entry = entries[index];
-      if (!transactionAllowed || !guard.isTopicAllowed(entry.topic)) {
+      if (index == 0 || !entry.topic.equals(entries[index - 1].topic)) {
+        allowed = transactionAllowed && guard.isTopicAllowed(entry.topic);
+      }
+      if (!allowed) {
         entry.setError(
             transactionAllowed
                 ? Errors.TOPIC_AUTHORIZATION_FAILED

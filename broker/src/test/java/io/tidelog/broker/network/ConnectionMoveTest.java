@@ -65,7 +65,7 @@ class ConnectionMoveTest {
                 .addLast(
                     new Connection(
                         channel,
-                        new ClientState((InetSocketAddress) channel.remoteAddress()),
+                        new ClientState((InetSocketAddress) channel.remoteAddress(), "PLAINTEXT"),
                         endpoints,
                         resources,
                         loops.getLoop(channel.eventLoop())));

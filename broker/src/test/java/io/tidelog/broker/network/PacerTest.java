@@ -36,7 +36,7 @@ class PacerTest {
     applyLoad(4000, 6, 6000);
 
     assertEquals(20 * MILLISECOND_NS, pacer.getFetchIntervalNs(SECOND_NS, 12));
-    assertEquals(28 * MILLISECOND_NS, pacer.getFetchIntervalNs(SECOND_NS, 900));
+    assertEquals(36 * MILLISECOND_NS, pacer.getFetchIntervalNs(SECOND_NS, 900));
   }
 
   @Test

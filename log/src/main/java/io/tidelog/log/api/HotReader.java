@@ -23,6 +23,9 @@ public interface HotReader {
       boolean allowOversize,
       BatchRange range);
 
+  /** Loads what {@link #locateBatches} needs. See {@link LeaderPartition#prefetchState}. */
+  long prefetchState(ReadablePartition partition);
+
   /** Passes every batch of {@code range} in order, or none and returns false if one was evicted. */
   boolean readBatches(ReadablePartition partition, BatchRange range, BatchConsumer consumer);
 

@@ -291,6 +291,11 @@ public final class PartitionState {
             .toList();
   }
 
+  /** Implements {@link io.tidelog.log.api.LeaderPartition#prefetchState} for the producer. */
+  public long prefetchProducer(long producerId) {
+    return producers.prefetchEntry(producerId);
+  }
+
   public short getProducerEpoch(long producerId) {
     return producers.getEpoch(producers.findEntry(producerId));
   }

@@ -49,7 +49,7 @@ final class ProtocolFixture implements AutoCloseable {
 
   /** Returns a connection to the owner of the new topic. */
   WireClient createTopic(String name, int partitionCount) {
-    
+
     var assignments =
         IntStream.range(0, partitionCount)
             .boxed()
@@ -58,9 +58,14 @@ final class ProtocolFixture implements AutoCloseable {
     return awaitOwner(name, 0);
   }
 
-  /** As {@link #createTopic(String, int)}, with topic settings, and for any number of partitions. */
+  /**
+   * As {@link #createTopic(String, int)}, with topic settings, and for any number of partitions.
+   */
   WireClient createTopic(String name, int partitionCount, Map<String, String> configs) {
-    getResult(admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(configs))).all());
+    getResult(
+        admin
+            .createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(configs)))
+            .all());
     return moveTopic(name, 0);
   }
 
