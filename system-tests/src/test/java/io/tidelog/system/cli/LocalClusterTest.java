@@ -44,7 +44,10 @@ class LocalClusterTest {
 
   @Test
   void servesEveryAcknowledgedRecordAfterAllProcessesAreKilled() throws IOException {
-    runCommand(0, reservation.createUpArguments("--detach", "--brokers", 2));
+    runCommand(
+        0,
+        reservation.createUpArguments(
+            "--detach", "--brokers", 2, "--set", "history.compression.enabled=false"));
     var topic = new VerifiedTopic(bootstrap, "telemetry", 8);
     topic.produceRecords(2000);
     // A drain uploads its broker's records and deletes its volume, so these exist only in objects.
