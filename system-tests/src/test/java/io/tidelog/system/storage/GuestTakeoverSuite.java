@@ -16,8 +16,6 @@ class GuestTakeoverSuite {
             Map.of(
                 "volume.backend",
                 "device",
-                "controller.mirror.capacity.bytes",
-                "268435456",
                 "volume.device.catalog",
                 "disk0",
                 "volume.device.pool",

@@ -88,6 +88,13 @@ final class FaultTestOptions {
       description = "The shared library (default: ${DEFAULT-VALUE}).")
   Path faketimeLibrary = Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1");
 
+  @Option(
+      names = "--ceph",
+      paramLabel = "SCRIPT",
+      description =
+          "Stores WALs and objects in a private Ceph, which this copy of deploy/ceph/local-cluster starts. The stand-ins' faults then have no effect.")
+  @Nullable Path cephScript;
+
   void validateOptions() {
     OptionChecks.checkOption(
         controllerCount == 3 || controllerCount == 5,

@@ -47,6 +47,9 @@ final class SandboxCluster {
                 .withNodeCount(Role.VOLUME_SERVICE, VOLUME_SERVICE_COUNT));
     options.loadSettings().forEach(cluster::setOverride);
     network.assignHosts(cluster, LocalNode::toString);
+    if (options.cephScript != null) {
+      startCeph(options.cephScript, directory.resolveSibling("ceph"));
+    }
     nodes = cluster.getNodes();
     for (LocalNode node : nodes) {
       isolateNode(node, options.faketimeLibrary);
@@ -121,6 +124,20 @@ final class SandboxCluster {
   private static void resizeFileSystem(Path mountPoint, long sizeBytes) {
     Sandbox.runCommand(
         "mount", "--options-mode", "ignore", "-o", "remount,size=" + sizeBytes, mountPoint);
+  }
+
+  /** The daemons run beside the clients, and end with the sandbox. */
+  private void startCeph(Path script, Path directory) throws IOException {
+    Sandbox.runCommand(
+        "env",
+        "CEPH_ADDRESS=" + network.getAddress(VirtualNetwork.CLIENTS),
+        script.toAbsolutePath(),
+        "start",
+        directory);
+    for (String line : Files.readAllLines(directory.resolve("tidelog.properties"))) {
+      String[] keyAndValue = line.split("=", 2);
+      cluster.setOverride(keyAndValue[0], keyAndValue[1]);
+    }
   }
 
   private void isolateNode(LocalNode node, Path faketimeLibrary) throws IOException {

@@ -116,7 +116,7 @@ public final class VirtualNetwork {
             .strip());
   }
 
-  private String getAddress(String host) {
+  public String getAddress(String host) {
     return requireNonNull(addressesByHost.get(host));
   }
 
