@@ -18,6 +18,7 @@ import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.rpc.Transport;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -143,8 +144,7 @@ public final class AbandonWalCommand implements Runnable {
     EventLoopGroup group = Transport.createGroup("volumes", 1);
     try (VolumeManager manager =
         VolumeBackend.loadBackend(settings).openManager(settings, group.next())) {
-      if (manager.listVolumes().join().stream()
-          .anyMatch(volume -> volume.volumeId().equals(wal.volumeId()))) {
+      if (manager.hasVolume(wal.volumeId()).orTimeout(1, TimeUnit.MINUTES).join()) {
         throw new OperationException(
             "Volume %s still exists, so WAL %d may be recovered. Add --force to delete both."
                 .formatted(wal.volumeId(), wal.walEpoch()));

@@ -1,5 +1,7 @@
 package io.tidelog.cloud.volume;
 
+import io.tidelog.cloud.volume.VolumeException.Kind;
+import io.tidelog.common.Completions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,6 +42,18 @@ public interface VolumeManager extends AutoCloseable {
   CompletableFuture<Void> deleteVolume(String volumeId);
 
   CompletableFuture<List<VolumeDescription>> listVolumes();
+
+  /** Asks the storage about one volume, since a listing may omit a new one. */
+  default CompletableFuture<Boolean> hasVolume(String volumeId) {
+    // Detaching a host that does not exist has no effect. The id has the syntax of EC2's.
+    CompletableFuture<Boolean> found =
+        forceDetachVolume(volumeId, "i-00000000").thenApply(_ -> true);
+    return found.exceptionallyCompose(
+        error ->
+            VolumeException.hasKind(Completions.unwrapFailure(error), Kind.NOT_FOUND)
+                ? CompletableFuture.completedFuture(false)
+                : found);
+  }
 
   /**
    * Returns, without I/O, the storage node or pool whose slowness the volume shares with others.

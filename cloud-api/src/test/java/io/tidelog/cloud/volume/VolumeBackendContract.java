@@ -186,11 +186,13 @@ public abstract class VolumeBackendContract {
             clientToken),
         listed);
     assertFails(Kind.REJECTED, manager.deleteVolume(volumeId));
+    assertTrue(manager.hasVolume(volumeId).join());
 
     owner.close();
     deleteVolume(volumeId);
     manager.deleteVolume(volumeId).join();
     assertEquals(List.of(), manager.listVolumes().join());
+    assertFalse(manager.hasVolume(volumeId).join());
     assertFails(Kind.NOT_FOUND, manager.attachVolume(volumeId, OWNER_HOST_ID));
     assertThrows(CompletionException.class, standbyHost.openVolume(volumeId)::join);
   }

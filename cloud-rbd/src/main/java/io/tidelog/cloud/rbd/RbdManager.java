@@ -97,6 +97,11 @@ final class RbdManager implements VolumeManager {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasVolume(String volumeId) {
+    return executor.submitCall(() -> pool.listImages().contains(volumeId));
+  }
+
+  @Override
   public void close() {
     executor.close();
   }

@@ -266,6 +266,7 @@ public abstract class VolumeContractTest {
     setUpVolume("volume.listing.delay.ms", "600000");
 
     assertEquals(List.of(), awaitResult(manager.listVolumes()));
+    assertTrue(awaitResult(manager.hasVolume(volumeId)));
   }
 
   @Test
