@@ -19,6 +19,11 @@ The count allows 4 KiB per partition. With 400,000 idle partitions and one survi
 The first rule put the coordinators' partitions first in each takeover. With two failed brokers, the first WAL would then fill
 the survivor before the second was recovered, so those 100 partitions are exempt from the limit instead.
 
+With 2 GiB of heap, three brokers accept 900,000 partitions. The takeover of 300,000 then overflowed each broker's change log of
+30,000 entries, so every update carried all partitions, transfers timed out, and the first recoverer was replaced. The logs now
+share 1.2 million entries, and a recovery's timeout grows with its WAL. The next run had no aborted attempt, but still moved only
+about 100,000 partitions in its first 25 s on a busy machine: the target summed over all its tails for each transfer of 256.
+
 ## Overreactions
 
 | Event | Before | Options | Chosen |

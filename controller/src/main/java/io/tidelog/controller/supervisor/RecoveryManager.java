@@ -30,6 +30,9 @@ final class RecoveryManager {
   /** Also the timeout of the upload, which an outage of the object store stops on any broker. */
   private static final long MAX_TIMEOUT_MS = 120_000;
 
+  /** Extends the timeout of a large WAL, since a new recoverer would have to start again. */
+  private static final int MIN_RECOVERED_PARTITIONS_PER_MS = 20;
+
   private record Progress(long holderEpoch, long endPosition, int ownedCount, int tailCount) {}
 
   private record RecovererKey(long walEpoch) {}
@@ -85,7 +88,7 @@ final class RecoveryManager {
     }
     long timeoutMs =
         wal.awaitsRecovery()
-            ? recovery.timeoutMs
+            ? recovery.timeoutMs + progress.ownedCount() / MIN_RECOVERED_PARTITIONS_PER_MS
             : progress.ownedCount() > 0
                 ? Math.max(HANDOFF_TIMEOUT_MS, recovery.timeoutMs)
                 : MAX_TIMEOUT_MS;

@@ -27,7 +27,8 @@ import java.util.stream.Stream;
  * that WAL's partitions. Confined to the supervisor's scheduler.
  */
 final class TakeoverPlanner {
-  private static final int MAX_ATTEMPT_COUNT = 20_000;
+  /** Of one command. A WAL has fewer than twice as many in progress. */
+  private static final int MAX_ATTEMPT_COUNT = 10_000;
 
   /** How often a WAL begins attempts while its earlier ones keep being aborted. */
   private static final long RETRY_INTERVAL_MS = 100;

@@ -4,20 +4,21 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /** The most recently changed keys, each with the version of its last change. */
 final class ChangeLog<K> {
   private final LinkedHashMap<K, Long> versionByKey = new LinkedHashMap<>();
-  private final int maxKeyCount;
+  private final IntSupplier maxKeyCount;
   private long evictedVersion;
 
-  ChangeLog(int maxKeyCount) {
+  ChangeLog(IntSupplier maxKeyCount) {
     this.maxKeyCount = maxKeyCount;
   }
 
   void recordChange(K key, long version) {
     versionByKey.putLast(key, version);
-    if (versionByKey.size() > maxKeyCount) {
+    while (versionByKey.size() > maxKeyCount.getAsInt()) {
       evictedVersion = versionByKey.pollFirstEntry().getValue();
     }
   }

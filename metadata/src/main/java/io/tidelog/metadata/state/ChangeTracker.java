@@ -14,19 +14,30 @@ import java.util.Set;
 final class ChangeTracker {
   private static final int MAX_TOPIC_CHANGE_COUNT = 20_000;
   private static final int MAX_ROUTE_CHANGE_COUNT = 200_000;
-  private static final int MAX_DETAIL_CHANGE_COUNT = 30_000;
+  private static final int MIN_DETAIL_CHANGE_COUNT = 30_000;
+
+  /**
+   * Divided among the brokers. If a takeover overflows a log, each update is full, which slows the
+   * broker and overflows the log again.
+   */
+  private static final int TOTAL_DETAIL_CHANGE_COUNT = 1_200_000;
+
   private static final int MAX_FLEET_CHANGE_COUNT = 20_000;
 
-  private static final class BrokerChanges {
-    final ChangeLog<Long> partitionIds = new ChangeLog<>(MAX_DETAIL_CHANGE_COUNT);
+  private final class BrokerChanges {
+    final ChangeLog<Long> partitionIds =
+        new ChangeLog<>(
+            () ->
+                Math.max(
+                    MIN_DETAIL_CHANGE_COUNT, TOTAL_DETAIL_CHANGE_COUNT / changesByBrokerId.size()));
     long lastVersion;
   }
 
-  private final ChangeLog<Integer> topicNumbers = new ChangeLog<>(MAX_TOPIC_CHANGE_COUNT);
-  private final ChangeLog<Long> routedPartitionIds = new ChangeLog<>(MAX_ROUTE_CHANGE_COUNT);
+  private final ChangeLog<Integer> topicNumbers = new ChangeLog<>(() -> MAX_TOPIC_CHANGE_COUNT);
+  private final ChangeLog<Long> routedPartitionIds = new ChangeLog<>(() -> MAX_ROUTE_CHANGE_COUNT);
   private final Map<Integer, BrokerChanges> changesByBrokerId = new HashMap<>();
-  private final ChangeLog<Integer> brokerIds = new ChangeLog<>(MAX_FLEET_CHANGE_COUNT);
-  private final ChangeLog<Long> walEpochs = new ChangeLog<>(MAX_FLEET_CHANGE_COUNT);
+  private final ChangeLog<Integer> brokerIds = new ChangeLog<>(() -> MAX_FLEET_CHANGE_COUNT);
+  private final ChangeLog<Long> walEpochs = new ChangeLog<>(() -> MAX_FLEET_CHANGE_COUNT);
   private long entriesVersion;
   private long initialVersion;
   private long broadcastVersion;

@@ -2,6 +2,7 @@ package io.tidelog.metadata.state;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -108,6 +109,18 @@ class ClusterStateTest {
     assertEquals(List.of(state.getFleet().findBroker(7)), update.brokers());
     assertEquals(List.of(fixture.getWal(walEpochs.get(7))), update.wals());
     assertTrue(RecordCodec.of(ClusterUpdate.class).encodeValue(update).length < 250);
+  }
+
+  @Test
+  void sendsADifferenceToTheRecovererOfALargeWal() {
+    long walEpoch = fixture.startBroker(0);
+    fixture.createTopic("telemetry", 90_000);
+    fixture.startBroker(1);
+    fixture.attachStandby(walEpoch, 1);
+    fixture.fenceBroker(0);
+    long knownVersion = state.getVersion();
+    fixture.assignRecoverer(walEpoch, 1);
+    assertFalse(state.getUpdate(1, knownVersion).full());
   }
 
   @Test
