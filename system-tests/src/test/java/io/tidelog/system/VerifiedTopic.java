@@ -31,7 +31,7 @@ public final class VerifiedTopic {
         IntStream.range(0, partitionCount)
             .mapToObj(index -> new TopicPartition(name, index))
             .toList();
-    records = new VerifiedRecords(bootstrap, partitions, Payload.DIGITS, TestCluster.TIMEOUT);
+    records = new VerifiedRecords(bootstrap, partitions, Payload.RANDOM, TestCluster.TIMEOUT);
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
       KafkaClients.getResult(
           admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 3))).all());
