@@ -45,7 +45,7 @@ class FullWalTest {
 
   @Test
   void producersWaitWhileGroupsConsumeAndAllResumesAfterATakeover() {
-    try (WireClient client = fixture.createTopic(TOPIC, PARTITION_COUNT);
+    try (WireClient client = fixture.createTopic(TOPIC, PARTITION_COUNT, Map.of());
         WireClient small = fixture.createTopic("small", 1)) {
       assertAppended(0, ProtocolFixture.produceBatch(small, "small", Batches.createBatch("first")));
       consumeAndCommit("before");
