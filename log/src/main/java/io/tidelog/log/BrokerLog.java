@@ -296,7 +296,7 @@ public final class BrokerLog implements Log {
       held = new RecoveredWal(context, wal);
     } else {
       writerWal = new WriterWal(context, wal, tickets);
-      maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 8;
+      maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 6;
       held = writerWal;
     }
     heldWalsByHolderEpoch.put(wal.holderEpoch(), held);

@@ -47,6 +47,12 @@ final class Checkpointer {
   /** The size of the snapshots from handoffs since the last rotation began. */
   private long receivedBytes;
 
+  /**
+   * The sum of {@link WalTail#getSnapshotSizeBytes} when it was measured, and what was received
+   * since.
+   */
+  private long stateSizeBytes;
+
   Checkpointer(
       LogContext context,
       TailTable tails,
@@ -85,13 +91,17 @@ final class Checkpointer {
   /** Stores tails received in a handoff. Returns false, and stores nothing, if they do not fit. */
   boolean storeSnapshots(List<StateRecord.TailSnapshot> snapshots, Runnable onConfirmed) {
     long sizeBytes = snapshots.stream().mapToLong(snapshot -> snapshot.state().length).sum();
-    if (tails.sumOverTails(WalTail::getSnapshotSizeBytes) + sizeBytes > ringSizeBytes / 3
+    if (stateSizeBytes + sizeBytes > ringSizeBytes / 4) {
+      measureState();
+    }
+    if (stateSizeBytes + sizeBytes > ringSizeBytes / 3
         || writer.getUsedBytes() + writer.getQueuedBytes() + sizeBytes > ringSizeBytes * 5 / 8
         || writer.getQueuedBytes() > MAX_QUEUED_BYTES) {
       startRotation();
       return false;
     }
     receivedBytes += sizeBytes;
+    stateSizeBytes += sizeBytes;
     for (int index = 0; index < snapshots.size(); index++) {
       writer.queueRecord(
           StateRecord.CODEC.encodeValue(snapshots.get(index)),
@@ -128,6 +138,11 @@ final class Checkpointer {
     return confirmedScanPosition;
   }
 
+  /** Takes time in proportion to the tails. */
+  void measureState() {
+    stateSizeBytes = tails.sumOverTails(WalTail::getSnapshotSizeBytes);
+  }
+
   /** Starts a rotation once it halves what recovery would replay, relative to the state's size. */
   void startRotationIfDue() {
     if (rotating || writer.getUsedBytes() <= rotationBytes) {
@@ -135,10 +150,7 @@ final class Checkpointer {
     }
     // The tails know only their size in memory, which is several times their encoded size.
     long stateBytes =
-        Math.max(
-            rotationBytes,
-            Math.min(
-                rotationBytes + receivedBytes, tails.sumOverTails(WalTail::getSnapshotSizeBytes)));
+        Math.max(rotationBytes, Math.min(rotationBytes + receivedBytes, stateSizeBytes));
     long intervalBytes =
         Math.min(Math.max(MIN_ROTATION_INTERVAL_BYTES, stateBytes / 2), ringSizeBytes / 8);
     if (writer.getUsedBytes() > stateBytes + intervalBytes

@@ -144,6 +144,7 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
     } else if (newSecond) {
       // The fence read lets an idle broker notice that it has been fenced.
       getAppender().getCommitter().requestTicket();
+      checkpointer.measureState();
       checkpointer.startRotationIfDue();
       List<WalTail> allTails = tails.getAllTails();
       if (getAppender()
