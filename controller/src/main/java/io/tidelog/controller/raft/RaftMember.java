@@ -126,16 +126,36 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
       server.start();
       RatisInternals.stopPauseMonitor(server);
       RaftServer.Division started = server.getDivision(RaftConfiguration.GROUP_ID);
-      int storedCount = started.getRaftConf().getAllPeers().size();
-      if (storedCount != peers.addresses().size()) {
-        throw new IOException(
-            "it belongs to a quorum of %d controllers, but controller.addresses has %d"
-                .formatted(storedCount, peers.addresses().size()));
-      }
+      verifyLoadedState(started);
       return started;
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
+    }
+  }
+
+  /** Ratis starts despite these defects, but never applies an entry or never joins the group. */
+  private void verifyLoadedState(RaftServer.Division started) throws IOException {
+    List<String> storedIds =
+        started.getRaftConf().getAllPeers().stream()
+            .map(peer -> peer.getId().toString())
+            .sorted()
+            .toList();
+    if (storedIds.size() != peers.addresses().size()) {
+      throw new IOException(
+          "it belongs to a quorum of %d controllers, but controller.addresses has %d"
+              .formatted(storedIds.size(), peers.addresses().size()));
+    }
+    if (!storedIds.equals(peers.getMemberIds().stream().map(String::valueOf).toList())) {
+      throw new IOException(
+          "its members have the ids %s, expected %s".formatted(storedIds, peers.getMemberIds()));
+    }
+    long firstIndex = started.getRaftLog().getStartIndex();
+    long appliedIndex = LogPosition.of(stateMachine.getLastAppliedTermIndex()).index();
+    if (firstIndex > appliedIndex + 1) {
+      throw new IOException(
+          "its log starts at index=%d, but its snapshot ends at index=%d"
+              .formatted(firstIndex, appliedIndex));
     }
   }
 

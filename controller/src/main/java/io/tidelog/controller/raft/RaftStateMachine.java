@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -93,6 +94,7 @@ final class RaftStateMachine extends BaseStateMachine {
     lifeCycleState = LifeCycle.State.RUNNING;
     SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
     if (snapshot == null) {
+      verifyNoSnapshotFile();
       return;
     }
     Path file = snapshot.getFile().getPath();
@@ -101,6 +103,18 @@ final class RaftStateMachine extends BaseStateMachine {
     }
     state.loadSnapshot(Files.readAllBytes(file));
     setLastAppliedTermIndex(snapshot.getTermIndex());
+  }
+
+  /** Ratis reports that there is no snapshot if it cannot parse one of the checksum files. */
+  private void verifyNoSnapshotFile() throws IOException {
+    Path directory = snapshots.getSnapshotFile(0, 0).getParentFile().toPath();
+    try (Stream<Path> files = Files.list(directory)) {
+      if (files
+          .map(file -> file.getFileName().toString())
+          .anyMatch(SimpleStateMachineStorage.SNAPSHOT_REGEX.asMatchPredicate())) {
+        throw new IOException("A snapshot's checksum file in " + directory + " is unreadable");
+      }
+    }
   }
 
   @Override

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.server.RaftServer;
@@ -30,6 +32,7 @@ final class RatisInternals {
   static final String LOCK_FILE_NAME = "in_use.lock";
 
   private static final Logger LOG = LoggerFactory.getLogger(RatisInternals.class);
+  private static final Pattern TERM_LINE = Pattern.compile("(?m)^term=([0-9]{1,18})$");
 
   private RatisInternals() {}
 
@@ -84,8 +87,9 @@ final class RatisInternals {
 
   /**
    * Ratis replaces the file with the term and the vote even if writing the new one failed, so a
-   * full disk leaves it empty. This makes it an older disk, which the recovery barrier covers: the
-   * term is the last entry's, and there is no vote.
+   * full disk leaves it empty. Damage may also lower the term below the log's. This makes it an
+   * older disk, which the recovery barrier covers: the term is the last entry's, and there is no
+   * vote.
    */
   static void repairMetadata(Path dataDirectory) throws IOException {
     Path logDirectory = getLogDirectory(dataDirectory);
@@ -94,16 +98,22 @@ final class RatisInternals {
       Files.delete(configurationFile);
     }
     Path metadataFile = logDirectory.resolve("raft-meta");
-    if (Files.exists(metadataFile) && !hasTermAndVote(metadataFile)) {
+    if (Files.exists(metadataFile)) {
       long term = findLastTerm(getGroupDirectory(dataDirectory));
-      LOG.warn("{} is incomplete; continuing from term={}", metadataFile, term);
-      Files.writeString(metadataFile, "term=" + term + "\nvotedFor=\n");
+      if (readStoredTerm(metadataFile) < term) {
+        LOG.warn("{} is incomplete or damaged; continuing from term={}", metadataFile, term);
+        Files.writeString(metadataFile, "term=" + term + "\nvotedFor=\n");
+      }
     }
   }
 
-  private static boolean hasTermAndVote(Path metadataFile) throws IOException {
+  /** Returns -1 unless the file has both a term and a vote. */
+  private static long readStoredTerm(Path metadataFile) throws IOException {
     String text = Files.readString(metadataFile, StandardCharsets.ISO_8859_1);
-    return text.contains("term=") && text.contains("votedFor=") && text.endsWith("\n");
+    Matcher term = TERM_LINE.matcher(text);
+    return term.find() && text.contains("\nvotedFor=") && text.endsWith("\n")
+        ? Long.parseLong(term.group(1))
+        : -1;
   }
 
   private static long findLastTerm(Path groupDirectory) throws IOException {

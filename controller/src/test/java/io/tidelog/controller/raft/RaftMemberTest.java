@@ -192,6 +192,21 @@ class RaftMemberTest {
   }
 
   @Test
+  void aLoneMemberWhoseStoredTermIsBelowItsLogLeadsInAHigherTerm() throws IOException {
+    try (var single = new TestQuorum(directory, 1)) {
+      RaftDirectory.createFromSnapshot(single.getDirectory(0), 1000, 10, new byte[0]);
+      Files.writeString(
+          RatisInternals.getLogDirectory(single.getDirectory(0)).resolve("raft-meta"),
+          "term=0\nvotedFor=\n");
+
+      single.startMembers(0);
+      single.commitKey("key", 0);
+
+      assertTrue(single.getMember(0).raft.getLeaderTerm() > 1000);
+    }
+  }
+
+  @Test
   void refusesTheDiskOfAQuorumOfAnotherSize() {
     quorum.stopMembers(0);
     try (var single = new TestQuorum(directory, 1)) {
