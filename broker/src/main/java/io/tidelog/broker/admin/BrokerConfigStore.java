@@ -7,7 +7,6 @@ import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.network.ListenerSettings;
-import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
@@ -48,9 +47,9 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
               ControlSettings.DEFAULT_REPLICATION_FACTOR,
               ControlSettings.AUTO_CREATE_TOPICS,
               ListenerSettings.MAX_CONNECTIONS,
-              SecuritySettings.MAX_CONNECTIONS_PER_ADDRESS,
-              SecuritySettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES,
-              SecuritySettings.MAX_CONNECTION_RATE)
+              ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS,
+              ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES,
+              ListenerSettings.MAX_CONNECTION_RATE)
           .collect(
               Collectors.toUnmodifiableMap(
                   DynamicBrokerSettings::getKafkaName, setting -> setting));

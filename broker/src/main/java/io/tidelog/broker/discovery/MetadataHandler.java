@@ -168,8 +168,13 @@ public final class MetadataHandler implements EncodingHandler {
                 .distinct()
                 .map(topic -> encodeTopic(context, body, topic, view, cache, creations))
                 .toList();
+    long sizeBytes =
+        topics == null
+            ? cache.getAllTopicsSizeBytes()
+            : topics.stream().mapToLong(bytes -> bytes.length).sum();
     return new ResponseBody(
-        topics == null ? 0 : topics.stream().mapToLong(bytes -> bytes.length).sum(),
+        sizeBytes,
+        topics == null ? 0 : sizeBytes,
         throttleTimeMs ->
             Unpooled.wrappedBuffer(
                 encodePrefix(view, brokers, version, client.getListenerName(), throttleTimeMs),

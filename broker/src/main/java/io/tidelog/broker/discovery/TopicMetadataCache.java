@@ -117,6 +117,13 @@ final class TopicMetadataCache {
     return allTopics.retainedDuplicate();
   }
 
+  synchronized int getAllTopicsSizeBytes() {
+    ByteBuf encoded = getAllTopics(view);
+    int sizeBytes = encoded.readableBytes();
+    encoded.release();
+    return sizeBytes;
+  }
+
   ByteBuf encodeArray(List<byte[]> topics) {
     var writer = new WireWriter();
     writer.wrapBuffer(

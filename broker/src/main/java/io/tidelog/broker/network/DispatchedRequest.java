@@ -30,6 +30,7 @@ final class DispatchedRequest {
       new RateLimitedLogger(LoggerFactory.getLogger(DispatchedRequest.class));
   private static final int CONCURRENT_LISTING_COUNT = 8;
   private static final int QUEUE_ENTRY_BYTES = 1024;
+  private static final long MAX_WRITE_WAIT_MS = 20;
   private static final int MAX_ERROR_MESSAGE_LENGTH = 300;
 
   /** Kafka's coordinator never answers a JoinGroup or SyncGroup that its member has repeated. */
@@ -42,6 +43,9 @@ final class DispatchedRequest {
 
   /** Completes with the response and its size field, or with the reason to close the connection. */
   final CompletableFuture<ByteBuf> response = new CompletableFuture<>();
+
+  /** The network thread completes this when it has taken the response. */
+  final CompletableFuture<Void> written = new CompletableFuture<>();
 
   private volatile BooleanSupplier cancelQueuedTask = () -> false;
 
@@ -89,6 +93,7 @@ final class DispatchedRequest {
   /** Drops the response, and also the request unless it is {@link #essential}. */
   void cancelRequest() {
     cancelled = true;
+    written.complete(null);
     if (!essential && cancelQueuedTask.getAsBoolean()) {
       response.cancel(false);
     }
@@ -167,7 +172,7 @@ final class DispatchedRequest {
     throttleTimeMs =
         executors.quota.chargeThreadTime(requestContext, client.unchargedThreadTimeNs.getAndSet(0));
     long sizeBytes = body.unsharedBytes();
-    if (sizeBytes <= SMALL_RESPONSE_BYTES) {
+    if (body.sizeBytes() <= SMALL_RESPONSE_BYTES) {
       completeResponse(
           RequestCodec.frameResponse(header, body.encoder().apply(throttleTimeMs), () -> {}));
       return;
@@ -180,7 +185,7 @@ final class DispatchedRequest {
           ByteBuf encoded = body.encoder().apply(throttleTimeMs);
           executors.largeResponses.addUsage(tenant, sizeBytes);
           responseTimeNs = System.nanoTime();
-          holdsLargeResponse = true;
+          holdsLargeResponse = sizeBytes > 0;
           completeResponse(
               RequestCodec.frameResponse(
                   header,
@@ -189,6 +194,8 @@ final class DispatchedRequest {
                     holdsLargeResponse = false;
                     executors.largeResponses.addUsage(tenant, -sizeBytes);
                   }));
+          // A burst of responses would otherwise precede all other work on the network threads.
+          written.completeOnTimeout(null, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS).join();
         });
   }
 

@@ -47,6 +47,7 @@ public final class HandlerProcessor implements RequestProcessor {
           connection.pauseRequests(request.getThrottleTimeMs());
         }
         output.addResponse(request.response.join());
+        request.written.complete(null);
         return true;
       }
 

@@ -1,6 +1,10 @@
 package io.tidelog.broker.network;
 
 import io.tidelog.common.settings.Setting;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.server.util.Csv;
 
 /** Settings of the Kafka listener. */
 public final class ListenerSettings {
@@ -20,6 +24,26 @@ public final class ListenerSettings {
           0,
           1_000_000,
           "The most client connections that a broker keeps; 0 means one per 16 KiB of heap, within the limit of open files. At the limit, a new connection replaces one of the address that has the most.");
+  public static final Setting<Integer> MAX_CONNECTIONS_PER_ADDRESS =
+      Setting.ofInt(
+          "kafka.max.connections.per.ip",
+          Integer.MAX_VALUE,
+          0,
+          Integer.MAX_VALUE,
+          "The most client connections that a broker accepts from one address.");
+  public static final Setting<Map<InetAddress, Integer>> MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES =
+      Setting.of(
+          "kafka.max.connections.per.ip.overrides",
+          "",
+          "Exceptions to kafka.max.connections.per.ip, as ADDRESS:COUNT separated by commas.",
+          ListenerSettings::parseAddressLimits);
+  public static final Setting<Integer> MAX_CONNECTION_RATE =
+      Setting.ofInt(
+          "kafka.max.connection.creation.rate",
+          Integer.MAX_VALUE,
+          1,
+          Integer.MAX_VALUE,
+          "The most new client connections per second on a broker. Further ones wait for up to 8 s, or are closed.");
   public static final Setting<Long> IDLE_TIMEOUT_MS =
       Setting.ofLong(
           "kafka.idle.timeout.ms",
@@ -92,4 +116,18 @@ public final class ListenerSettings {
           "How long requests wait for a partition that is moving before they get a retriable error.");
 
   private ListenerSettings() {}
+
+  private static Map<InetAddress, Integer> parseAddressLimits(String text) {
+    Map<InetAddress, Integer> limits = new HashMap<>();
+    for (String entry : Csv.parseCsvList(text)) {
+      int separatorIndex = entry.lastIndexOf(':');
+      if (separatorIndex < 0) {
+        throw new IllegalArgumentException("expected ADDRESS:COUNT");
+      }
+      limits.put(
+          InetAddress.ofLiteral(entry.substring(0, separatorIndex).strip()),
+          Integer.parseInt(entry.substring(separatorIndex + 1).strip()));
+    }
+    return limits;
+  }
 }

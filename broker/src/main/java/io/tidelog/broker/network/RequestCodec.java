@@ -7,6 +7,8 @@ import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -33,7 +35,7 @@ public final class RequestCodec {
       // For an ApiVersions version that is too new to parse, the context returns a placeholder.
       AbstractRequest body =
           header.apiKey().isVersionSupported(header.apiVersion())
-              ? AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), readable).request
+              ? parseBody(header.apiKey(), header.apiVersion(), readable)
               : context.parseRequest(buffer).request;
       KeyCollisionLimit.verifyRequest(body.data());
       return new ParsedRequest(
@@ -44,6 +46,12 @@ public final class RequestCodec {
       throw new MalformedRequestException(
           "Request cannot be parsed: " + Objects.requireNonNullElse(e.getCause(), e));
     }
+  }
+
+  public static AbstractRequest parseBody(ApiKeys apiKey, short version, ByteBufferAccessor input) {
+    return apiKey == ApiKeys.CREATE_TOPICS
+        ? new CreateTopicsParser(input, version).parseRequest()
+        : AbstractRequest.parseRequest(apiKey, version, input).request;
   }
 
   /**

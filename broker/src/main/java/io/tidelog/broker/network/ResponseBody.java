@@ -14,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A response whose buffer has not been allocated yet, so that it can wait for memory.
  *
+ * @param sizeBytes the approximate size
  * @param unsharedBytes the memory that {@code encoder} allocates
  * @param encoder is called at most once, with the throttle time in milliseconds; its caller
  *     releases the buffer
  */
-public record ResponseBody(long unsharedBytes, IntFunction<ByteBuf> encoder) {
+public record ResponseBody(long sizeBytes, long unsharedBytes, IntFunction<ByteBuf> encoder) {
   /** librdkafka's default for receive.message.max.bytes, beyond which it reads no response. */
   private static final int MAX_SIZE_BYTES = 100_000_000;
 
@@ -51,6 +52,7 @@ public record ResponseBody(long unsharedBytes, IntFunction<ByteBuf> encoder) {
     ObjectSerializationCache retainedCache =
         sizeBytes <= DispatchedRequest.SMALL_RESPONSE_BYTES ? cache : null;
     return new ResponseBody(
+        sizeBytes,
         sizeBytes,
         throttleTimeMs -> {
           if (throttleTimeMs == 0) {

@@ -71,8 +71,8 @@ final class ConnectionLimiter implements ConnectionAdmission {
     int maxCount = configuredCount == 0 ? defaultMaxCount : configuredCount;
     int maxCountPerAddress =
         settings
-            .getValue(SecuritySettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES)
-            .getOrDefault(address, settings.getValue(SecuritySettings.MAX_CONNECTIONS_PER_ADDRESS));
+            .getValue(ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES)
+            .getOrDefault(address, settings.getValue(ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS));
     Channel excess = table.addConnection(address, channel, maxCount, maxCountPerAddress);
     if (excess != null) {
       closeChannel(
@@ -114,7 +114,7 @@ final class ConnectionLimiter implements ConnectionAdmission {
     return Math.max(
         addressDelayNs,
         brokerRate.reserveConnection(
-            this, settings.getValue(SecuritySettings.MAX_CONNECTION_RATE), nowNs));
+            this, settings.getValue(ListenerSettings.MAX_CONNECTION_RATE), nowNs));
   }
 
   private void authenticateChannel(

@@ -2,9 +2,11 @@ package io.tidelog.broker.security;
 
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
+import java.nio.charset.StandardCharsets;
 import java.security.InvalidKeyException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +42,12 @@ final class Credentials {
 
   private final String adminPassword;
   private final Map<ScramMechanism, ScramCredential> adminCredentials = new ConcurrentHashMap<>();
+
+  /**
+   * A fast hash of each user's last accepted password, so that reconnecting clients cost little.
+   */
+  private final Map<String, byte[]> acceptedDigestsByUser = new ConcurrentHashMap<>();
+
   private final EntryCache<UserScramCredentialRecord, ScramImage> image;
 
   Credentials(Settings settings, Supplier<ClusterView> view) {
@@ -77,9 +85,19 @@ final class Credentials {
   private boolean verifyPassword(String user, String password) {
     for (ScramMechanism mechanism : MECHANISMS) {
       ScramCredential credential = findCredential(mechanism, user);
-      if (credential != null
-          && MessageDigest.isEqual(
+      if (credential == null) {
+        continue;
+      }
+      // The digest covers the stored key, so a changed credential invalidates it.
+      byte[] digest =
+          createFormatter(mechanism)
+              .hash(
+                  (HexFormat.of().formatHex(credential.storedKey()) + ":" + password)
+                      .getBytes(StandardCharsets.UTF_8));
+      if (MessageDigest.isEqual(digest, acceptedDigestsByUser.get(user))
+          || MessageDigest.isEqual(
               credential.storedKey(), computeStoredKey(mechanism, password, credential))) {
+        acceptedDigestsByUser.put(user, digest);
         return true;
       }
     }

@@ -2,17 +2,13 @@ package io.tidelog.broker.security;
 
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
-import java.net.InetAddress;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 import org.apache.kafka.common.utils.internals.SecurityUtils;
-import org.apache.kafka.server.util.Csv;
 
 /** The security settings of the Kafka listener. */
 public final class SecuritySettings {
@@ -104,26 +100,6 @@ public final class SecuritySettings {
           0,
           Integer.MAX_VALUE,
           "If positive, a SASL connection is closed unless it authenticates again within this time and before its token expires.");
-  public static final Setting<Integer> MAX_CONNECTIONS_PER_ADDRESS =
-      Setting.ofInt(
-          "kafka.max.connections.per.ip",
-          Integer.MAX_VALUE,
-          0,
-          Integer.MAX_VALUE,
-          "The most client connections that a broker accepts from one address.");
-  public static final Setting<Map<InetAddress, Integer>> MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES =
-      Setting.of(
-          "kafka.max.connections.per.ip.overrides",
-          "",
-          "Exceptions to kafka.max.connections.per.ip, as ADDRESS:COUNT separated by commas.",
-          SecuritySettings::parseAddressLimits);
-  public static final Setting<Integer> MAX_CONNECTION_RATE =
-      Setting.ofInt(
-          "kafka.max.connection.creation.rate",
-          Integer.MAX_VALUE,
-          1,
-          Integer.MAX_VALUE,
-          "The most new client connections per second on a broker. Further ones wait for up to 8 s, or are closed.");
 
   private SecuritySettings() {}
 
@@ -145,19 +121,5 @@ public final class SecuritySettings {
           "expected PLAIN, SCRAM-SHA-256, SCRAM-SHA-512 or OAUTHBEARER");
     }
     return name;
-  }
-
-  private static Map<InetAddress, Integer> parseAddressLimits(String text) {
-    Map<InetAddress, Integer> limits = new HashMap<>();
-    for (String entry : Csv.parseCsvList(text)) {
-      int separatorIndex = entry.lastIndexOf(':');
-      if (separatorIndex < 0) {
-        throw new IllegalArgumentException("expected ADDRESS:COUNT");
-      }
-      limits.put(
-          InetAddress.ofLiteral(entry.substring(0, separatorIndex).strip()),
-          Integer.parseInt(entry.substring(separatorIndex + 1).strip()));
-    }
-    return limits;
   }
 }

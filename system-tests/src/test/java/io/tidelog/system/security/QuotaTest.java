@@ -152,6 +152,28 @@ class QuotaTest {
   }
 
   @Test
+  void appliesProducerQuotaAcrossNewConnections() {
+    SECURE.createUser(ADMIN, "restarting");
+    getResult(ADMIN.createTopics(List.of(new NewTopic("restarting", 1, (short) 1))).all());
+    setQuota(
+        new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "restarting")),
+        "producer_byte_rate",
+        (double) BYTES_PER_SECOND);
+    long startNs = System.nanoTime();
+    for (int sizeBytes : List.of(BURST_BYTES + 3 * BYTES_PER_SECOND, 1)) {
+      try (WireClient client = SECURE.connectAs(0, "restarting")) {
+        ProduceResponseData response =
+            client.callBroker(
+                Batches.createProduceRequest(
+                    "restarting", Batches.createBatch("x".repeat(sizeBytes))),
+                9);
+        assertEquals(0, Batches.getOnlyResult(response).errorCode());
+      }
+    }
+    assertTrue(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) >= 2500);
+  }
+
+  @Test
   void throttlesRequestsBeyondTheirThreadTime() {
     SECURE.createUser(ADMIN, "polling");
     setQuota(

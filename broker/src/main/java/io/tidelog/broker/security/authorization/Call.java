@@ -8,6 +8,7 @@ import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.KeyCollisionLimit;
+import io.tidelog.broker.network.RequestCodec;
 import io.tidelog.broker.security.AccessControl;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
@@ -185,9 +186,8 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
     }
     KeyCollisionLimit.verifyRequest(copy);
     short version = request.getVersion();
-    return AbstractRequest.parseRequest(
-            request.body().apiKey(), version, MessageUtil.toByteBufferAccessor(copy, version))
-        .request;
+    return RequestCodec.parseBody(
+        request.body().apiKey(), version, MessageUtil.toByteBufferAccessor(copy, version));
   }
 
   @SuppressWarnings("unchecked") // A generated message duplicates as its own class.
