@@ -129,7 +129,7 @@ class MonitoringTest {
     String text =
         Files.readString(DIRECTORY.resolve("alerts.yaml"))
             + Files.readString(DASHBOARD)
-            + Files.readString(Path.of("../deploy/kubernetes/autoscaler.yaml"))
+            + Files.readString(Path.of("../deploy/helm/templates/autoscaler.yaml"))
             + Files.readString(Path.of("../docs/operations.md"));
     Set<String> missingNames = new TreeSet<>();
     METRIC_NAME.matcher(text).results().forEach(match -> missingNames.add(match.group()));
