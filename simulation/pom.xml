@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tidelog-simulation</artifactId>
-  <description>The deterministic simulation of the controller, the log and the history</description>
+  <description>The deterministic simulation of the controller and the brokers</description>
 
   <dependencies>
     <dependency>
@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-log</artifactId>
+      <artifactId>tidelog-broker</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -27,8 +27,7 @@ import java.util.random.RandomGenerator;
 final class FaultSchedule {
   /** A fault or an operation. */
   private enum Action {
-    KILL,
-    POWER_LOSS,
+    KILL, EXCEPTION, POWER_LOSS,
     PAUSE,
     ONE_WAY_PARTITION,
     ISOLATION,
@@ -66,10 +65,15 @@ final class FaultSchedule {
                 .filter(_ -> random.nextDouble() < enabledShare)
                 .toList());
     actions.addAll(List.of(Action.MOVE, Action.MOVE));
-    if (actions.contains(Action.VOLUME_FAULT)) {
+    if (cluster.getConfiguration().isAged()) {
+ // The aged workload performs the operations on its topics.
+ actions.removeAll(List.of(Action.MOVE, Action.DELETE_RECORDS, Action.RECREATE_TOPIC));
+ actions.add(Action.PAUSE);
+}
+if (actions.contains(Action.VOLUME_FAULT)) {
       actions.addAll(List.of(Action.VOLUME_FAULT, Action.VOLUME_FAULT));
     }
-    meanIntervalNs = drawValue(random, 300L, 700L, 1_500L) * 1_000_000;
+    meanIntervalNs = drawValue(random, 300L, 700L, 1_500L) * (cluster.getConfiguration().isAged() ? 5_000_000 : 1_000_000);
     triggerProbability = drawValue(random, 0.0, 0.1, 0.4);
     cluster.getController().addCommandListener(this::onCommandApplied);
     scheduleNextAction();
@@ -79,7 +83,8 @@ final class FaultSchedule {
   void stopFaults() {
     stopped = true;
     cluster.getTrace().printMessage("Stopping all faults");
-    pendingRepairs.forEach(Runnable::run);
+    cluster.getBrokers().forEach(broker -> broker.getFailures().disarmFailure());
+pendingRepairs.forEach(Runnable::run);
     pendingRepairs.clear();
   }
 
@@ -142,7 +147,8 @@ final class FaultSchedule {
     String nodeName = broker.getProcess().getNodeName();
     switch (action) {
       case KILL -> killBroker(broker, false);
-      case POWER_LOSS -> killBroker(broker, true);
+      case EXCEPTION -> broker.getFailures().armFailure(random, () -> killBroker(broker, false));
+case POWER_LOSS -> killBroker(broker, true);
       case KILL_ALL -> cluster.getBrokers().forEach(each -> killBroker(each, random.nextBoolean()));
       case PAUSE -> pauseProcess(broker.getProcess());
       case CONTROLLER_PAUSE -> pauseProcess(cluster.getController().getProcess());

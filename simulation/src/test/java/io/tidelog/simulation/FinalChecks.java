@@ -29,7 +29,7 @@ final class FinalChecks {
   /** Checks progress, the whole log and the bucket. Stops the nodes. */
   static void checkCluster(SimulatedCluster cluster, Workload workload) {
     workload.finishProducers();
-    cluster.runUntil("one open WAL per broker and no other", () -> isFleetStable(cluster));
+    waitUntilFleetIsStable(cluster);
     workload.readAllPartitions();
     cluster.runUntil(
         "every batch is uploaded",
@@ -41,7 +41,9 @@ final class FinalChecks {
     verifyBucket(cluster, cluster.getState());
   }
 
-  private static boolean isFleetStable(SimulatedCluster cluster) {
+  static void waitUntilFleetIsStable(SimulatedCluster cluster) { cluster.runUntil("one open WAL per broker and no other", () -> isFleetStable(cluster)); }
+
+private static boolean isFleetStable(SimulatedCluster cluster) {
     FleetTable fleet = cluster.getState().getFleet();
     return cluster.hasAllWalsOpen()
         && cluster.getBrokers().stream().noneMatch(broker -> broker.getProcess().isKilled())

@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import io.tidelog.common.ClusterClock;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -31,7 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** One broker process: the real session, log and history, without the Kafka listener. */
+/** One broker process: the real session, log and history. */
 final class SimulatedBroker {
   private static final long MAX_WORKER_DELAY_NS = 200_000;
 
@@ -41,6 +42,11 @@ final class SimulatedBroker {
   private final FakeVolumeService.FakeHost volumeHost;
   private final ControllerSession session;
   private final BrokerLog log;
+private final FailureInjector failures;
+
+/** Null unless the cluster is aged. */
+private final SimulatedListener listener;
+
   private long nextWorkerDelayNs;
   private long dataRingOffset;
   private long dataRingReadBytes;
@@ -63,7 +69,9 @@ final class SimulatedBroker {
             controller,
             this::measureLoad,
             this::applyUpdate);
-    Executor worker = this::runWorkerTask;
+    failures = new FailureInjector(process, cluster.getTrace());
+ClusterClock clock = SynchronizedClock.startClock(brokerId, process, controller);
+Executor worker = this::runWorkerTask;
     ObjectStore store = process.bindService(ObjectStore.class, cluster.getObjects());
     ObjectHistory history =
         ObjectHistory.startHistory(
@@ -74,7 +82,7 @@ final class SimulatedBroker {
             controller,
             this::getView,
             session::getBrokerEpoch,
-            SynchronizedClock.startClock(brokerId, process, controller),
+            clock,
             new PrometheusRegistry());
     log =
         new BrokerLog(
@@ -84,12 +92,13 @@ final class SimulatedBroker {
                 process,
                 worker,
                 worker,
-                this::allocateSegment,
+                failures::allocateSegment,
                 new BoundVolumeHost(),
                 controller,
                 this::callPeer,
                 history));
-    process.setInvariantCheck(this::checkPartitions);
+    listener = cluster.getConfiguration().isAged() ? new SimulatedListener(cluster, this, clock, controller, worker) : null;
+process.setInvariantCheck(this::checkPartitions);
     log.startTicks();
     session.startSession();
   }
@@ -110,7 +119,11 @@ final class SimulatedBroker {
     return volumeHost;
   }
 
-  BrokerLog getLog() {
+  SimulatedListener getListener() { return listener; }
+
+FailureInjector getFailures() { return failures; }
+
+BrokerLog getLog() {
     return log;
   }
 
@@ -172,10 +185,6 @@ final class SimulatedBroker {
     return cluster
         .getNetwork()
         .callProcess(process, peer.process, timeoutMs, () -> peer.log.handlePeerRequest(received));
-  }
-
-  private ByteBuf allocateSegment(int sizeBytes) {
-    return Unpooled.directBuffer(sizeBytes, sizeBytes);
   }
 
   private void runWorkerTask(Runnable task) {
@@ -243,10 +252,10 @@ final class SimulatedBroker {
     public CompletableFuture<BlockVolume> openVolume(String volumeId) {
       return process
           .bindFuture(volumeHost.openVolume(volumeId))
-          .thenApply(volume -> process.bindService(BlockVolume.class, volume, this::countRead));
+          .thenApply(volume -> process.bindService(BlockVolume.class, volume, this::onVolumeCall));
     }
 
-    private void countRead(String methodName, Object[] arguments) {
+    private void onVolumeCall(String methodName, Object[] arguments) { if (methodName.equals("writeBlocks") && log.hasOpenWal() && (long) arguments[0] >= dataRingOffset) { failures.throwIfArmed(FailureInjector.Site.VOLUME_WRITE); }
       if (methodName.equals("readBlocks") && (long) arguments[0] >= dataRingOffset) {
         dataRingReadBytes += (int) arguments[1];
       }

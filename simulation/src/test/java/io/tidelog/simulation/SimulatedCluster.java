@@ -122,12 +122,14 @@ final class SimulatedCluster {
     return brokers;
   }
 
-  /** Returns the partitions of every topic that was created, including the deleted ones. */
+  /** Returns the partitions of every topic that was created, including the deleted ones. An aged cluster has none, since {@link ClientOracle} checks it. */
   List<ReferenceLog> getReferences() {
     return references;
   }
 
-  <T> T drawElement(List<T> elements) {
+  List<Topic> listTopics() { return getState().getUpdate(Broker.NO_BROKER, 0).topics(); }
+
+<T> T drawElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 
@@ -209,8 +211,7 @@ final class SimulatedCluster {
   }
 
   private void updateReferences(Command command) {
-    if (command instanceof TopicCommand.CreateTopics) {
-      for (Topic topic : getState().getUpdate(Broker.NO_BROKER, 0).topics()) {
+    if (command instanceof TopicCommand.CreateTopics && !configuration.isAged()) { for (Topic topic : listTopics()) {
         if (references.stream().noneMatch(reference -> reference.getTopic().equals(topic))) {
           for (int index = 0; index < topic.partitionCount(); index++) {
             references.add(new ReferenceLog(topic, PartitionIds.of(topic.topicNumber(), index)));

@@ -1,5 +1,7 @@
 package io.tidelog.simulation;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.Scheduler;
 import java.io.IOException;
@@ -17,7 +19,9 @@ final class SimulatedProcess implements Scheduler {
   private final List<Task> heldTasks = new ArrayList<>();
   private final List<CompletableFuture<?>> incomingCalls = new ArrayList<>();
   private Runnable invariantCheck = () -> {};
-  private long wallTimeOffsetMs;
+  private String expectedFailureMessage;
+private Runnable haltProcess;
+private long wallTimeOffsetMs;
   private boolean paused;
   private boolean killed;
   private boolean poweredOff;
@@ -37,7 +41,10 @@ final class SimulatedProcess implements Scheduler {
     invariantCheck = check;
   }
 
-  void setWallTimeOffsetMs(long offsetMs) {
+  /** Makes a task that fails with this root cause halt the process, as a real scheduler does. */
+void expectFailure(String message, Runnable onHalt) { expectedFailureMessage = message; haltProcess = onHalt; }
+
+void setWallTimeOffsetMs(long offsetMs) {
     wallTimeOffsetMs = offsetMs;
   }
 
@@ -146,8 +153,11 @@ final class SimulatedProcess implements Scheduler {
         return;
       }
       trace.beginEvent(nodeName);
-      action.run();
-      invariantCheck.run();
+      try { action.run(); } catch (RuntimeException | OutOfMemoryError e) {
+ if (haltProcess == null || Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause).noneMatch(cause -> expectedFailureMessage.equals(cause.getMessage()))) { throw e; }
+ haltProcess.run();
+}
+invariantCheck.run();
       trace.endEvent();
     }
   }

@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
@@ -13,7 +14,9 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
 
-  @Test
+  private static final List<String> REQUIRED_PATHS = List.of("failure.SEGMENT_ALLOCATION", "failure.BATCH_COPY", "failure.VOLUME_WRITE", "produce.overtaking_batch", "produce.OUT_OF_ORDER_SEQUENCE_NUMBER", "coordinator.INVALID_PRODUCER_ID_MAPPING", "coordinator.PRODUCER_FENCED", "transaction.committed", "removed.by_retention", "removed.by_compaction", "removed.with_topic");
+
+@Test
   void fixedSeedsKeepEveryInvariantAndReachEveryLogEvent() {
     Set<String> reachedPaths = ConcurrentHashMap.newKeySet();
     LongStream.range(0, SEED_COUNT)
@@ -21,9 +24,9 @@ class SimulationTest {
         .forEach(seed -> reachedPaths.addAll(runSeed(seed).getCounts().keySet()));
     Set<LogEvent> missedEvents = EnumSet.allOf(LogEvent.class);
     missedEvents.removeIf(event -> reachedPaths.contains("log." + event));
-    missedEvents.removeAll(
-        Set.of(LogEvent.WAL_CORRUPT, LogEvent.PRODUCERS_EVICTED, LogEvent.PRODUCER_STATE_FULL));
+    missedEvents.remove(LogEvent.WAL_CORRUPT);
     assertEquals(Set.of(), missedEvents);
+assertEquals(List.of(), REQUIRED_PATHS.stream().filter(path -> !reachedPaths.contains(path)).toList());
   }
 
   @Test

@@ -1,0 +1,16 @@
+package io.tidelog.broker.network;
+
+import org.apache.kafka.common.protocol.ApiKeys;
+import io.netty.channel.Channel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+/** Gives the simulation the connections that {@link SocketServer} creates. */
+public final class EmbeddedConnections {
+  private EmbeddedConnections() {}
+
+  public static void addConnection(Channel channel, Map<ApiKeys, ApiEndpoint> endpoints, ListenerResources resources, NetworkLoop loop) {
+    var client = new ClientState(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1), "");
+    channel.pipeline().addLast(new Connection(channel, client, endpoints, resources, loop));
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidelog.simulation;
+
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import java.util.Map;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.broker.control.TopicLookup;
+import org.apache.kafka.common.TopicPartition;
+import java.util.TreeMap;
+/** One client's connections, and the newest metadata that a broker has given it. */
+final class ClientConnections {
+  private final SimulatedCluster cluster;
+  private final Map<Integer, SimulatedConnection> connectionsByBrokerId = new TreeMap<>();
+  private ClusterView view = ClusterView.EMPTY;
+
+  ClientConnections(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Asks any broker, whose view may be stale. */
+  ClusterView refreshView() {
+    ClusterView offered = cluster.drawElement(cluster.getBrokers()).getView();
+    view = offered.version() > view.version() ? offered : view;
+    return view;
+  }
+
+  /** Returns the leader, or NO_BROKER. */
+  int findLeaderId(TopicPartition name) {
+    Partition partition = refreshView().findPartition(TopicLookup.findPartitionId(view, name.topic(), name.partition()));
+    return partition == null ? Broker.NO_BROKER : view.getLeaderId(partition);
+  }
+
+  SimulatedConnection getConnection(int brokerId) {
+    return connectionsByBrokerId.compute(brokerId,
+        (_, connection) -> connection == null || connection.isClosed() ? new SimulatedConnection(cluster, brokerId) : connection);
+  }
+
+  void close() {
+    connectionsByBrokerId.values().forEach(SimulatedConnection::close);
+  }
+}

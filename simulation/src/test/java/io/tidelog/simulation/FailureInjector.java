@@ -1,0 +1,68 @@
+package io.tidelog.simulation;
+
+import io.netty.buffer.ByteBuf;
+import java.util.random.RandomGenerator;
+import static io.tidelog.simulation.ClusterConfiguration.drawValue;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledDirectByteBuf;
+
+/** Throws once inside a broker's log, and checks that the failure reaches the process's scheduler. */
+final class FailureInjector {
+  /** Where the failure is thrown. */
+  enum Site {
+    SEGMENT_ALLOCATION,
+    /** After an append has taken its space in the WAL, and before it has changed the state. */
+    BATCH_COPY,
+    VOLUME_WRITE
+  }
+
+  /** A worker's failure takes a few tasks to reach the log's thread. */
+  private static final long MAX_HALT_DELAY_MS = 10;
+
+  private final SimulatedProcess process;
+  private final Trace trace;
+  private Site armedSite;
+  private boolean outOfMemory;
+  private Runnable haltProcess;
+
+  FailureInjector(SimulatedProcess process, Trace trace) {
+    this.process = process;
+    this.trace = trace;
+  }
+
+  void armFailure(RandomGenerator random, Runnable onHalt) {
+    armedSite = drawValue(random, Site.values());
+    outOfMemory = random.nextBoolean();
+    haltProcess = onHalt;
+  }
+
+  void disarmFailure() { armedSite = null; }
+
+ByteBuf allocateSegment(int sizeBytes) {
+    throwIfArmed(Site.SEGMENT_ALLOCATION);
+    return new UnpooledDirectByteBuf(UnpooledByteBufAllocator.DEFAULT, sizeBytes, sizeBytes) {
+      @Override
+      public ByteBuf setBytes(int index, ByteBuf source, int sourceIndex, int length) {
+        throwIfArmed(Site.BATCH_COPY);
+        return super.setBytes(index, source, sourceIndex, length);
+      }
+    };
+  }
+
+  void throwIfArmed(Site site) {
+    if (site != armedSite) {
+      return;
+    }
+    armedSite = null;
+    trace.countPath("failure." + site);
+    String message = "Injected failure at " + site;
+    process.expectFailure(message, haltProcess);
+    process.scheduleMs(MAX_HALT_DELAY_MS, () -> process.scheduleMs(MAX_HALT_DELAY_MS, () -> {
+      throw new Violation("fail-stop", "%s did not halt %s", message, process.getNodeName());
+    }));
+    if (outOfMemory) {
+      throw new OutOfMemoryError(message);
+    }
+    throw new IllegalStateException(message);
+  }
+}

@@ -1,0 +1,156 @@
+package io.tidelog.simulation;
+
+import java.util.ArrayList;
+import io.tidelog.metadata.model.Broker;
+import java.util.Comparator;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.message.FetchResponseData;
+import java.util.HashSet;
+import org.apache.kafka.common.IsolationLevel;
+import io.tidelog.log.api.LeaderPartition;
+import java.util.List;
+import java.util.Objects;
+import io.tidelog.metadata.model.PartitionIds;
+import java.util.PriorityQueue;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import io.tidelog.history.api.RecordBatches;
+import org.apache.kafka.common.errors.RetriableException;
+import java.util.Set;
+import org.apache.kafka.common.record.TimestampType;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.broker.control.TopicLookup;
+import org.apache.kafka.common.TopicPartition;
+import static io.tidelog.simulation.Violation.checkInvariant;
+/** A read_committed consumer of one partition from its start, through a fetch session. */
+final class FetchingConsumer {
+  private static final int FETCH_VERSION = 17;
+  private static final long BACKOFF_MS = 100;
+
+  private final SimulatedCluster cluster;
+  private final ClientOracle oracle;
+  private final ClientConnections connections;
+  private final Topic topic;
+  private final long partitionId;
+  private final List<ClientOracle.Send> received = new ArrayList<>();
+  private SimulatedConnection connection;
+  private int sessionId;
+  private int sessionEpoch;
+  private long position;
+  private RecordBatch lastBatch;
+  private boolean stopped;
+
+  FetchingConsumer(SimulatedCluster cluster, ClientOracle oracle, Topic topic, int partitionIndex) {
+    this.cluster = cluster;
+    this.oracle = oracle;
+    this.topic = topic;
+    partitionId = PartitionIds.of(topic.topicNumber(), partitionIndex);
+    connections = new ClientConnections(cluster);
+    cluster.getClientProcess().execute(this::openSession);
+  }
+
+  long getPartitionId() {
+    return partitionId;
+  }
+
+  List<ClientOracle.Send> getReceived() {
+    return received;
+  }
+
+  /** Returns whether it has reached the current owner's end, which no open transaction allows. */
+  boolean isAtEnd() {
+    SimulatedBroker owner = cluster.findHolder(partitionId);
+    LeaderPartition partition = owner == null ? null : owner.findActivePartition(partitionId);
+    return isDeleted() || (partition != null && position == partition.getHighWatermark());
+  }
+
+  void stopConsumer() {
+    stopped = true;
+    connections.close();
+  }
+
+  private boolean isDeleted() {
+    return cluster.getState().getPartitions().findPartition(partitionId) == null;
+  }
+
+  private void openSession() {
+    if (stopped || isDeleted()) {
+      return;
+    }
+    int leaderId = connections.findLeaderId(new TopicPartition(topic.name(), PartitionIds.getPartitionIndex(partitionId)));
+    if (leaderId == Broker.NO_BROKER) {
+      scheduleNewSession();
+    } else {
+      connection = connections.getConnection(leaderId);
+      sessionId = 0;
+      sessionEpoch = 0;
+      sendFetch(true);
+    }
+  }
+
+  private void scheduleNewSession() {
+    cluster.getClientProcess().scheduleMs(BACKOFF_MS, this::openSession);
+  }
+
+  private void sendFetch(boolean withPosition) {
+    var request = new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+        .setSessionId(sessionId).setSessionEpoch(sessionEpoch++);
+    if (withPosition) {
+      var partition = new FetchRequestData.FetchPartition().setPartition(PartitionIds.getPartitionIndex(partitionId)).setFetchOffset(position)
+          .setPartitionMaxBytes(cluster.getRandom().nextInt(1, 16 << 10));
+      request.topics().add(new FetchRequestData.FetchTopic().setTopicId(TopicLookup.toKafkaId(topic.topicId())).setPartitions(List.of(partition)));
+    }
+    connection.sendRequest(request, FETCH_VERSION, Long.MAX_VALUE,
+        response -> response.map(FetchResponseData.class::cast).ifPresentOrElse(this::handleResponse, this::scheduleNewSession));
+  }
+
+  private void handleResponse(FetchResponseData response) {
+    FetchResponseData.PartitionData data =
+        response.responses().isEmpty() ? new FetchResponseData.PartitionData().setErrorCode(response.errorCode()) : response.responses().getFirst().partitions().getFirst();
+    Errors error = Errors.forCode(data.errorCode());
+    cluster.getTrace().countPath("fetch." + error);
+    if (error == Errors.NONE) {
+      long previousPosition = position;
+      readBatches(data);
+      sessionId = response.sessionId();
+      sendFetch(position != previousPosition);
+      return;
+    }
+    if (!(error.exception() instanceof RetriableException) && !isDeleted()) {
+      long logStartOffset = cluster.getState().getPartitions().getPartition(partitionId).logStartOffset();
+      checkInvariant(error == Errors.OFFSET_OUT_OF_RANGE && position < logStartOffset, "no false error", "partitionId=%d answered %s at offset=%d", partitionId, error, position);
+      position = logStartOffset;
+    }
+    scheduleNewSession();
+  }
+
+  private void readBatches(FetchResponseData.PartitionData data) {
+    var listed = new PriorityQueue<>(Comparator.comparingLong(FetchResponseData.AbortedTransaction::firstOffset));
+    listed.addAll(Objects.requireNonNullElse(data.abortedTransactions(), List.of()));
+    Set<Long> abortedProducerIds = new HashSet<>();
+    for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
+      checkBatch(batch);
+      while (!listed.isEmpty() && listed.peek().firstOffset() <= batch.lastOffset()) {
+        abortedProducerIds.add(listed.remove().producerId());
+      }
+      if (batch.isControlBatch() && RecordBatches.isAbortMarker(batch)) {
+        abortedProducerIds.remove(batch.producerId());
+      } else if (!batch.isControlBatch() && !abortedProducerIds.contains(batch.producerId())) {
+        batch.forEach(record -> received.add(oracle.recordRead(partitionId, record)));
+      }
+      position = batch.nextOffset();
+    }
+  }
+
+  private void checkBatch(RecordBatch batch) {
+    batch.ensureValid();
+    checkInvariant(batch.nextOffset() > position && (batch.baseOffset() <= position || topic.name().equals(AgedWorkload.COMPACTED_TOPIC)),
+        "dense offsets", "partitionId=%d returned %s for offset=%d", partitionId, batch, position);
+    if (batch.timestampType() == TimestampType.LOG_APPEND_TIME) {
+      checkInvariant(lastBatch == null || lastBatch.partitionLeaderEpoch() < batch.partitionLeaderEpoch() || lastBatch.maxTimestamp() <= batch.maxTimestamp(),
+          "append time", "partitionId=%d has an earlier time in %s than in %s", partitionId, batch, lastBatch);
+      lastBatch = batch;
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.tidelog.simulation;
+
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import java.util.ArrayDeque;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import io.netty.buffer.Unpooled;
+/**
+ * A Kafka connection to one broker process. Requests and responses stay in order, and the first loss
+ * or timeout fails every pending request.
+ */
+final class SimulatedConnection {
+  private record Call(RequestHeader header, CompletableFuture<byte[]> response, Consumer<Optional<ApiMessage>> callback) {}
+
+  private static final long REQUEST_TIMEOUT_MS = 2000;
+
+  /** How long the broker may still receive a request after the client has closed the connection. */
+  private static final long CLOSE_DELAY_MS = 5000;
+
+  private final SimulatedCluster cluster;
+  private final SimulatedBroker broker;
+  private final ArrayDeque<Call> calls = new ArrayDeque<>();
+  private int nextCorrelationId;
+  private boolean closed;
+  private BrokerChannel channel;
+
+  SimulatedConnection(SimulatedCluster cluster, int brokerId) {
+    this.cluster = cluster;
+    broker = cluster.getBroker(brokerId);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /**
+   * Passes the response to {@code callback}, or nothing if the connection fails.
+   *
+   * @param deadlineNs the time after which the request is lost instead of delivered
+   */
+  void sendRequest(ApiMessage request, int version, long deadlineNs, Consumer<Optional<ApiMessage>> callback) {
+    var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "", nextCorrelationId++);
+    ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
+    SimulatedProcess client = cluster.getClientProcess();
+    CompletableFuture<byte[]> response =
+        cluster.getNetwork().callProcess(client, broker.getProcess(), REQUEST_TIMEOUT_MS,
+            () -> client.getTimeNs() > deadlineNs ? new CompletableFuture<>() : getChannel().receiveRequest(header.correlationId(), body));
+    calls.add(new Call(header, response, callback));
+    client.onCompletion(response, _ -> completeCalls(), _ -> completeCalls());
+  }
+
+  void close() {
+    closed = true;
+    broker.getProcess().scheduleMs(CLOSE_DELAY_MS, () -> getChannel().finishAndReleaseAll());
+  }
+
+  private void completeCalls() {
+    while (!calls.isEmpty() && (closed || calls.getFirst().response().isDone())) {
+      Call call = calls.removeFirst();
+      if (!closed && call.response().isCompletedExceptionally()) {
+        close();
+      }
+      call.callback().accept(closed ? Optional.empty()
+          : Optional.of(AbstractResponse.parseResponse(ByteBuffer.wrap(call.response().join()), call.header()).data()));
+    }
+  }
+
+  private BrokerChannel getChannel() {
+    if (channel == null) {
+      channel = new BrokerChannel();
+      broker.getListener().acceptChannel(channel);
+    }
+    return channel;
+  }
+
+  /** The broker's end. Confined to the broker's process. */
+  private static final class BrokerChannel extends EmbeddedChannel {
+    private final Map<Integer, ByteBuffer> earlyRequests = new HashMap<>();
+    private final Map<Integer, CompletableFuture<byte[]>> responses = new HashMap<>();
+    private final ByteBuf output = Unpooled.buffer();
+    private int expectedCorrelationId;
+
+    CompletableFuture<byte[]> receiveRequest(int correlationId, ByteBuffer body) {
+      var response = new CompletableFuture<byte[]>();
+      responses.put(correlationId, response);
+      earlyRequests.put(correlationId, body);
+      while (isOpen() && earlyRequests.containsKey(expectedCorrelationId)) {
+        ByteBuffer next = earlyRequests.remove(expectedCorrelationId++);
+        writeInbound(Unpooled.buffer().writeInt(next.remaining()).writeBytes(next));
+      }
+      return response;
+    }
+
+    @Override
+    protected void handleOutboundMessage(Object message) {
+      output.writeBytes((ByteBuf) message);
+      ((ByteBuf) message).release();
+      while (output.isReadable(Integer.BYTES) && output.isReadable(Integer.BYTES + output.getInt(output.readerIndex()))) {
+        var frame = new byte[output.readInt()];
+        output.readBytes(frame).discardReadBytes();
+        responses.remove(ByteBuffer.wrap(frame).getInt()).complete(frame);
+      }
+    }
+  }
+}
