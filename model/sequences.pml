@@ -134,7 +134,7 @@ inline check_sequence() {
      stored[sequence] = true;
      next_sequence = sequence + 1;
      outcome = SUCCESS
-  :: else -> outcome = (next_sequence == NONE -> UNKNOWN : OUT_OF_ORDER)
+  :: else -> outcome = (next_sequence == NONE || (next_sequence == 0 && !is_oldest) -> UNKNOWN : OUT_OF_ORDER)
   fi
 }
 

@@ -1,5 +1,7 @@
 package io.tidelog.simulation;
 
+import java.util.concurrent.CancellationException;
+import org.agrona.LangUtil;
 import java.util.Objects;
 import java.util.stream.Stream;
 import io.tidelog.common.ManualScheduler;
@@ -135,7 +137,22 @@ void setWallTimeOffsetMs(long offsetMs) {
     };
   }
 
-  private final class Task implements Runnable {
+  @Override public void runOrHalt(Runnable action) {
+if (killed) {
+// The rest of the task in which the process halted must not reach the volume.
+throw new CancellationException(nodeName + " has halted"); }
+ try { action.run(); } catch (RuntimeException | OutOfMemoryError e) { haltAfter(e); throw e; }
+}
+
+private void haltAfter(Throwable failure) { if (killed) { return; }
+ if (haltProcess == null || Stream.iterate(failure, Objects::nonNull, Throwable::getCause).noneMatch(cause -> expectedFailureMessage.equals(cause.getMessage()))) {
+   scheduler.execute(() -> LangUtil.rethrowUnchecked(failure));
+   LangUtil.rethrowUnchecked(failure);
+ }
+ haltProcess.run();
+}
+
+private final class Task implements Runnable {
     final Runnable action;
     boolean cancelled;
 
@@ -154,9 +171,7 @@ void setWallTimeOffsetMs(long offsetMs) {
       }
       trace.beginEvent(nodeName);
       try { action.run(); } catch (RuntimeException | OutOfMemoryError e) {
- if (haltProcess == null || Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause).noneMatch(cause -> expectedFailureMessage.equals(cause.getMessage()))) { throw e; }
- haltProcess.run();
-}
+ haltAfter(e); }
 invariantCheck.run();
       trace.endEvent();
     }

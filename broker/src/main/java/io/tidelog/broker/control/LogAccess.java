@@ -1,5 +1,6 @@
 package io.tidelog.broker.control;
 
+import org.agrona.collections.MutableLong;
 import io.netty.buffer.Unpooled;
 import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.AppendResult;
@@ -153,7 +154,7 @@ public final class LogAccess implements Log.Listener {
    */
   public <T> CompletableFuture<T> confirmAnswer(LeaderPartition partition, T answer) {
     return callOnLogThread(
-        () -> isActive(partition) ? confirmTicket(log.requestTicket(), answer) : failAsNotLeader());
+        () -> isActive(partition) ? confirmTicket(requestTicket(), answer) : failAsNotLeader());
   }
 
   /**
@@ -204,7 +205,7 @@ public final class LogAccess implements Log.Listener {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
     var result = new AppendResult();
-    partition.appendBatch(Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), result);
+    scheduler.runOrHalt(() -> partition.appendBatch(Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), result));
     return result.getStatus() == AppendResult.Status.WAL_FULL ? null : result;
   }
 
@@ -291,4 +292,6 @@ public final class LogAccess implements Log.Listener {
   private static <T> CompletableFuture<T> failAsNotLeader() {
     return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
   }
+
+private long requestTicket() { var ticket = new MutableLong(); scheduler.runOrHalt(() -> ticket.set(log.requestTicket())); return ticket.get(); }
 }
