@@ -147,6 +147,7 @@ public final class BrokerNode implements Node {
             settings,
             networkLoops,
             pacer,
+            clock,
             log,
             apis,
             security,

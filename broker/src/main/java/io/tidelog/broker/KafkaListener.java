@@ -26,6 +26,7 @@ import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.produce.ProduceService;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.security.authorization.ApiAuthorizer;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
@@ -62,6 +63,7 @@ public final class KafkaListener implements AutoCloseable {
       Settings settings,
       NetworkLoops loops,
       Pacer pacer,
+      ClusterClock clock,
       Log log,
       ApiRegistry apis,
       BrokerSecurity security,
@@ -91,7 +93,7 @@ public final class KafkaListener implements AutoCloseable {
             this::getWorker,
             traffic,
             pacer,
-            log.getScheduler()::getWallTimeMs);
+            clock::getTimeMs);
     endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
     endpoints.put(
         ApiKeys.FETCH,

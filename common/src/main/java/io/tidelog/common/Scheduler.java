@@ -34,14 +34,23 @@ public interface Scheduler extends Executor {
   }
 
   /**
- * Runs {@code action} within the current task, for a caller whose future would capture an exception. An
- * exception stops the node: at once if the implementation can, and otherwise in a later task.
- */
-default void runOrHalt(Runnable action) {
- try { action.run(); } catch (RuntimeException | Error e) { execute(() -> { throw e; }); throw e; }
-}
+   * Runs {@code action} within the current task, for a caller whose future would capture an
+   * exception. An exception stops the node: at once if the implementation can, and otherwise in a
+   * later task.
+   */
+  default void runOrHalt(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | Error e) {
+      execute(
+          () -> {
+            throw e;
+          });
+      throw e;
+    }
+  }
 
-/** Runs one of the callbacks as a new task once {@code future} completes, from any thread. */
+  /** Runs one of the callbacks as a new task once {@code future} completes, from any thread. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback only enqueues a task.
   default <T> void onCompletion(
       CompletableFuture<T> future, Consumer<? super T> onSuccess, Consumer<Throwable> onFailure) {

@@ -25,4 +25,9 @@ record InterceptingScheduler(Scheduler scheduler, Consumer<Runnable> taskRunner)
   public Timer scheduleNs(long delayNs, Runnable task) {
     return scheduler.scheduleNs(delayNs, () -> taskRunner.accept(task));
   }
+
+  @Override
+  public void runOrHalt(Runnable action) {
+    scheduler.runOrHalt(action);
+  }
 }

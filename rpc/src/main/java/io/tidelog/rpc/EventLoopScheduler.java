@@ -43,9 +43,13 @@ public final class EventLoopScheduler implements Scheduler {
     }
   }
 
-  @Override public void runOrHalt(Runnable action) { new Task(action).run(); }
+  @Override
+  public void runOrHalt(Runnable action) {
+    new Task(action).run();
+  }
 
-@Override public Timer scheduleNs(long delayNs, Runnable action) {
+  @Override
+  public Timer scheduleNs(long delayNs, Runnable action) {
     var task = new Task(action);
     try {
       var future = eventLoop.schedule(task, delayNs, TimeUnit.NANOSECONDS);

@@ -1,12 +1,13 @@
 package io.tidelog.simulation;
 
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
-import java.util.Map;
 import io.tidelog.metadata.model.Partition;
-import io.tidelog.broker.control.TopicLookup;
-import org.apache.kafka.common.TopicPartition;
+import java.util.Map;
 import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+
 /** One client's connections, and the newest metadata that a broker has given it. */
 final class ClientConnections {
   private final SimulatedCluster cluster;
@@ -26,13 +27,19 @@ final class ClientConnections {
 
   /** Returns the leader, or NO_BROKER. */
   int findLeaderId(TopicPartition name) {
-    Partition partition = refreshView().findPartition(TopicLookup.findPartitionId(view, name.topic(), name.partition()));
+    Partition partition =
+        refreshView()
+            .findPartition(TopicLookup.findPartitionId(view, name.topic(), name.partition()));
     return partition == null ? Broker.NO_BROKER : view.getLeaderId(partition);
   }
 
   SimulatedConnection getConnection(int brokerId) {
-    return connectionsByBrokerId.compute(brokerId,
-        (_, connection) -> connection == null || connection.isClosed() ? new SimulatedConnection(cluster, brokerId) : connection);
+    return connectionsByBrokerId.compute(
+        brokerId,
+        (_, connection) ->
+            connection == null || connection.isClosed()
+                ? new SimulatedConnection(cluster, brokerId)
+                : connection);
   }
 
   void close() {

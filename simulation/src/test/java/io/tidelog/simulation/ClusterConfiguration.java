@@ -51,18 +51,20 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
   }
 
   /** Returns a copy in which producers and transactional ids reach their limits within seconds. */
-ClusterConfiguration toAged(RandomGenerator random) {
- Map<String, String> aged = new TreeMap<>(settings);
- drawSetting(random, aged, "producer.retry.window.ms", 6_000);
- drawSetting(random, aged, "producer.id.expiration.ms", 8_000);
- drawSetting(random, aged, "producer.state.max.bytes", 2 * KIB, 4 * KIB, 16 * KIB);
- drawSetting(random, aged, "transactional.id.expiration.ms", 4_000, 60_000);
- return new ClusterConfiguration(brokerCount, walCapacityBytes, aged);
-}
+  ClusterConfiguration toAged(RandomGenerator random) {
+    Map<String, String> aged = new TreeMap<>(settings);
+    drawSetting(random, aged, "producer.retry.window.ms", 6_000);
+    drawSetting(random, aged, "producer.id.expiration.ms", 8_000);
+    drawSetting(random, aged, "producer.state.max.bytes", 2 * KIB, 4 * KIB, 16 * KIB);
+    drawSetting(random, aged, "transactional.id.expiration.ms", 4_000, 60_000);
+    return new ClusterConfiguration(brokerCount, walCapacityBytes, aged);
+  }
 
-boolean isAged() { return settings.containsKey("producer.retry.window.ms"); }
+  boolean isAged() {
+    return settings.containsKey("producer.retry.window.ms");
+  }
 
-@SafeVarargs
+  @SafeVarargs
   static <T> T drawValue(RandomGenerator random, T... values) {
     return values[random.nextInt(values.length)];
   }

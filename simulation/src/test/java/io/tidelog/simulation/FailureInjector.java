@@ -1,12 +1,15 @@
 package io.tidelog.simulation;
 
-import io.netty.buffer.ByteBuf;
-import java.util.random.RandomGenerator;
 import static io.tidelog.simulation.ClusterConfiguration.drawValue;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
+import java.util.random.RandomGenerator;
 
-/** Throws once inside a broker's log, and checks that the failure reaches the process's scheduler. */
+/**
+ * Throws once inside a broker's log, and checks that the failure reaches the process's scheduler.
+ */
 final class FailureInjector {
   /** Where the failure is thrown. */
   enum Site {
@@ -36,9 +39,11 @@ final class FailureInjector {
     haltProcess = onHalt;
   }
 
-  void disarmFailure() { armedSite = null; }
+  void disarmFailure() {
+    armedSite = null;
+  }
 
-ByteBuf allocateSegment(int sizeBytes) {
+  ByteBuf allocateSegment(int sizeBytes) {
     throwIfArmed(Site.SEGMENT_ALLOCATION);
     return new UnpooledDirectByteBuf(UnpooledByteBufAllocator.DEFAULT, sizeBytes, sizeBytes) {
       @Override
@@ -57,9 +62,15 @@ ByteBuf allocateSegment(int sizeBytes) {
     trace.countPath("failure." + site);
     String message = "Injected failure at " + site;
     process.expectFailure(message, haltProcess);
-    process.scheduleMs(MAX_HALT_DELAY_MS, () -> process.scheduleMs(MAX_HALT_DELAY_MS, () -> {
-      throw new Violation("fail-stop", "%s did not halt %s", message, process.getNodeName());
-    }));
+    process.scheduleMs(
+        MAX_HALT_DELAY_MS,
+        () ->
+            process.scheduleMs(
+                MAX_HALT_DELAY_MS,
+                () -> {
+                  throw new Violation(
+                      "fail-stop", "%s did not halt %s", message, process.getNodeName());
+                }));
     if (outOfMemory) {
       throw new OutOfMemoryError(message);
     }

@@ -27,7 +27,9 @@ import java.util.random.RandomGenerator;
 final class FaultSchedule {
   /** A fault or an operation. */
   private enum Action {
-    KILL, EXCEPTION, POWER_LOSS,
+    KILL,
+    EXCEPTION,
+    POWER_LOSS,
     PAUSE,
     ONE_WAY_PARTITION,
     ISOLATION,
@@ -66,14 +68,16 @@ final class FaultSchedule {
                 .toList());
     actions.addAll(List.of(Action.MOVE, Action.MOVE));
     if (cluster.getConfiguration().isAged()) {
- // The aged workload performs the operations on its topics.
- actions.removeAll(List.of(Action.MOVE, Action.DELETE_RECORDS, Action.RECREATE_TOPIC));
- actions.add(Action.PAUSE);
-}
-if (actions.contains(Action.VOLUME_FAULT)) {
+      // The aged workload performs the operations on its topics.
+      actions.removeAll(List.of(Action.MOVE, Action.DELETE_RECORDS, Action.RECREATE_TOPIC));
+      actions.add(Action.PAUSE);
+    }
+    if (actions.contains(Action.VOLUME_FAULT)) {
       actions.addAll(List.of(Action.VOLUME_FAULT, Action.VOLUME_FAULT));
     }
-    meanIntervalNs = drawValue(random, 300L, 700L, 1_500L) * (cluster.getConfiguration().isAged() ? 5_000_000 : 1_000_000);
+    meanIntervalNs =
+        drawValue(random, 300L, 700L, 1_500L)
+            * (cluster.getConfiguration().isAged() ? 5_000_000 : 1_000_000);
     triggerProbability = drawValue(random, 0.0, 0.1, 0.4);
     cluster.getController().addCommandListener(this::onCommandApplied);
     scheduleNextAction();
@@ -84,7 +88,7 @@ if (actions.contains(Action.VOLUME_FAULT)) {
     stopped = true;
     cluster.getTrace().printMessage("Stopping all faults");
     cluster.getBrokers().forEach(broker -> broker.getFailures().disarmFailure());
-pendingRepairs.forEach(Runnable::run);
+    pendingRepairs.forEach(Runnable::run);
     pendingRepairs.clear();
   }
 
@@ -148,7 +152,7 @@ pendingRepairs.forEach(Runnable::run);
     switch (action) {
       case KILL -> killBroker(broker, false);
       case EXCEPTION -> broker.getFailures().armFailure(random, () -> killBroker(broker, false));
-case POWER_LOSS -> killBroker(broker, true);
+      case POWER_LOSS -> killBroker(broker, true);
       case KILL_ALL -> cluster.getBrokers().forEach(each -> killBroker(each, random.nextBoolean()));
       case PAUSE -> pauseProcess(broker.getProcess());
       case CONTROLLER_PAUSE -> pauseProcess(cluster.getController().getProcess());

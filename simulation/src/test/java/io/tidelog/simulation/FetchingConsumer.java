@@ -1,28 +1,30 @@
 package io.tidelog.simulation;
 
-import java.util.ArrayList;
-import io.tidelog.metadata.model.Broker;
-import java.util.Comparator;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.message.FetchResponseData;
-import java.util.HashSet;
-import org.apache.kafka.common.IsolationLevel;
+import static io.tidelog.simulation.Violation.checkInvariant;
+
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import io.tidelog.metadata.model.PartitionIds;
 import java.util.PriorityQueue;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import io.tidelog.history.api.RecordBatches;
-import org.apache.kafka.common.errors.RetriableException;
 import java.util.Set;
-import org.apache.kafka.common.record.TimestampType;
-import io.tidelog.metadata.model.Topic;
-import io.tidelog.broker.control.TopicLookup;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import static io.tidelog.simulation.Violation.checkInvariant;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+
 /** A read_committed consumer of one partition from its start, through a fetch session. */
 final class FetchingConsumer {
   private static final int FETCH_VERSION = 17;
@@ -78,7 +80,9 @@ final class FetchingConsumer {
     if (stopped || isDeleted()) {
       return;
     }
-    int leaderId = connections.findLeaderId(new TopicPartition(topic.name(), PartitionIds.getPartitionIndex(partitionId)));
+    int leaderId =
+        connections.findLeaderId(
+            new TopicPartition(topic.name(), PartitionIds.getPartitionIndex(partitionId)));
     if (leaderId == Broker.NO_BROKER) {
       scheduleNewSession();
     } else {
@@ -94,20 +98,41 @@ final class FetchingConsumer {
   }
 
   private void sendFetch(boolean withPosition) {
-    var request = new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
-        .setSessionId(sessionId).setSessionEpoch(sessionEpoch++);
+    var request =
+        new FetchRequestData()
+            .setMaxWaitMs(500)
+            .setMinBytes(1)
+            .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+            .setSessionId(sessionId)
+            .setSessionEpoch(sessionEpoch++);
     if (withPosition) {
-      var partition = new FetchRequestData.FetchPartition().setPartition(PartitionIds.getPartitionIndex(partitionId)).setFetchOffset(position)
-          .setPartitionMaxBytes(cluster.getRandom().nextInt(1, 16 << 10));
-      request.topics().add(new FetchRequestData.FetchTopic().setTopicId(TopicLookup.toKafkaId(topic.topicId())).setPartitions(List.of(partition)));
+      var partition =
+          new FetchRequestData.FetchPartition()
+              .setPartition(PartitionIds.getPartitionIndex(partitionId))
+              .setFetchOffset(position)
+              .setPartitionMaxBytes(cluster.getRandom().nextInt(1, 16 << 10));
+      request
+          .topics()
+          .add(
+              new FetchRequestData.FetchTopic()
+                  .setTopicId(TopicLookup.toKafkaId(topic.topicId()))
+                  .setPartitions(List.of(partition)));
     }
-    connection.sendRequest(request, FETCH_VERSION, Long.MAX_VALUE,
-        response -> response.map(FetchResponseData.class::cast).ifPresentOrElse(this::handleResponse, this::scheduleNewSession));
+    connection.sendRequest(
+        request,
+        FETCH_VERSION,
+        Long.MAX_VALUE,
+        response ->
+            response
+                .map(FetchResponseData.class::cast)
+                .ifPresentOrElse(this::handleResponse, this::scheduleNewSession));
   }
 
   private void handleResponse(FetchResponseData response) {
     FetchResponseData.PartitionData data =
-        response.responses().isEmpty() ? new FetchResponseData.PartitionData().setErrorCode(response.errorCode()) : response.responses().getFirst().partitions().getFirst();
+        response.responses().isEmpty()
+            ? new FetchResponseData.PartitionData().setErrorCode(response.errorCode())
+            : response.responses().getFirst().partitions().getFirst();
     Errors error = Errors.forCode(data.errorCode());
     cluster.getTrace().countPath("fetch." + error);
     if (error == Errors.NONE) {
@@ -118,15 +143,24 @@ final class FetchingConsumer {
       return;
     }
     if (!(error.exception() instanceof RetriableException) && !isDeleted()) {
-      long logStartOffset = cluster.getState().getPartitions().getPartition(partitionId).logStartOffset();
-      checkInvariant(error == Errors.OFFSET_OUT_OF_RANGE && position < logStartOffset, "no false error", "partitionId=%d answered %s at offset=%d", partitionId, error, position);
+      long logStartOffset =
+          cluster.getState().getPartitions().getPartition(partitionId).logStartOffset();
+      checkInvariant(
+          error == Errors.OFFSET_OUT_OF_RANGE && position < logStartOffset,
+          "no false error",
+          "partitionId=%d answered %s at offset=%d",
+          partitionId,
+          error,
+          position);
       position = logStartOffset;
     }
     scheduleNewSession();
   }
 
   private void readBatches(FetchResponseData.PartitionData data) {
-    var listed = new PriorityQueue<>(Comparator.comparingLong(FetchResponseData.AbortedTransaction::firstOffset));
+    var listed =
+        new PriorityQueue<>(
+            Comparator.comparingLong(FetchResponseData.AbortedTransaction::firstOffset));
     listed.addAll(Objects.requireNonNullElse(data.abortedTransactions(), List.of()));
     Set<Long> abortedProducerIds = new HashSet<>();
     for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
@@ -145,11 +179,25 @@ final class FetchingConsumer {
 
   private void checkBatch(RecordBatch batch) {
     batch.ensureValid();
-    checkInvariant(batch.nextOffset() > position && (batch.baseOffset() <= position || topic.name().equals(AgedWorkload.COMPACTED_TOPIC)),
-        "dense offsets", "partitionId=%d returned %s for offset=%d", partitionId, batch, position);
+    checkInvariant(
+        batch.nextOffset() > position
+            && (batch.baseOffset() <= position
+                || topic.name().equals(AgedWorkload.COMPACTED_TOPIC)),
+        "dense offsets",
+        "partitionId=%d returned %s for offset=%d",
+        partitionId,
+        batch,
+        position);
     if (batch.timestampType() == TimestampType.LOG_APPEND_TIME) {
-      checkInvariant(lastBatch == null || lastBatch.partitionLeaderEpoch() < batch.partitionLeaderEpoch() || lastBatch.maxTimestamp() <= batch.maxTimestamp(),
-          "append time", "partitionId=%d has an earlier time in %s than in %s", partitionId, batch, lastBatch);
+      checkInvariant(
+          lastBatch == null
+              || lastBatch.partitionLeaderEpoch() < batch.partitionLeaderEpoch()
+              || lastBatch.maxTimestamp() <= batch.maxTimestamp(),
+          "append time",
+          "partitionId=%d has an earlier time in %s than in %s",
+          partitionId,
+          batch,
+          lastBatch);
       lastBatch = batch;
     }
   }

@@ -41,9 +41,11 @@ final class FinalChecks {
     verifyBucket(cluster, cluster.getState());
   }
 
-  static void waitUntilFleetIsStable(SimulatedCluster cluster) { cluster.runUntil("one open WAL per broker and no other", () -> isFleetStable(cluster)); }
+  static void waitUntilFleetIsStable(SimulatedCluster cluster) {
+    cluster.runUntil("one open WAL per broker and no other", () -> isFleetStable(cluster));
+  }
 
-private static boolean isFleetStable(SimulatedCluster cluster) {
+  private static boolean isFleetStable(SimulatedCluster cluster) {
     FleetTable fleet = cluster.getState().getFleet();
     return cluster.hasAllWalsOpen()
         && cluster.getBrokers().stream().noneMatch(broker -> broker.getProcess().isKilled())

@@ -1,21 +1,22 @@
 package io.tidelog.simulation;
 
-import java.util.ArrayList;
+import static io.tidelog.simulation.Violation.checkInvariant;
+
+import io.tidelog.broker.transaction.EmbeddedTransactions.Answer;
 import io.tidelog.metadata.model.Broker;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.protocol.Errors;
+import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import java.util.OptionalLong;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.errors.RetriableException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
-import static io.tidelog.simulation.Violation.checkInvariant;
-import io.tidelog.broker.transaction.EmbeddedTransactions.Answer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /**
  * One epoch of an idempotent producer on one partition, with the retry logic that
@@ -70,8 +71,14 @@ final class RetryingProducer {
   /** The first partition to which a batch was sent without getting an outcome. */
   private OptionalLong uncertainPartitionId = OptionalLong.empty();
 
-  RetryingProducer(SimulatedCluster cluster, ClientOracle oracle, ClientConnections connections, Library library,
-      TopicPartition partition, Answer identity, String transactionalId) {
+  RetryingProducer(
+      SimulatedCluster cluster,
+      ClientOracle oracle,
+      ClientConnections connections,
+      Library library,
+      TopicPartition partition,
+      Answer identity,
+      String transactionalId) {
     this.cluster = cluster;
     this.oracle = oracle;
     this.connections = connections;
@@ -89,9 +96,20 @@ final class RetryingProducer {
     }
     var batch = new Batch();
     batch.send = oracle.createSend(this, partition, transaction);
-    batch.records = transaction == null
-        ? MemoryRecords.withIdempotentRecords(Compression.NONE, identity.producerId(), identity.epoch(), nextSequence++, batch.send.toRecord())
-        : MemoryRecords.withTransactionalRecords(Compression.NONE, identity.producerId(), identity.epoch(), nextSequence++, batch.send.toRecord());
+    batch.records =
+        transaction == null
+            ? MemoryRecords.withIdempotentRecords(
+                Compression.NONE,
+                identity.producerId(),
+                identity.epoch(),
+                nextSequence++,
+                batch.send.toRecord())
+            : MemoryRecords.withTransactionalRecords(
+                Compression.NONE,
+                identity.producerId(),
+                identity.epoch(),
+                nextSequence++,
+                batch.send.toRecord());
     batch.deadlineNs = process.getTimeNs() + DELIVERY_TIMEOUT_NS;
     batches.add(batch);
     schedulePoll(0);
@@ -132,8 +150,12 @@ final class RetryingProducer {
 
   private boolean maySend(Batch batch) {
     long inFlightCount = batches.stream().filter(other -> other.phase == Phase.IN_FLIGHT).count();
-    return leaderId != Broker.NO_BROKER && process.getTimeNs() >= backoffEndNs && inFlightCount < MAX_IN_FLIGHT_COUNT
-        && (library == Library.JAVA ? batch.phase == Phase.UNSENT || batch == batches.getFirst() : !draining || inFlightCount == 0);
+    return leaderId != Broker.NO_BROKER
+        && process.getTimeNs() >= backoffEndNs
+        && inFlightCount < MAX_IN_FLIGHT_COUNT
+        && (library == Library.JAVA
+            ? batch.phase == Phase.UNSENT || batch == batches.getFirst()
+            : !draining || inFlightCount == 0);
   }
 
   private void sendBatch(Batch batch) {
@@ -142,36 +164,92 @@ final class RetryingProducer {
     if (batches.getFirst().phase == Phase.REQUEUING) {
       cluster.getTrace().countPath("produce.overtaking_batch");
     }
-    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(BROKER_TIMEOUT_MS).setTransactionalId(transactionalId);
-    request.topicData().add(new ProduceRequestData.TopicProduceData().setName(partition.topic())
-        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setIndex(partition.partition()).setRecords(batch.records))));
+    var request =
+        new ProduceRequestData()
+            .setAcks((short) -1)
+            .setTimeoutMs(BROKER_TIMEOUT_MS)
+            .setTransactionalId(transactionalId);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName(partition.topic())
+                .setPartitionData(
+                    List.of(
+                        new ProduceRequestData.PartitionProduceData()
+                            .setIndex(partition.partition())
+                            .setRecords(batch.records))));
     int brokerId = leaderId;
     ClientOracle.Destination destination = oracle.findDestination(partition);
     // From version 12, Produce adds the partition to the transaction.
-    connections.getConnection(brokerId).sendRequest(request, library == Library.JAVA ? 12 : 10, batch.deadlineNs,
-        response -> completeBatch(batch, brokerId, destination, response
-            .map(data -> ((ProduceResponseData) data).responses().iterator().next().partitionResponses().getFirst())
-            .orElse(new PartitionProduceResponse().setErrorCode(Errors.REQUEST_TIMED_OUT.code()))));
+    connections
+        .getConnection(brokerId)
+        .sendRequest(
+            request,
+            library == Library.JAVA ? 12 : 10,
+            batch.deadlineNs,
+            response ->
+                completeBatch(
+                    batch,
+                    brokerId,
+                    destination,
+                    response
+                        .map(
+                            data ->
+                                ((ProduceResponseData) data)
+                                    .responses()
+                                    .iterator()
+                                    .next()
+                                    .partitionResponses()
+                                    .getFirst())
+                        .orElse(
+                            new PartitionProduceResponse()
+                                .setErrorCode(Errors.REQUEST_TIMED_OUT.code()))));
   }
 
-  private void completeBatch(Batch batch, int brokerId, ClientOracle.Destination destination, PartitionProduceResponse response) {
+  private void completeBatch(
+      Batch batch,
+      int brokerId,
+      ClientOracle.Destination destination,
+      PartitionProduceResponse response) {
     Errors error = Errors.forCode(response.errorCode());
     cluster.getTrace().countPath("produce." + error);
-if (Trace.isPrinted()) { cluster.getTrace().printMessage("producerId=%d, sequence=%d: %s at offset=%d from brokerId=%d for %s".formatted(identity.producerId(), batch.records.firstBatch().baseSequence(), error, response.baseOffset(), brokerId, destination)); }
+    if (Trace.isPrinted()) {
+      cluster
+          .getTrace()
+          .printMessage(
+              "producerId=%d, sequence=%d: %s at offset=%d from brokerId=%d for %s"
+                  .formatted(
+                      identity.producerId(),
+                      batch.records.firstBatch().baseSequence(),
+                      error,
+                      response.baseOffset(),
+                      brokerId,
+                      destination));
+    }
     if (error == Errors.REQUEST_TIMED_OUT && uncertainPartitionId.isEmpty()) {
       uncertainPartitionId = OptionalLong.of(destination.partitionId());
     }
     if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
       if (library == Library.LIBRDKAFKA && batches.contains(batch)) {
         // librdkafka concludes that the earlier batches in its queue are stored.
-        batches.subList(0, batches.indexOf(batch)).stream().filter(earlier -> earlier.phase == Phase.QUEUED).toList()
+        batches.subList(0, batches.indexOf(batch)).stream()
+            .filter(earlier -> earlier.phase == Phase.QUEUED)
+            .toList()
             .forEach(earlier -> acknowledgeBatch(earlier, earlier.send.firstDestination(), -1));
       }
       acknowledgeBatch(batch, destination, response.baseOffset());
     } else if (error.exception() instanceof RetriableException) {
       requeueBatch(batch, brokerId);
     } else {
-      checkInvariant(isExplained(error), "no false error", "%s producer %s got %s on %s", library, identity, error, partition);
+      checkInvariant(
+          isExplained(error),
+          "no false error",
+          "%s producer %s got %s on %s",
+          library,
+          identity,
+          error,
+          partition);
       stopProducer(error.name());
     }
   }
@@ -179,8 +257,11 @@ if (Trace.isPrinted()) { cluster.getTrace().printMessage("producerId=%d, sequenc
   private boolean isExplained(Errors error) {
     return switch (error) {
       // A topic's successor may get the retry of one batch, but not the batch that followed it.
-      case OUT_OF_ORDER_SEQUENCE_NUMBER -> hasSequenceGap || stopped
-          || uncertainPartitionId.stream().anyMatch(id -> id != oracle.findDestination(partition).partitionId());
+      case OUT_OF_ORDER_SEQUENCE_NUMBER ->
+          hasSequenceGap
+              || stopped
+              || uncertainPartitionId.stream()
+                  .anyMatch(id -> id != oracle.findDestination(partition).partitionId());
       case INVALID_PRODUCER_EPOCH, INVALID_PRODUCER_ID_MAPPING -> transactionalId != null;
       default -> false;
     };
@@ -194,9 +275,12 @@ if (Trace.isPrinted()) { cluster.getTrace().printMessage("producerId=%d, sequenc
 
   private void requeueBatch(Batch batch, int brokerId) {
     draining = true;
-    if (library == Library.LIBRDKAFKA && brokerId != leaderId && cluster.getRandom().nextBoolean()) {
+    if (library == Library.LIBRDKAFKA
+        && brokerId != leaderId
+        && cluster.getRandom().nextBoolean()) {
       batch.phase = Phase.REQUEUING;
-      process.scheduleMs(cluster.getRandom().nextLong(2 * BACKOFF_MS), () -> batch.phase = Phase.QUEUED);
+      process.scheduleMs(
+          cluster.getRandom().nextLong(2 * BACKOFF_MS), () -> batch.phase = Phase.QUEUED);
     } else {
       batch.phase = Phase.QUEUED;
       backoffEndNs = process.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(BACKOFF_MS);

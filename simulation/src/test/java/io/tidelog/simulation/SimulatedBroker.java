@@ -1,14 +1,12 @@
 package io.tidelog.simulation;
 
-import io.tidelog.common.ClusterClock;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.Address;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.controller.client.BrokerProbes;
 import io.tidelog.controller.client.ControllerSession;
 import io.tidelog.controller.client.SynchronizedClock;
@@ -42,10 +40,10 @@ final class SimulatedBroker {
   private final FakeVolumeService.FakeHost volumeHost;
   private final ControllerSession session;
   private final BrokerLog log;
-private final FailureInjector failures;
+  private final FailureInjector failures;
 
-/** Null unless the cluster is aged. */
-private final SimulatedListener listener;
+  /** Null unless the cluster is aged. */
+  private final SimulatedListener listener;
 
   private long nextWorkerDelayNs;
   private long dataRingOffset;
@@ -70,8 +68,8 @@ private final SimulatedListener listener;
             this::measureLoad,
             this::applyUpdate);
     failures = new FailureInjector(process, cluster.getTrace());
-ClusterClock clock = SynchronizedClock.startClock(brokerId, process, controller);
-Executor worker = this::runWorkerTask;
+    ClusterClock clock = SynchronizedClock.startClock(brokerId, process, controller);
+    Executor worker = this::runWorkerTask;
     ObjectStore store = process.bindService(ObjectStore.class, cluster.getObjects());
     ObjectHistory history =
         ObjectHistory.startHistory(
@@ -97,8 +95,11 @@ Executor worker = this::runWorkerTask;
                 controller,
                 this::callPeer,
                 history));
-    listener = cluster.getConfiguration().isAged() ? new SimulatedListener(cluster, this, clock, controller, worker) : null;
-process.setInvariantCheck(this::checkPartitions);
+    listener =
+        cluster.getConfiguration().isAged()
+            ? new SimulatedListener(cluster, this, clock, controller, worker)
+            : null;
+    process.setInvariantCheck(this::checkPartitions);
     log.startTicks();
     session.startSession();
   }
@@ -119,11 +120,15 @@ process.setInvariantCheck(this::checkPartitions);
     return volumeHost;
   }
 
-  SimulatedListener getListener() { return listener; }
+  SimulatedListener getListener() {
+    return listener;
+  }
 
-FailureInjector getFailures() { return failures; }
+  FailureInjector getFailures() {
+    return failures;
+  }
 
-BrokerLog getLog() {
+  BrokerLog getLog() {
     return log;
   }
 
@@ -255,7 +260,12 @@ BrokerLog getLog() {
           .thenApply(volume -> process.bindService(BlockVolume.class, volume, this::onVolumeCall));
     }
 
-    private void onVolumeCall(String methodName, Object[] arguments) { if (methodName.equals("writeBlocks") && log.hasOpenWal() && (long) arguments[0] >= dataRingOffset) { failures.throwIfArmed(FailureInjector.Site.VOLUME_WRITE); }
+    private void onVolumeCall(String methodName, Object[] arguments) {
+      if (methodName.equals("writeBlocks")
+          && log.hasOpenWal()
+          && (long) arguments[0] >= dataRingOffset) {
+        failures.throwIfArmed(FailureInjector.Site.VOLUME_WRITE);
+      }
       if (methodName.equals("readBlocks") && (long) arguments[0] >= dataRingOffset) {
         dataRingReadBytes += (int) arguments[1];
       }

@@ -122,14 +122,19 @@ final class SimulatedCluster {
     return brokers;
   }
 
-  /** Returns the partitions of every topic that was created, including the deleted ones. An aged cluster has none, since {@link ClientOracle} checks it. */
+  /**
+   * Returns the partitions of every topic that was created, including the deleted ones. An aged
+   * cluster has none, since {@link ClientOracle} checks it.
+   */
   List<ReferenceLog> getReferences() {
     return references;
   }
 
-  List<Topic> listTopics() { return getState().getUpdate(Broker.NO_BROKER, 0).topics(); }
+  List<Topic> listTopics() {
+    return getState().getUpdate(Broker.NO_BROKER, 0).topics();
+  }
 
-<T> T drawElement(List<T> elements) {
+  <T> T drawElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 
@@ -211,7 +216,8 @@ final class SimulatedCluster {
   }
 
   private void updateReferences(Command command) {
-    if (command instanceof TopicCommand.CreateTopics && !configuration.isAged()) { for (Topic topic : listTopics()) {
+    if (command instanceof TopicCommand.CreateTopics && !configuration.isAged()) {
+      for (Topic topic : listTopics()) {
         if (references.stream().noneMatch(reference -> reference.getTopic().equals(topic))) {
           for (int index = 0; index < topic.partitionCount(); index++) {
             references.add(new ReferenceLog(topic, PartitionIds.of(topic.topicNumber(), index)));

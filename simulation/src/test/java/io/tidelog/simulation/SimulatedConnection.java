@@ -1,26 +1,30 @@
 package io.tidelog.simulation;
 
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import java.util.ArrayDeque;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
-import io.netty.buffer.Unpooled;
+
 /**
- * A Kafka connection to one broker process. Requests and responses stay in order, and the first loss
- * or timeout fails every pending request.
+ * A Kafka connection to one broker process. Requests and responses stay in order, and the first
+ * loss or timeout fails every pending request.
  */
 final class SimulatedConnection {
-  private record Call(RequestHeader header, CompletableFuture<byte[]> response, Consumer<Optional<ApiMessage>> callback) {}
+  private record Call(
+      RequestHeader header,
+      CompletableFuture<byte[]> response,
+      Consumer<Optional<ApiMessage>> callback) {}
 
   private static final long REQUEST_TIMEOUT_MS = 2000;
 
@@ -48,13 +52,25 @@ final class SimulatedConnection {
    *
    * @param deadlineNs the time after which the request is lost instead of delivered
    */
-  void sendRequest(ApiMessage request, int version, long deadlineNs, Consumer<Optional<ApiMessage>> callback) {
-    var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "", nextCorrelationId++);
-    ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
+  void sendRequest(
+      ApiMessage request, int version, long deadlineNs, Consumer<Optional<ApiMessage>> callback) {
+    var header =
+        new RequestHeader(
+            ApiKeys.forId(request.apiKey()), (short) version, "", nextCorrelationId++);
+    ByteBuffer body =
+        RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
     SimulatedProcess client = cluster.getClientProcess();
     CompletableFuture<byte[]> response =
-        cluster.getNetwork().callProcess(client, broker.getProcess(), REQUEST_TIMEOUT_MS,
-            () -> client.getTimeNs() > deadlineNs ? new CompletableFuture<>() : getChannel().receiveRequest(header.correlationId(), body));
+        cluster
+            .getNetwork()
+            .callProcess(
+                client,
+                broker.getProcess(),
+                REQUEST_TIMEOUT_MS,
+                () ->
+                    client.getTimeNs() > deadlineNs
+                        ? new CompletableFuture<>()
+                        : getChannel().receiveRequest(header.correlationId(), body));
     calls.add(new Call(header, response, callback));
     client.onCompletion(response, _ -> completeCalls(), _ -> completeCalls());
   }
@@ -70,8 +86,14 @@ final class SimulatedConnection {
       if (!closed && call.response().isCompletedExceptionally()) {
         close();
       }
-      call.callback().accept(closed ? Optional.empty()
-          : Optional.of(AbstractResponse.parseResponse(ByteBuffer.wrap(call.response().join()), call.header()).data()));
+      call.callback()
+          .accept(
+              closed
+                  ? Optional.empty()
+                  : Optional.of(
+                      AbstractResponse.parseResponse(
+                              ByteBuffer.wrap(call.response().join()), call.header())
+                          .data()));
     }
   }
 
@@ -105,7 +127,8 @@ final class SimulatedConnection {
     protected void handleOutboundMessage(Object message) {
       output.writeBytes((ByteBuf) message);
       ((ByteBuf) message).release();
-      while (output.isReadable(Integer.BYTES) && output.isReadable(Integer.BYTES + output.getInt(output.readerIndex()))) {
+      while (output.isReadable(Integer.BYTES)
+          && output.isReadable(Integer.BYTES + output.getInt(output.readerIndex()))) {
         var frame = new byte[output.readInt()];
         output.readBytes(frame).discardReadBytes();
         responses.remove(ByteBuffer.wrap(frame).getInt()).complete(frame);

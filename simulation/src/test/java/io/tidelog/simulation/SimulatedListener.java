@@ -1,27 +1,27 @@
 package io.tidelog.simulation;
 
-import io.tidelog.broker.network.ApiEndpoint;
-import org.apache.kafka.common.protocol.ApiKeys;
-import io.tidelog.broker.security.BrokerSecurity;
-import io.tidelog.common.ClusterClock;
-import io.tidelog.metadata.protocol.ControllerClient;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.util.concurrent.Executor;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchService;
-import java.util.List;
+import io.tidelog.broker.network.ApiEndpoint;
+import io.tidelog.broker.network.EmbeddedConnections;
+import io.tidelog.broker.network.ListenerResources;
 import io.tidelog.broker.network.ListenerSettings;
-import io.tidelog.log.api.Log;
-import java.util.Map;
 import io.tidelog.broker.network.NetworkLoop;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.partition.PartitionDirectory;
-import io.tidelog.broker.produce.ProduceService;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.tidelog.common.settings.Settings;
 import io.tidelog.broker.partition.TrafficMetrics;
-import io.tidelog.broker.network.EmbeddedConnections;
-import io.tidelog.broker.network.ListenerResources;
+import io.tidelog.broker.produce.ProduceService;
+import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.transaction.EmbeddedTransactions;
+import io.tidelog.common.ClusterClock;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.log.api.Log;
+import io.tidelog.metadata.protocol.ControllerClient;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /** A broker's real Produce, Fetch and transaction coordinator, on channels without sockets. */
 final class SimulatedListener {
@@ -32,26 +32,61 @@ final class SimulatedListener {
   private final EmbeddedTransactions transactions;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
 
-  SimulatedListener(SimulatedCluster cluster, SimulatedBroker broker, ClusterClock clock, ControllerClient controller, Executor worker) {
+  SimulatedListener(
+      SimulatedCluster cluster,
+      SimulatedBroker broker,
+      ClusterClock clock,
+      ControllerClient controller,
+      Executor worker) {
     Settings settings = cluster.getSettings();
     SimulatedProcess process = broker.getProcess();
     Log log = broker.getLog();
     var metrics = new PrometheusRegistry();
     loop = new NetworkLoop(0, new EmbeddedChannel().eventLoop(), process);
     resources = ListenerResources.createFromSettings(settings, metrics);
-    transactions = new EmbeddedTransactions(settings, log, clock, controller, (brokerId, call) -> {
-      SimulatedBroker peer = cluster.getBroker(brokerId);
-      return cluster.getNetwork().callProcess(process, peer.getProcess(), PEER_TIMEOUT_MS,
-          () -> call.apply(peer.getListener().transactions).<Object>thenApply(response -> response));
-    });
-    var directory = new PartitionDirectory(log, broker.getBrokerId(), settings.getValue(ListenerSettings.PAUSE_MAX_MS));
+    transactions =
+        new EmbeddedTransactions(
+            settings,
+            log,
+            clock,
+            controller,
+            (brokerId, call) -> {
+              SimulatedBroker peer = cluster.getBroker(brokerId);
+              return cluster
+                  .getNetwork()
+                  .callProcess(
+                      process,
+                      peer.getProcess(),
+                      PEER_TIMEOUT_MS,
+                      () ->
+                          call.apply(peer.getListener().transactions)
+                              .<Object>thenApply(response -> response));
+            });
+    var directory =
+        new PartitionDirectory(
+            log, broker.getBrokerId(), settings.getValue(ListenerSettings.PAUSE_MAX_MS));
     var traffic = new TrafficMetrics(metrics, _ -> {});
     var pacer = new Pacer(settings, process.getTimeNs());
     var security = new BrokerSecurity(settings, log::getView, metrics);
-    var produce = new ProduceService(settings, directory, List.of(loop), resources.requestMemory(), transactions.getVerifier(), _ -> worker, traffic, pacer, clock::getTimeMs);
+    var produce =
+        new ProduceService(
+            settings,
+            directory,
+            List.of(loop),
+            resources.requestMemory(),
+            transactions.getVerifier(),
+            _ -> worker,
+            traffic,
+            pacer,
+            clock::getTimeMs);
     var fetch = new FetchService(settings, directory, List.of(loop), traffic, pacer);
     log.addListener(directory);
-    endpoints = Map.of(ApiKeys.PRODUCE, produce.getEndpoint(security), ApiKeys.FETCH, fetch.getEndpoint(security));
+    endpoints =
+        Map.of(
+            ApiKeys.PRODUCE,
+            produce.getEndpoint(security),
+            ApiKeys.FETCH,
+            fetch.getEndpoint(security));
   }
 
   EmbeddedTransactions getTransactions() {

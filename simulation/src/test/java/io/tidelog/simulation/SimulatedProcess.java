@@ -1,17 +1,17 @@
 package io.tidelog.simulation;
 
-import java.util.concurrent.CancellationException;
-import org.agrona.LangUtil;
-import java.util.Objects;
-import java.util.stream.Stream;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.Scheduler;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.agrona.LangUtil;
 
 /** The scheduler of one process, which can be paused or killed and whose clock can jump. */
 final class SimulatedProcess implements Scheduler {
@@ -22,8 +22,8 @@ final class SimulatedProcess implements Scheduler {
   private final List<CompletableFuture<?>> incomingCalls = new ArrayList<>();
   private Runnable invariantCheck = () -> {};
   private String expectedFailureMessage;
-private Runnable haltProcess;
-private long wallTimeOffsetMs;
+  private Runnable haltProcess;
+  private long wallTimeOffsetMs;
   private boolean paused;
   private boolean killed;
   private boolean poweredOff;
@@ -44,9 +44,12 @@ private long wallTimeOffsetMs;
   }
 
   /** Makes a task that fails with this root cause halt the process, as a real scheduler does. */
-void expectFailure(String message, Runnable onHalt) { expectedFailureMessage = message; haltProcess = onHalt; }
+  void expectFailure(String message, Runnable onHalt) {
+    expectedFailureMessage = message;
+    haltProcess = onHalt;
+  }
 
-void setWallTimeOffsetMs(long offsetMs) {
+  void setWallTimeOffsetMs(long offsetMs) {
     wallTimeOffsetMs = offsetMs;
   }
 
@@ -137,22 +140,34 @@ void setWallTimeOffsetMs(long offsetMs) {
     };
   }
 
-  @Override public void runOrHalt(Runnable action) {
-if (killed) {
-// The rest of the task in which the process halted must not reach the volume.
-throw new CancellationException(nodeName + " has halted"); }
- try { action.run(); } catch (RuntimeException | OutOfMemoryError e) { haltAfter(e); throw e; }
-}
+  @Override
+  public void runOrHalt(Runnable action) {
+    if (killed) {
+      // The rest of the task in which the process halted must not reach the volume.
+      throw new CancellationException(nodeName + " has halted");
+    }
+    try {
+      action.run();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      haltAfter(e);
+      throw e;
+    }
+  }
 
-private void haltAfter(Throwable failure) { if (killed) { return; }
- if (haltProcess == null || Stream.iterate(failure, Objects::nonNull, Throwable::getCause).noneMatch(cause -> expectedFailureMessage.equals(cause.getMessage()))) {
-   scheduler.execute(() -> LangUtil.rethrowUnchecked(failure));
-   LangUtil.rethrowUnchecked(failure);
- }
- haltProcess.run();
-}
+  private void haltAfter(Throwable failure) {
+    if (killed) {
+      return;
+    }
+    if (haltProcess == null
+        || Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .noneMatch(cause -> expectedFailureMessage.equals(cause.getMessage()))) {
+      scheduler.execute(() -> LangUtil.rethrowUnchecked(failure));
+      LangUtil.rethrowUnchecked(failure);
+    }
+    haltProcess.run();
+  }
 
-private final class Task implements Runnable {
+  private final class Task implements Runnable {
     final Runnable action;
     boolean cancelled;
 
@@ -170,9 +185,12 @@ private final class Task implements Runnable {
         return;
       }
       trace.beginEvent(nodeName);
-      try { action.run(); } catch (RuntimeException | OutOfMemoryError e) {
- haltAfter(e); }
-invariantCheck.run();
+      try {
+        action.run();
+      } catch (RuntimeException | OutOfMemoryError e) {
+        haltAfter(e);
+      }
+      invariantCheck.run();
       trace.endEvent();
     }
   }

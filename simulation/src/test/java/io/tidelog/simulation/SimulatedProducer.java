@@ -282,7 +282,9 @@ final class SimulatedProducer {
           WAL_FULL -> {
         boolean replaced = batch.producerEpoch() < epoch;
         boolean reordered =
-            response.status() == AppendResult.Status.OUT_OF_ORDER_SEQUENCE && !sentAsFirst;
+            (response.status() == AppendResult.Status.OUT_OF_ORDER_SEQUENCE
+                    || response.status() == AppendResult.Status.UNKNOWN_SEQUENCE)
+                && !sentAsFirst;
         checkInvariant(
             replaced || reordered,
             "no false error",

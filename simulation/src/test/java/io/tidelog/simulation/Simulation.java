@@ -14,28 +14,29 @@ import java.util.SplittableRandom;
 final class Simulation {
   private static final int AGED_SEED_INTERVAL = 10;
 
-private Simulation() {}
+  private Simulation() {}
 
   /** Throws if an invariant is violated or a node fails. */
-static Trace runSeed(long seed) {
- var random = new SplittableRandom(seed);
- return seed % AGED_SEED_INTERVAL == 0 ? runAgedCluster(random) : runNewCluster(random);
-}
+  static Trace runSeed(long seed) {
+    var random = new SplittableRandom(seed);
+    return seed % AGED_SEED_INTERVAL == 0 ? runAgedCluster(random) : runNewCluster(random);
+  }
 
-private static Trace runAgedCluster(SplittableRandom random) {
- var cluster = new SimulatedCluster(random, ClusterConfiguration.drawConfiguration(random).toAged(random));
- var workload = new AgedWorkload(cluster);
- var faults = new FaultSchedule(cluster);
- cluster.getScheduler().runFor(random.nextLong(30_000, 50_000));
- faults.stopFaults();
- workload.checkClients();
- FinalChecks.waitUntilFleetIsStable(cluster);
- FinalChecks.stopNodes(cluster);
- FinalChecks.verifyBucket(cluster, cluster.getState());
- return cluster.getTrace();
-}
+  private static Trace runAgedCluster(SplittableRandom random) {
+    var cluster =
+        new SimulatedCluster(random, ClusterConfiguration.drawConfiguration(random).toAged(random));
+    var workload = new AgedWorkload(cluster);
+    var faults = new FaultSchedule(cluster);
+    cluster.getScheduler().runFor(random.nextLong(30_000, 50_000));
+    faults.stopFaults();
+    workload.checkClients();
+    FinalChecks.waitUntilFleetIsStable(cluster);
+    FinalChecks.stopNodes(cluster);
+    FinalChecks.verifyBucket(cluster, cluster.getState());
+    return cluster.getTrace();
+  }
 
-private static Trace runNewCluster(SplittableRandom random) {
+  private static Trace runNewCluster(SplittableRandom random) {
     var cluster = new SimulatedCluster(random, ClusterConfiguration.drawConfiguration(random));
     createTopic(cluster, "retained", random.nextInt(1, 5), Map.of());
     if (random.nextBoolean()) {

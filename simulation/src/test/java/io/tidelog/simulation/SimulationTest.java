@@ -1,11 +1,11 @@
 package io.tidelog.simulation;
 
-import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tidelog.log.LogEvent;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
@@ -14,9 +14,21 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
 
-  private static final List<String> REQUIRED_PATHS = List.of("failure.SEGMENT_ALLOCATION", "failure.BATCH_COPY", "failure.VOLUME_WRITE", "produce.overtaking_batch", "produce.OUT_OF_ORDER_SEQUENCE_NUMBER", "coordinator.INVALID_PRODUCER_ID_MAPPING", "coordinator.PRODUCER_FENCED", "transaction.committed", "removed.by_retention", "removed.by_compaction", "removed.with_topic");
+  private static final List<String> REQUIRED_PATHS =
+      List.of(
+          "failure.SEGMENT_ALLOCATION",
+          "failure.BATCH_COPY",
+          "failure.VOLUME_WRITE",
+          "produce.overtaking_batch",
+          "produce.OUT_OF_ORDER_SEQUENCE_NUMBER",
+          "coordinator.INVALID_PRODUCER_ID_MAPPING",
+          "coordinator.PRODUCER_FENCED",
+          "transaction.committed",
+          "removed.by_retention",
+          "removed.by_compaction",
+          "removed.with_topic");
 
-@Test
+  @Test
   void fixedSeedsKeepEveryInvariantAndReachEveryLogEvent() {
     Set<String> reachedPaths = ConcurrentHashMap.newKeySet();
     LongStream.range(0, SEED_COUNT)
@@ -26,7 +38,8 @@ class SimulationTest {
     missedEvents.removeIf(event -> reachedPaths.contains("log." + event));
     missedEvents.remove(LogEvent.WAL_CORRUPT);
     assertEquals(Set.of(), missedEvents);
-assertEquals(List.of(), REQUIRED_PATHS.stream().filter(path -> !reachedPaths.contains(path)).toList());
+    assertEquals(
+        List.of(), REQUIRED_PATHS.stream().filter(path -> !reachedPaths.contains(path)).toList());
   }
 
   @Test

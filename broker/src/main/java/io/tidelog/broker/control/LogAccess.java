@@ -1,6 +1,5 @@
 package io.tidelog.broker.control;
 
-import org.agrona.collections.MutableLong;
 import io.netty.buffer.Unpooled;
 import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.AppendResult;
@@ -19,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.agrona.collections.MutableLong;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -205,7 +205,10 @@ public final class LogAccess implements Log.Listener {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
     var result = new AppendResult();
-    scheduler.runOrHalt(() -> partition.appendBatch(Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), result));
+    scheduler.runOrHalt(
+        () ->
+            partition.appendBatch(
+                Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), result));
     return result.getStatus() == AppendResult.Status.WAL_FULL ? null : result;
   }
 
@@ -293,5 +296,9 @@ public final class LogAccess implements Log.Listener {
     return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
   }
 
-private long requestTicket() { var ticket = new MutableLong(); scheduler.runOrHalt(() -> ticket.set(log.requestTicket())); return ticket.get(); }
+  private long requestTicket() {
+    var ticket = new MutableLong();
+    scheduler.runOrHalt(() -> ticket.set(log.requestTicket()));
+    return ticket.get();
+  }
 }

@@ -15,7 +15,9 @@ public final class AppendResult {
     /** Stored earlier, at an offset that is no longer known. */
     OLD_DUPLICATE(Errors.DUPLICATE_SEQUENCE_NUMBER),
     OUT_OF_ORDER_SEQUENCE(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER),
-    /** The producer's state may have expired, and the batch is not known to be its oldest. */
+    /**
+     * The partition has no sequence of the producer, and the batch is not known to be its oldest.
+     */
     UNKNOWN_SEQUENCE(Errors.UNKNOWN_PRODUCER_ID),
     /** A new producer or transaction does not fit, and no producer can be evicted yet. */
     PRODUCER_STATE_FULL(Errors.NOT_ENOUGH_REPLICAS),

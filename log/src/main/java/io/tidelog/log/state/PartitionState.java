@@ -387,6 +387,11 @@ public final class PartitionState {
     Status status = result.getStatus();
     if (status == Status.UNKNOWN_SEQUENCE && oldest) {
       result.setOutcome(Status.APPENDED, -1, 0);
+    } else if (status == Status.OUT_OF_ORDER_SEQUENCE
+        && entry == ProducerEntries.NO_ENTRY
+        && !oldest) {
+      // Sequence 0 may be in flight to the leader of a deleted topic of the same name.
+      result.setOutcome(Status.UNKNOWN_SEQUENCE, -1, 0);
     } else if (status == Status.OLD_DUPLICATE || status == Status.OUT_OF_ORDER_SEQUENCE) {
       long baseOffset = handoffBatches.findBaseOffset(producerId, epoch, baseSequence, offsetCount);
       if (baseOffset >= 0) {

@@ -27,6 +27,7 @@ class PartitionStateTest {
 
   @Test
   void requiresSequenceZeroFromProducerThatCannotHaveExpired() {
+    assertEquals(UNKNOWN_SEQUENCE, partition.appendIdempotent(NEW_PRODUCER_ID, 1));
     assertEquals(OUT_OF_ORDER_SEQUENCE, partition.appendIdempotent(NEW_PRODUCER_ID, 1, true));
     assertEquals(APPENDED, partition.appendIdempotent(NEW_PRODUCER_ID, 0));
   }

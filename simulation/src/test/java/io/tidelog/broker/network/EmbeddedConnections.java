@@ -1,15 +1,20 @@
 package io.tidelog.broker.network;
 
-import org.apache.kafka.common.protocol.ApiKeys;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import org.apache.kafka.common.protocol.ApiKeys;
+
 /** Gives the simulation the connections that {@link SocketServer} creates. */
 public final class EmbeddedConnections {
   private EmbeddedConnections() {}
 
-  public static void addConnection(Channel channel, Map<ApiKeys, ApiEndpoint> endpoints, ListenerResources resources, NetworkLoop loop) {
+  public static void addConnection(
+      Channel channel,
+      Map<ApiKeys, ApiEndpoint> endpoints,
+      ListenerResources resources,
+      NetworkLoop loop) {
     var client = new ClientState(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1), "");
     channel.pipeline().addLast(new Connection(channel, client, endpoints, resources, loop));
   }
