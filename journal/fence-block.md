@@ -41,3 +41,7 @@ Cancelling an attachment after 8 s never finishes if all take 10 s, and waiting 
 repeated and raced, never abandoned. Two faults appeared only in the tests with a slow or small cloud. A repeated create call
 recreated a volume after its deletion, which the audit now finds. A host whose slots were all taken by standby attachments could
 never attach its own volume, so it now gives one up.
+
+To tolerate late listings, the audit first compared only volumes that had not changed for 30 s under one leader. In the fault test,
+elections and standby changes prevented that for two minutes, while a recoverer's volume stayed detached. The audit now runs every
+2 s, skips only the attachment that changed, and starts at once under a new leader.

@@ -7,6 +7,8 @@ import io.tidelog.metadata.model.Volume.Attachment;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
 import io.tidelog.metadata.state.FleetTable;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,15 +19,24 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Periodically compares the committed attachments with the cloud's. They differ after a late call
- * of a former leader, the replacement of a host or the loss of a volume. A listing may be out of
- * date, so it is compared only with the volumes that have not changed since the previous audit.
+ * of a former leader, a detachment by someone else or the loss of a volume.
+ *
+ * <p>A listing may be out of date, so an attachment that changed during the recent audits is
+ * skipped. A new leader does not wait for that history, since frequent elections would then prevent
+ * every repair; an unnecessary repair only repeats a call.
  */
 final class VolumeAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(VolumeAuditor.class);
-  private static final long INTERVAL_MS = 30_000;
+  private static final long INTERVAL_MS = 2_000;
+  private static final int RECENT_AUDIT_COUNT = 6;
+
+  /** Missing and leaked volumes are not urgent, and are handled once in this many listings. */
+  private static final int LISTINGS_PER_CLEANUP = 15;
 
   private final LeaderContext context;
   private final VolumeManager manager;
+  private final ArrayDeque<Map<Long, Volume>> recentStates = new ArrayDeque<>();
+  private long listingCount;
   private Set<String> leakedVolumeIds = Set.of();
 
   VolumeAuditor(LeaderContext context, VolumeManager manager) {
@@ -34,39 +45,68 @@ final class VolumeAuditor {
   }
 
   void scheduleAudit() {
-    List<Volume> volumes = List.copyOf(context.getFleet().getVolumes());
-    context.scheduleMs(
-        INTERVAL_MS,
-        () -> {
-          context.onCompletion(
-              manager.listVolumes(),
-              descriptions -> auditVolumes(volumes, descriptions),
-              error -> LOG.debug("Cannot list volumes: {}", error.toString()));
-          scheduleAudit();
+    context.scheduleMs(0, this::runAudit);
+  }
+
+  private void runAudit() {
+    recentStates.add(
+        context.getFleet().getVolumes().stream()
+            .collect(Collectors.toMap(Volume::volumeNumber, volume -> volume)));
+    if (recentStates.size() > RECENT_AUDIT_COUNT) {
+      recentStates.removeFirst();
+    }
+    context.onCompletion(
+        manager.listVolumes(),
+        descriptions -> {
+          auditVolumes(descriptions);
+          context.scheduleMs(INTERVAL_MS, this::runAudit);
+        },
+        error -> {
+          LOG.debug("Cannot list volumes: {}", error.toString());
+          context.scheduleMs(INTERVAL_MS, this::runAudit);
         });
   }
 
-  private void auditVolumes(
-      List<Volume> volumesBeforeListing, List<VolumeDescription> descriptions) {
-    Map<String, VolumeDescription> descriptionsById =
-        descriptions.stream()
-            .collect(Collectors.toMap(VolumeDescription::volumeId, description -> description));
-    deleteLeakedVolumes(descriptions);
-    for (Volume volume : volumesBeforeListing) {
-      if (volume.volumeId() != null
-          && volume.equals(context.getFleet().findVolume(volume.volumeNumber()))) {
-        VolumeDescription description = descriptionsById.get(volume.volumeId());
-        if (description != null) {
-          repairAttachments(volume, description.attachedHostIds());
-        } else if (volume.phase() == Volume.Phase.SPARE) {
-          context.submitCommand(new SupervisorCommand.ReleaseVolume(volume.volumeNumber()));
-        }
+  private void auditVolumes(List<VolumeDescription> descriptions) {
+    Map<String, VolumeDescription> descriptionsById = new HashMap<>();
+    descriptions.forEach(description -> descriptionsById.put(description.volumeId(), description));
+    boolean cleanupDue = ++listingCount % LISTINGS_PER_CLEANUP == 0;
+    if (cleanupDue) {
+      deleteLeakedVolumes(descriptions);
+    }
+    for (Volume volume : List.copyOf(context.getFleet().getVolumes())) {
+      String volumeId = volume.volumeId();
+      VolumeDescription description = descriptionsById.get(volumeId);
+      if (description != null) {
+        repairAttachments(volume, description.attachedHostIds());
+      } else if (cleanupDue && volumeId != null && volume.phase() == Volume.Phase.SPARE) {
+        releaseIfMissing(volume.volumeNumber(), volumeId);
       }
     }
   }
 
+  private void releaseIfMissing(long volumeNumber, String volumeId) {
+    context.onCompletion(
+        manager.hasVolume(volumeId),
+        exists -> {
+          if (!exists) {
+            context.submitCommand(new SupervisorCommand.ReleaseVolume(volumeNumber));
+          }
+        },
+        error -> LOG.debug("Cannot find volumeId={}: {}", volumeId, error.toString()));
+  }
+
+  private boolean hasChangedRecently(Volume volume, String hostId) {
+    return recentStates.stream()
+        .map(state -> state.get(volume.volumeNumber()))
+        .anyMatch(
+            earlier ->
+                earlier == null
+                    || earlier.attachments().get(hostId) != volume.attachments().get(hostId));
+  }
+
   /**
-   * Deletes the volumes that two consecutive listings show without an attachment, although the
+   * Deletes the volumes that two consecutive cleanups find without an attachment, although the
    * state has removed them. A late create call or a premature NOT_FOUND leaves such a volume.
    */
   private void deleteLeakedVolumes(List<VolumeDescription> descriptions) {
@@ -100,14 +140,16 @@ final class VolumeAuditor {
 
   private void repairAttachments(Volume volume, List<String> attachedHostIds) {
     for (String hostId : volume.attachments().keySet()) {
-      if (volume.isAttached(hostId) && !attachedHostIds.contains(hostId)) {
+      if (volume.isAttached(hostId)
+          && !attachedHostIds.contains(hostId)
+          && !hasChangedRecently(volume, hostId)) {
         context.submitCommand(
             new UpdateAttachment(
                 volume.volumeNumber(), hostId, Attachment.ATTACHED, Attachment.ATTACHING));
       }
     }
     for (String hostId : attachedHostIds) {
-      if (!volume.attachments().containsKey(hostId)) {
+      if (!volume.attachments().containsKey(hostId) && !hasChangedRecently(volume, hostId)) {
         context.submitCommand(
             new UpdateAttachment(volume.volumeNumber(), hostId, null, Attachment.DETACHING));
       }

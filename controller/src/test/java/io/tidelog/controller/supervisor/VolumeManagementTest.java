@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.metadata.model.Volume;
+import io.tidelog.metadata.model.Wal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +56,30 @@ class VolumeManagementTest {
     fleet.getBroker(5).paused = true;
 
     assertTrue(fleet.runUntil(() -> !fleet.hasVolume(volumeId)) < 30_000);
+  }
+
+  @Test
+  void reattachesARecoverersVolumeDespiteFrequentElections() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.createTopic(8);
+    fleet.objectStoreAvailable = false;
+    Wal wal = fleet.getWal(3);
+    fleet.getBroker(3).killProcess();
+    fleet.runUntil(fleet::isAvailable);
+    String hostId = "host-" + fleet.getHolderId(wal.walEpoch());
+
+    fleet.scheduler.awaitResult(fleet.volumes.forceDetachVolume(wal.volumeId(), hostId));
+    for (int electionCount = 0; electionCount < 3; electionCount++) {
+      fleet.replaceLeader();
+      fleet.scheduler.runFor(4_000);
+    }
+
+    assertTrue(
+        fleet.volumes.getVolumes().stream()
+            .anyMatch(
+                volume ->
+                    volume.volumeId().equals(wal.volumeId())
+                        && volume.attachedHostIds().contains(hostId)));
   }
 
   @Test

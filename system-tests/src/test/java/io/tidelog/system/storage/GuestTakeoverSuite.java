@@ -2,8 +2,11 @@ package io.tidelog.system.storage;
 
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
@@ -38,6 +41,17 @@ class GuestTakeoverSuite {
             });
     try (TestCluster cluster = TestCluster.startCluster(2, settings)) {
       PausedBrokerCheck.verifyTakeover(cluster);
+    } finally {
+      printNodeLogs();
+    }
+  }
+
+  /** The guest's files are lost when it stops. */
+  private static void printNodeLogs() throws IOException {
+    try (Stream<Path> files = Files.walk(Path.of("target"))) {
+      for (Path file : files.filter(path -> path.endsWith("node.log")).toList()) {
+        System.out.println(file + "\n" + Files.readString(file));
+      }
     }
   }
 }
