@@ -39,6 +39,7 @@
       <groupId>io.tidelog</groupId>
       <artifactId>tidelog-emulator</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
-import io.tidelog.emulator.object.ObjectFault;
+import io.tidelog.cloud.s3.ObjectFault;
 import io.tidelog.emulator.volume.VolumeServiceAdmin;
 import io.tidelog.metadata.model.Wal;
 import java.io.IOException;

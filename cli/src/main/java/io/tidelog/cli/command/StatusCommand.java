@@ -7,7 +7,7 @@ import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.status.StatusCollector;
 import io.tidelog.cli.status.StatusReport;
 import io.tidelog.cloud.object.ObjectStoreSettings;
-import io.tidelog.emulator.object.ObjectUsage;
+import io.tidelog.cloud.s3.ObjectUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

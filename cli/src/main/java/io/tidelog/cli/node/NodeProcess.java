@@ -6,6 +6,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.BrokerNode;
+import io.tidelog.cli.config.OptionalModule;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.Secrets;
@@ -13,12 +14,11 @@ import io.tidelog.cli.console.LazyConsole;
 import io.tidelog.cli.http.HttpEndpoint;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.common.Node;
+import io.tidelog.common.ServiceNodeFactory;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.PrivateDirectories;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.ControllerNode;
-import io.tidelog.emulator.object.ObjectServiceNode;
-import io.tidelog.emulator.volume.VolumeServiceNode;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -85,9 +85,13 @@ final class NodeProcess {
     return switch (role) {
       case BROKER -> BrokerNode.startNode(settings, registry);
       case CONTROLLER -> ControllerNode.startNode(settings, registry);
-      case VOLUME_SERVICE -> VolumeServiceNode.startNode(settings, registry);
-      case OBJECT_SERVICE -> ObjectServiceNode.startNode(settings, registry);
+      case VOLUME_SERVICE -> loadServiceFactory().startVolumeService(settings, registry);
+      case OBJECT_SERVICE -> loadServiceFactory().startObjectService(settings, registry);
     };
+  }
+
+  private static ServiceNodeFactory loadServiceFactory() {
+    return OptionalModule.EMULATOR.loadProvider(ServiceNodeFactory.class);
   }
 
   /**

@@ -3,7 +3,7 @@ package io.tidelog.cli.status;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.health.Problem;
-import io.tidelog.emulator.object.ObjectUsage;
+import io.tidelog.cloud.s3.ObjectUsage;
 import io.tidelog.metadata.model.ClusterStatus;
 import java.util.List;
 import java.util.Locale;

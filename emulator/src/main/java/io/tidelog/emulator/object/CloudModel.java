@@ -1,6 +1,8 @@
 package io.tidelog.emulator.object;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.tidelog.cloud.s3.ObjectFault;
+import io.tidelog.cloud.s3.ObjectServiceSettings;
 import io.tidelog.common.TokenBucket;
 import io.tidelog.common.settings.Settings;
 import java.time.Duration;

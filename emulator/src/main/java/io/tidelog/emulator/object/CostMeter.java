@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.cloud.object.RequestPrices;
+import io.tidelog.cloud.s3.ObjectUsage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;

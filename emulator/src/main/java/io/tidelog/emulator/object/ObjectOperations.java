@@ -5,6 +5,7 @@ import io.netty.channel.DefaultFileRegion;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tidelog.cloud.s3.ObjectFault;
 import io.tidelog.emulator.object.CostMeter.Counter;
 import io.tidelog.emulator.object.ObjectFile.Metadata;
 import java.io.IOException;

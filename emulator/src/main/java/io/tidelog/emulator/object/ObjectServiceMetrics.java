@@ -3,6 +3,7 @@ package io.tidelog.emulator.object;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cloud.s3.ObjectUsage;
 
 /** Exports the cost meter as Prometheus metrics. */
 final class ObjectServiceMetrics {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cloud.s3.ObjectServiceSettings;
 import io.tidelog.cloud.s3.S3Clients;
 import io.tidelog.common.Node;
 import io.tidelog.common.ResourceStack;

@@ -1,11 +1,16 @@
 package io.tidelog.emulator.object;
 
+import static io.tidelog.cloud.s3.ObjectServiceAdmin.FAULT_PATH;
+import static io.tidelog.cloud.s3.ObjectServiceAdmin.USAGE_CODEC;
+import static io.tidelog.cloud.s3.ObjectServiceAdmin.USAGE_PATH;
+
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidelog.cloud.object.ObjectStoreSettings;
+import io.tidelog.cloud.s3.ObjectFault;
+import io.tidelog.cloud.s3.ObjectUsage;
 import io.tidelog.cloud.s3.S3Clients;
-import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.object.SignatureVerifier.SignatureChain;
 import java.io.IOException;
@@ -21,11 +26,6 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 /** Authenticates and routes the requests of a connection. Thread-safe. */
 final class S3Endpoint {
   /** Bucket names cannot contain an underscore, so these paths are not S3's. */
-  static final String USAGE_PATH = "/_admin/v1/usage";
-
-  static final String FAULT_PATH = "/_admin/v1/fault";
-  static final RecordCodec<ObjectUsage> USAGE_CODEC = RecordCodec.of(ObjectUsage.class);
-
   private static final Logger LOG = LoggerFactory.getLogger(S3Endpoint.class);
 
   private final String bucketName;

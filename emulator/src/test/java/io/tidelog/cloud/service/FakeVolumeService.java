@@ -2,10 +2,10 @@ package io.tidelog.cloud.service;
 
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.volume.model.FaultInjector;
-import io.tidelog.emulator.volume.model.VolumeModelSettings;
 import io.tidelog.emulator.volume.model.VolumeService;
 import io.tidelog.emulator.volume.model.VolumeState;
 import java.io.IOException;

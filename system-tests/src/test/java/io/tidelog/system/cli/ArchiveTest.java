@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.StartupCache;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
+import io.tidelog.tools.harness.Sandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +55,11 @@ class ArchiveTest {
         assertTrue(
             Files.readString(Path.of("/proc/" + node.getPid() + "/maps")).contains(".aot"),
             node + " uses no start-up cache");
+        boolean isService = !List.of(Role.BROKER, Role.CONTROLLER).contains(node.getId().role());
+        String openFiles =
+            Sandbox.runCommand("sh", "-c", "ls -l /proc/" + node.getPid() + "/fd | grep jar");
+        assertEquals(isService, openFiles.contains("tidelog-emulator"), node::toString);
+        assertFalse(openFiles.contains("tidelog-tools"), node::toString);
       }
       LocalNode broker = reservation.getBroker(0);
       var topic = new VerifiedTopic(reservation.getBootstrap(), "telemetry", 8);

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.broker.control.LogAccess;
-import io.tidelog.emulator.object.ObjectFault;
+import io.tidelog.cloud.s3.ObjectFault;
 import io.tidelog.metadata.model.Topic;
 import java.util.List;
 import java.util.Map;

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.emulator.object.ObjectFault;
-import io.tidelog.emulator.object.ObjectServiceAdmin;
+import io.tidelog.cloud.s3.ObjectFault;
+import io.tidelog.cloud.s3.ObjectServiceAdmin;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.system.history.PartitionIndexes;
 import java.time.Duration;

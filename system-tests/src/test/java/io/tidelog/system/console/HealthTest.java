@@ -13,7 +13,7 @@ import io.tidelog.cli.health.Problem;
 import io.tidelog.cli.health.Problem.Kind;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.cli.status.StatusCollector;
-import io.tidelog.emulator.object.ObjectFault;
+import io.tidelog.cloud.s3.ObjectFault;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;

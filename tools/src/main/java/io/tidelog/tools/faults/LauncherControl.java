@@ -1,6 +1,6 @@
 package io.tidelog.tools.faults;
 
-import io.tidelog.emulator.object.ObjectFault;
+import io.tidelog.cloud.s3.ObjectFault;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.tools.client.Deadline;
 import io.tidelog.tools.harness.Sandbox;

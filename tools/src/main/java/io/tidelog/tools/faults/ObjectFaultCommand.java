@@ -1,8 +1,8 @@
 package io.tidelog.tools.faults;
 
 import io.tidelog.cli.command.TargetOptions;
-import io.tidelog.emulator.object.ObjectFault;
-import io.tidelog.emulator.object.ObjectServiceAdmin;
+import io.tidelog.cloud.s3.ObjectFault;
+import io.tidelog.cloud.s3.ObjectServiceAdmin;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

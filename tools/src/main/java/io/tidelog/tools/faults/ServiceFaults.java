@@ -4,7 +4,7 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
-import io.tidelog.emulator.object.ObjectFault;
+import io.tidelog.cloud.s3.ObjectFault;
 import io.tidelog.emulator.volume.model.FaultInjector;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.tools.faults.FaultType.ActiveFault;

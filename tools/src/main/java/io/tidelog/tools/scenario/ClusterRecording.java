@@ -1,6 +1,6 @@
 package io.tidelog.tools.scenario;
 
-import io.tidelog.emulator.object.ObjectUsage;
+import io.tidelog.cloud.s3.ObjectUsage;
 import io.tidelog.metadata.model.ClusterStatus;
 import java.util.List;
 import java.util.Map;

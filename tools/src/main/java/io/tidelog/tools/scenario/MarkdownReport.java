@@ -8,7 +8,7 @@ import static io.tidelog.tools.scenario.ClusterSampler.PRODUCE_REQUESTS;
 import static io.tidelog.tools.scenario.RunResults.findMax;
 
 import com.google.errorprone.annotations.FormatMethod;
-import io.tidelog.emulator.object.ObjectUsage;
+import io.tidelog.cloud.s3.ObjectUsage;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.tools.bench.BenchResult;
 import io.tidelog.tools.scenario.ClusterRecording.Sample;

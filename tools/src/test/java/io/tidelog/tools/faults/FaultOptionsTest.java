@@ -2,7 +2,7 @@ package io.tidelog.tools.faults;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tidelog.emulator.object.ObjectFault;
+import io.tidelog.cloud.s3.ObjectFault;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

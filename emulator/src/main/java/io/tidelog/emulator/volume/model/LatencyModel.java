@@ -1,5 +1,6 @@
 package io.tidelog.emulator.volume.model;
 
+import io.tidelog.cloud.service.VolumeModelSettings;
 import io.tidelog.common.TokenBucket;
 import io.tidelog.common.settings.Settings;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package io.tidelog.emulator.volume.model;
 
+import io.tidelog.cloud.service.VolumeModelSettings;
 import io.tidelog.cloud.service.VolumeRequest.AttachVolume;
 import io.tidelog.cloud.service.VolumeRequest.CreateVolume;
 import io.tidelog.cloud.service.VolumeRequest.DeleteVolume;

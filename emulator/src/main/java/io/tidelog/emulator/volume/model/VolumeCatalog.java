@@ -1,6 +1,7 @@
 package io.tidelog.emulator.volume.model;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cloud.service.VolumeModelSettings;
 import io.tidelog.cloud.service.VolumeRequest;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;

@@ -2,6 +2,7 @@ package io.tidelog.emulator.volume.model;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cloud.service.DeviceCommand;
+import io.tidelog.cloud.service.VolumeModelSettings;
 import io.tidelog.cloud.service.VolumeRequest;
 import io.tidelog.cloud.service.VolumeRequest.ManagementCall;
 import io.tidelog.cloud.service.VolumeRequest.OpenVolume;

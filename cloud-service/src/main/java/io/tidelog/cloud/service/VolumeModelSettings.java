@@ -1,4 +1,4 @@
-package io.tidelog.emulator.volume.model;
+package io.tidelog.cloud.service;
 
 import io.tidelog.common.settings.Setting;
 

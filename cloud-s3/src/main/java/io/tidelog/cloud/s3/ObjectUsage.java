@@ -1,4 +1,4 @@
-package io.tidelog.emulator.object;
+package io.tidelog.cloud.s3;
 
 /**
  * A reading of the cost meter, cumulative since the data directory was created.

@@ -1,8 +1,8 @@
-package io.tidelog.emulator.object;
+package io.tidelog.cloud.s3;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cloud.object.ObjectStoreSettings;
-import io.tidelog.cloud.s3.S3Clients;
+import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +26,10 @@ public final class ObjectServiceAdmin implements AutoCloseable {
   public static final String SERVER_NAME = "tidelog-object-service";
 
   private final String bucket;
+  public static final String USAGE_PATH = "/_admin/v1/usage";
+  public static final String FAULT_PATH = "/_admin/v1/fault";
+  public static final RecordCodec<ObjectUsage> USAGE_CODEC = RecordCodec.of(ObjectUsage.class);
+
   private final S3Clients clients;
   private final SdkHttpClient httpClient;
 
@@ -53,8 +57,8 @@ public final class ObjectServiceAdmin implements AutoCloseable {
     return clients.getEndpoints().stream()
         .map(
             endpoint ->
-                S3Endpoint.USAGE_CODEC.decodeValue(
-                    sendRequest(SdkHttpMethod.GET, endpoint.resolve(S3Endpoint.USAGE_PATH))))
+                USAGE_CODEC.decodeValue(
+                    sendRequest(SdkHttpMethod.GET, endpoint.resolve(USAGE_PATH))))
         .reduce(ObjectUsage.ZERO, ObjectUsage::addUsage);
   }
 
@@ -63,8 +67,7 @@ public final class ObjectServiceAdmin implements AutoCloseable {
     for (URI endpoint : clients.getEndpoints()) {
       sendRequest(
           SdkHttpMethod.PUT,
-          endpoint.resolve(
-              S3Endpoint.FAULT_PATH + "?fault=" + fault + "&probability=" + probability));
+          endpoint.resolve(FAULT_PATH + "?fault=" + fault + "&probability=" + probability));
     }
   }
 

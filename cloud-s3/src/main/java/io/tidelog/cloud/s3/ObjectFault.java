@@ -1,4 +1,4 @@
-package io.tidelog.emulator.object;
+package io.tidelog.cloud.s3;
 
 /** A fault that hits each S3 request with a configurable probability. */
 public enum ObjectFault {

@@ -1,4 +1,4 @@
-package io.tidelog.emulator.object;
+package io.tidelog.cloud.s3;
 
 import io.tidelog.common.settings.Setting;
 

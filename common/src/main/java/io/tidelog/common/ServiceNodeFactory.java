@@ -1,0 +1,13 @@
+package io.tidelog.common;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.common.settings.Settings;
+
+/**
+ * Starts the nodes of the {@code emulator} module, which is not on the class path of other nodes.
+ */
+public interface ServiceNodeFactory {
+  Node startVolumeService(Settings settings, PrometheusRegistry registry);
+
+  Node startObjectService(Settings settings, PrometheusRegistry registry);
+}
