@@ -124,7 +124,7 @@ final class FaultRunner {
 
   private List<FaultType> listFaultTypes() {
     // Retention by the clients' clock is promised only while at most one node's clock is wrong.
-    var clockFaults = new ClockFaults(cluster, monitor, options.profile != Profile.SMALL);
+    var clockFaults = new ClockFaults(cluster, monitor, options.profile == Profile.AGED);
     List<FaultType> faultTypes =
         Stream.of(
                 processFaults.listFaultTypes(),
