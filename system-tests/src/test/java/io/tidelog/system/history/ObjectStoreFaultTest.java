@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
-import io.tidelog.emulator.object.ObjectFault;
-import io.tidelog.emulator.object.ObjectServiceAdmin;
+import io.tidelog.cloud.s3.ObjectFault;
+import io.tidelog.cloud.s3.ObjectServiceAdmin;
 import io.tidelog.system.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
