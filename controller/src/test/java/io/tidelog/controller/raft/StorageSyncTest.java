@@ -112,6 +112,7 @@ class StorageSyncTest {
       recording.dump(file);
     }
     return RecordingFile.readAllEvents(file).stream()
+        .filter(event -> event.getEventType().getName().equals("jdk.FileForce"))
         .map(event -> event.getString("path"))
         .filter(Objects::nonNull)
         .map(Path::of)
