@@ -197,7 +197,7 @@ public final class KafkaListener implements AutoCloseable {
     } finally {
       server.forEachConnection(
           connection -> {
-            connection.getClient().noteUnresponsiveBroker();
+            connection.getClient().requestMetadataRefresh();
             connection.wakeUp();
           });
     }

@@ -3,6 +3,7 @@ package io.tidelog.broker.control;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.InvalidRegularExpression;
@@ -13,6 +14,7 @@ public final class ClientPatterns {
   private static final double MAX_EXPANDED_LENGTH = 1_000_000;
   private static final int MAX_INSTRUCTION_COUNT = 10_000;
   private static final long MAX_STEPS_PER_MATCH = 10_000_000;
+  private static final long MAX_STEPS_PER_SUBSCRIPTION = 1_000_000_000;
   private static final long MAX_MATCH_TIME_MS = 2000;
 
   /** RE2/J loops forever when it folds the case of U+1C80 to U+1C88. */
@@ -86,5 +88,14 @@ public final class ClientPatterns {
         return matches;
       }
     };
+  }
+
+  /** Throws {@link InvalidRegularExpression} unless the coordinator may match these names. */
+  public static void verifySubscription(String pattern, Collection<String> topicNames) {
+    if (compilePattern(pattern).programSize() * topicNames.stream().mapToLong(String::length).sum()
+        > MAX_STEPS_PER_SUBSCRIPTION) {
+      throw new InvalidRegularExpression(
+          "The pattern is too large to match against " + topicNames.size() + " topics");
+    }
   }
 }

@@ -159,7 +159,7 @@ public final class MetadataHandler implements EncodingHandler {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
-    boolean rebootstrap = version >= FIRST_ERROR_VERSION && client.takeRebootstrapNotice();
+    boolean rebootstrap = version >= FIRST_ERROR_VERSION && client.consumeRebootstrapRequest();
     List<byte[]> topics =
         body.isAllTopics()
             ? encodeVisibleTopics(context, body, view, cache)

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.PartitionDirectory;
-import io.tidelog.broker.security.TrafficGuard;
+import io.tidelog.broker.security.DataRequestAuthorizer;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.LostRange;
@@ -22,13 +22,13 @@ final class FetchEvaluator {
 
   private final PartitionDirectory directory;
   private final Connection connection;
-  private final TrafficGuard guard;
+  private final DataRequestAuthorizer guard;
   private final FetchRequest request;
 
   FetchEvaluator(
       PartitionDirectory directory,
       Connection connection,
-      TrafficGuard guard,
+      DataRequestAuthorizer guard,
       FetchRequest request) {
     this.guard = guard;
     this.directory = directory;
@@ -87,7 +87,7 @@ final class FetchEvaluator {
       return false;
     }
     if (request.version >= FetchRequest.FIRST_HINT_VERSION
-        && connection.getClient().takeRefreshNotice()) {
+        && connection.getClient().consumeRefreshRequest()) {
       setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
       return false;
     }

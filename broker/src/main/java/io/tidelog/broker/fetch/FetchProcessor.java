@@ -5,7 +5,7 @@ import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.protocol.WireReader;
-import io.tidelog.broker.security.TrafficGuard;
+import io.tidelog.broker.security.DataRequestAuthorizer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
@@ -37,7 +37,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   private final FetchService service;
   private final Connection connection;
-  private final TrafficGuard guard;
+  private final DataRequestAuthorizer guard;
   private final FetchSession session;
   private final FetchRequest request = new FetchRequest();
   private final FetchPlan plan;
@@ -50,7 +50,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private boolean lastResponseTruncated = true;
   private boolean lastResponseFailed;
 
-  FetchProcessor(FetchService service, Connection connection, TrafficGuard guard) {
+  FetchProcessor(FetchService service, Connection connection, DataRequestAuthorizer guard) {
     this.guard = guard;
     this.service = service;
     this.connection = connection;

@@ -50,7 +50,8 @@ public final class FetchService implements Log.Listener {
         FetchRequest.MIN_VERSION,
         FetchRequest.MAX_VERSION,
         connection ->
-            new FetchProcessor(this, connection, security.createGuard(connection, ApiKeys.FETCH)));
+            new FetchProcessor(
+                this, connection, security.createDataAuthorizer(connection, ApiKeys.FETCH)));
   }
 
   @Override

@@ -4,7 +4,7 @@ import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireReader;
-import io.tidelog.broker.security.TrafficGuard;
+import io.tidelog.broker.security.DataRequestAuthorizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,7 +26,7 @@ final class FetchSession {
 
   private final FetchService service;
   private final Connection connection;
-  private final TrafficGuard guard;
+  private final DataRequestAuthorizer guard;
   private final Runnable onChanged;
   private final Long2ObjectHashMap<FetchEntry> entries = new Long2ObjectHashMap<>();
   private final ArrayList<FetchEntry> candidates = new ArrayList<>();
@@ -41,7 +41,10 @@ final class FetchSession {
   private int entryCount;
 
   FetchSession(
-      FetchService service, Connection connection, TrafficGuard guard, Runnable onChanged) {
+      FetchService service,
+      Connection connection,
+      DataRequestAuthorizer guard,
+      Runnable onChanged) {
     this.guard = guard;
     this.onChanged = onChanged;
     this.service = service;

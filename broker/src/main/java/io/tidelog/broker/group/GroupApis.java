@@ -36,14 +36,16 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 /** Answers the requests for group membership and group administration. */
 public final class GroupApis {
   private final GroupService service;
+  private final LogAccess logAccess;
 
-  private GroupApis(GroupService service) {
+  private GroupApis(GroupService service, LogAccess logAccess) {
+    this.logAccess = logAccess;
     this.service = service;
   }
 
   public static void registerHandlers(
       ApiRegistry registry, GroupService service, LogAccess logAccess) {
-    var groups = new GroupApis(service);
+    var groups = new GroupApis(service, logAccess);
     registry.registerFeature("group.version", 1);
     var classic = new ClassicMembership(service);
     registry.registerHandler(ApiKeys.JOIN_GROUP, 0, 9, classic::joinGroup);
@@ -84,7 +86,8 @@ public final class GroupApis {
     ConsumerGroupHeartbeatRequestData data =
         request.getBody(ConsumerGroupHeartbeatRequest.class).data();
     if (data.subscribedTopicRegex() != null) {
-      ClientPatterns.compilePattern(data.subscribedTopicRegex());
+      ClientPatterns.verifySubscription(
+          data.subscribedTopicRegex(), logAccess.getView().topicsByName().keySet());
     }
     Function<GroupCoordinator, CompletableFuture<ConsumerGroupHeartbeatResponseData>> heartbeat =
         coordinator -> coordinator.consumerGroupHeartbeat(request.context(), data);

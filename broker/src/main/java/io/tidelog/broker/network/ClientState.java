@@ -124,7 +124,7 @@ public final class ClientState {
    * releases most clients from it; a Java producer keeps its requests in flight until it
    * rebootstraps.
    */
-  public void noteUnresponsiveBroker() {
+  public void requestMetadataRefresh() {
     noticeTimeNs = System.nanoTime();
     rebootstrapPending.set(!consumer && isJavaClient());
     refreshPending.set(true);
@@ -137,16 +137,16 @@ public final class ClientState {
   /**
    * Returns, once per notice, that a partition must get an error that forces a metadata refresh.
    */
-  public boolean takeRefreshNotice() {
-    return takeNotice(refreshPending);
+  public boolean consumeRefreshRequest() {
+    return consumeRequest(refreshPending);
   }
 
   /** Returns, once per notice, that Metadata must be answered with REBOOTSTRAP_REQUIRED. */
-  public boolean takeRebootstrapNotice() {
-    return takeNotice(rebootstrapPending);
+  public boolean consumeRebootstrapRequest() {
+    return consumeRequest(rebootstrapPending);
   }
 
-  private boolean takeNotice(AtomicBoolean pending) {
+  private boolean consumeRequest(AtomicBoolean pending) {
     return pending.get()
         && pending.getAndSet(false)
         && System.nanoTime() - noticeTimeNs < NOTICE_LIFETIME_NS;

@@ -6,7 +6,7 @@ import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.protocol.WireReader;
-import io.tidelog.broker.security.TrafficGuard;
+import io.tidelog.broker.security.DataRequestAuthorizer;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.log.state.RetryTracker;
 import java.util.ArrayDeque;
@@ -38,7 +38,7 @@ final class ProduceProcessor implements RequestProcessor {
 
   volatile boolean closed;
 
-  private final TrafficGuard guard;
+  private final DataRequestAuthorizer guard;
   private final RetryTracker retries = new RetryTracker();
 
   private boolean hasStartedRequest;
@@ -46,7 +46,7 @@ final class ProduceProcessor implements RequestProcessor {
   /** The time from which this connection may decompress on its network loop again. */
   private long inlineDecompressionTimeNs;
 
-  ProduceProcessor(ProduceService service, Connection connection, TrafficGuard guard) {
+  ProduceProcessor(ProduceService service, Connection connection, DataRequestAuthorizer guard) {
     this.service = service;
     this.connection = connection;
     this.guard = guard;
@@ -167,7 +167,7 @@ final class ProduceProcessor implements RequestProcessor {
         && request.acks != 0
         && request.entryCount > 0
         && !request.entries[0].decided
-        && connection.getClient().takeRefreshNotice()) {
+        && connection.getClient().consumeRefreshRequest()) {
       request.entries[0].setError(Errors.NOT_LEADER_OR_FOLLOWER);
     }
   }

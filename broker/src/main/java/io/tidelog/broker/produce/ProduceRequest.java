@@ -7,7 +7,7 @@ import io.tidelog.broker.partition.TopicTable;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.protocol.WireWriter;
-import io.tidelog.broker.security.TrafficGuard;
+import io.tidelog.broker.security.DataRequestAuthorizer;
 import java.util.Arrays;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,7 @@ final class ProduceRequest {
     reader.skipTaggedFields();
   }
 
-  void refuseUnauthorizedEntries(TrafficGuard guard) {
+  void refuseUnauthorizedEntries(DataRequestAuthorizer guard) {
     boolean transactionAllowed =
         transactionalId == null || guard.isTransactionAllowed(transactionalId);
     boolean allowed = false;

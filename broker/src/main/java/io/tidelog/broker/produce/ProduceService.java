@@ -76,7 +76,7 @@ public final class ProduceService {
         ProduceRequest.MAX_VERSION,
         connection ->
             new ProduceProcessor(
-                this, connection, security.createGuard(connection, ApiKeys.PRODUCE)));
+                this, connection, security.createDataAuthorizer(connection, ApiKeys.PRODUCE)));
   }
 
   ProduceLoop getLoop(Connection connection) {

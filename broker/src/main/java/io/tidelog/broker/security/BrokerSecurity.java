@@ -112,8 +112,8 @@ public final class BrokerSecurity implements AutoCloseable {
   }
 
   /** {@code apiKey} is PRODUCE or FETCH. */
-  public TrafficGuard createGuard(Connection connection, ApiKeys apiKey) {
-    return new TrafficGuard(access, quotas, connection, apiKey);
+  public DataRequestAuthorizer createDataAuthorizer(Connection connection, ApiKeys apiKey) {
+    return new DataRequestAuthorizer(access, quotas, connection, apiKey);
   }
 
   /** Registers the APIs that administer ACLs, credentials and quotas. */

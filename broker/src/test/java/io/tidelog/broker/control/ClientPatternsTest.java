@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,5 +54,14 @@ class ClientPatternsTest {
     var matcher = ClientPatterns.createMatcher("(a?){1000}");
     assertTrue(matcher.test("aaa"));
     assertThrows(InvalidRegularExpression.class, () -> matcher.test("a".repeat(30_000)));
+  }
+
+  @Test
+  void refusesOnlyLargeSubscriptionToManyTopics() {
+    List<String> names = Collections.nCopies(100_000, "vehicle-telemetry-topic");
+    ClientPatterns.verifySubscription("vehicle-(telemetry|events)-.*", names);
+    assertThrows(
+        InvalidRegularExpression.class,
+        () -> ClientPatterns.verifySubscription("(.?){1000}", names));
   }
 }

@@ -35,6 +35,6 @@ public final class ApiAuthorizer {
     if (rule == null) {
       throw new IllegalStateException(apiKey + " needs a rule in " + getClass().getPackageName());
     }
-    return request -> rule.handleCall(new Call(access, view.get(), request, handler));
+    return request -> rule.handleCall(new AuthorizedRequest(access, view.get(), request, handler));
   }
 }

@@ -93,7 +93,7 @@ final class ClusterRules {
   }
 
   private static Errors checkConfigs(
-      Call call, AclOperation operation, byte resourceType, String name) {
+      AuthorizedRequest call, AclOperation operation, byte resourceType, String name) {
     return switch (ConfigResource.Type.forId(resourceType)) {
       case TOPIC -> call.checkTopic(operation, name);
       case GROUP -> call.checkAccess(operation, ResourceType.GROUP, name);
@@ -102,7 +102,7 @@ final class ClusterRules {
     };
   }
 
-  private static CompletableFuture<? extends ApiMessage> describeCluster(Call call) {
+  private static CompletableFuture<? extends ApiMessage> describeCluster(AuthorizedRequest call) {
     if (!call.getData(DescribeClusterRequestData.class).includeClusterAuthorizedOperations()) {
       return call.callHandler();
     }

@@ -81,11 +81,11 @@ final class GroupRules {
   }
 
   @CanIgnoreReturnValue
-  static Call requireMember(Call call, String groupId) {
+  static AuthorizedRequest requireMember(AuthorizedRequest call, String groupId) {
     return call.requireAccess(AclOperation.READ, ResourceType.GROUP, groupId);
   }
 
-  private static CompletableFuture<? extends ApiMessage> findCoordinator(Call call) {
+  private static CompletableFuture<? extends ApiMessage> findCoordinator(AuthorizedRequest call) {
     FindCoordinatorRequestData data = call.getData(FindCoordinatorRequestData.class);
     ResourceType type =
         data.keyType() == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()
@@ -104,7 +104,8 @@ final class GroupRules {
   /**
    * The coordinator itself limits a regular expression to the topics that the member may describe.
    */
-  private static CompletableFuture<? extends ApiMessage> processConsumerHeartbeat(Call call) {
+  private static CompletableFuture<? extends ApiMessage> processConsumerHeartbeat(
+      AuthorizedRequest call) {
     ConsumerGroupHeartbeatRequestData data = call.getData(ConsumerGroupHeartbeatRequestData.class);
     requireMember(call, data.groupId());
     if (data.subscribedTopicNames() != null) {
@@ -114,7 +115,7 @@ final class GroupRules {
     return call.callHandler();
   }
 
-  private static CompletableFuture<? extends ApiMessage> listGroups(Call call) {
+  private static CompletableFuture<? extends ApiMessage> listGroups(AuthorizedRequest call) {
     return call.isAllowedOnCluster(AclOperation.DESCRIBE)
         ? call.callHandler()
         : call.editResponse(
@@ -128,7 +129,7 @@ final class GroupRules {
                                 AclOperation.DESCRIBE, ResourceType.GROUP, group.groupId())));
   }
 
-  private static CompletableFuture<? extends ApiMessage> describeGroups(Call call) {
+  private static CompletableFuture<? extends ApiMessage> describeGroups(AuthorizedRequest call) {
     boolean includeOperations =
         call.getData(DescribeGroupsRequestData.class).includeAuthorizedOperations();
     return call.editResponse(
@@ -149,7 +150,8 @@ final class GroupRules {
         });
   }
 
-  private static CompletableFuture<? extends ApiMessage> describeConsumerGroups(Call call) {
+  private static CompletableFuture<? extends ApiMessage> describeConsumerGroups(
+      AuthorizedRequest call) {
     return call.editResponse(
         call.filterItems(
             ConsumerGroupDescribeRequestData.class,
@@ -162,7 +164,7 @@ final class GroupRules {
   }
 
   private static ConsumerGroupDescribeResponseData.DescribedGroup restrictConsumerGroup(
-      Call call, ConsumerGroupDescribeResponseData.DescribedGroup group) {
+      AuthorizedRequest call, ConsumerGroupDescribeResponseData.DescribedGroup group) {
     boolean topicsVisible =
         group.members().stream()
             .flatMap(member -> Stream.of(member.assignment(), member.targetAssignment()))
@@ -183,7 +185,7 @@ final class GroupRules {
         : group;
   }
 
-  private static CompletableFuture<? extends ApiMessage> deleteOffsets(Call call) {
+  private static CompletableFuture<? extends ApiMessage> deleteOffsets(AuthorizedRequest call) {
     OffsetDeleteRequestData data = call.getData(OffsetDeleteRequestData.class);
     call.requireAccess(AclOperation.DELETE, ResourceType.GROUP, data.groupId());
     var refusals = new OffsetDeleteResponse.Builder();

@@ -23,7 +23,7 @@ final class OffsetFetchRule {
 
   private OffsetFetchRule() {}
 
-  static CompletableFuture<? extends ApiMessage> fetchOffsets(Call call) {
+  static CompletableFuture<? extends ApiMessage> fetchOffsets(AuthorizedRequest call) {
     if (!call.access().isEnabled()) {
       return call.callHandler();
     }
@@ -35,7 +35,7 @@ final class OffsetFetchRule {
   /**
    * Converts the response to the layout with groups and back, so that one function restricts both.
    */
-  private static CompletableFuture<OffsetFetchResponseData> fetchOneGroup(Call call) {
+  private static CompletableFuture<OffsetFetchResponseData> fetchOneGroup(AuthorizedRequest call) {
     OffsetFetchRequestGroup requested =
         call.request().getBody(OffsetFetchRequest.class).groups().getFirst();
     short version = call.request().getVersion();
@@ -59,7 +59,7 @@ final class OffsetFetchRule {
             call.request().executor());
   }
 
-  private static CompletableFuture<OffsetFetchResponseData> fetchGroups(Call call) {
+  private static CompletableFuture<OffsetFetchResponseData> fetchGroups(AuthorizedRequest call) {
     Set<String> groupsWithAllTopics =
         call.getData(OffsetFetchRequestData.class).groups().stream()
             .filter(OffsetFetchRequest::requestAllOffsets)
@@ -80,7 +80,8 @@ final class OffsetFetchRule {
         });
   }
 
-  private static void restrictTopics(Call call, OffsetFetchResponseGroup group, boolean allTopics) {
+  private static void restrictTopics(
+      AuthorizedRequest call, OffsetFetchResponseGroup group, boolean allTopics) {
     if (allTopics) {
       group.topics().removeIf(topic -> isHidden(call, topic.name(), topic.topicId()));
       return;
@@ -98,7 +99,7 @@ final class OffsetFetchRule {
   }
 
   /** The result for an unknown topic id has neither a name nor offsets. */
-  private static boolean isHidden(Call call, String name, Uuid topicId) {
+  private static boolean isHidden(AuthorizedRequest call, String name, Uuid topicId) {
     String resolvedName = name.isEmpty() ? call.findTopicName(name, topicId) : name;
     return resolvedName != null
         && !call.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, resolvedName);

@@ -6,5 +6,5 @@ import org.apache.kafka.common.protocol.ApiMessage;
 /** The authorization of one API. An ApiException that it throws refuses the whole request. */
 @FunctionalInterface
 interface Rule {
-  CompletableFuture<? extends ApiMessage> handleCall(Call call);
+  CompletableFuture<? extends ApiMessage> handleCall(AuthorizedRequest call);
 }

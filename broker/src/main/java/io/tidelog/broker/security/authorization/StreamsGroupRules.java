@@ -22,7 +22,7 @@ final class StreamsGroupRules {
     rules.put(ApiKeys.STREAMS_GROUP_DESCRIBE, StreamsGroupRules::describeGroups);
   }
 
-  private static CompletableFuture<? extends ApiMessage> processHeartbeat(Call call) {
+  private static CompletableFuture<? extends ApiMessage> processHeartbeat(AuthorizedRequest call) {
     StreamsGroupHeartbeatRequestData data = call.getData(StreamsGroupHeartbeatRequestData.class);
     GroupRules.requireMember(call, data.groupId());
     StreamsTopologies.listTopicNames(data.topology())
@@ -30,7 +30,7 @@ final class StreamsGroupRules {
     return call.callHandler();
   }
 
-  private static CompletableFuture<? extends ApiMessage> describeGroups(Call call) {
+  private static CompletableFuture<? extends ApiMessage> describeGroups(AuthorizedRequest call) {
     return call.editResponse(
         call.filterItems(
             StreamsGroupDescribeRequestData.class,
@@ -42,7 +42,7 @@ final class StreamsGroupRules {
         response -> response.groups().replaceAll(group -> restrictGroup(call, group)));
   }
 
-  private static DescribedGroup restrictGroup(Call call, DescribedGroup group) {
+  private static DescribedGroup restrictGroup(AuthorizedRequest call, DescribedGroup group) {
     if (!StreamsTopologies.listTopicNames(group.topology()).stream()
         .allMatch(name -> call.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name))) {
       return new DescribedGroup()

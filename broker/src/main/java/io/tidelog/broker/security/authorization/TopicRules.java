@@ -88,7 +88,7 @@ final class TopicRules {
                 DescribeProducersResponseData::topics));
   }
 
-  private static CompletableFuture<? extends ApiMessage> createTopics(Call call) {
+  private static CompletableFuture<? extends ApiMessage> createTopics(AuthorizedRequest call) {
     return call.editResponse(
         call.filterItems(
             CreateTopicsRequestData.class,
@@ -115,7 +115,7 @@ final class TopicRules {
         });
   }
 
-  private static CompletableFuture<? extends ApiMessage> deleteTopics(Call call) {
+  private static CompletableFuture<? extends ApiMessage> deleteTopics(AuthorizedRequest call) {
     boolean allowedOnCluster = call.isAllowedOnCluster(AclOperation.DELETE);
     limitNamelessResults(call, allowedOnCluster);
     if (allowedOnCluster) {
@@ -140,7 +140,7 @@ final class TopicRules {
    * The result for an unknown, denied or repeated topic id has no name. The name is the key of
    * Kafka's response collection, which needs cubic time for equal keys.
    */
-  private static void limitNamelessResults(Call call, boolean allowedOnCluster) {
+  private static void limitNamelessResults(AuthorizedRequest call, boolean allowedOnCluster) {
     List<Uuid> topicIds =
         call.getData(DeleteTopicsRequestData.class).topics().stream()
             .filter(topic -> topic.name() == null)
@@ -164,7 +164,7 @@ final class TopicRules {
   }
 
   /** A client that may describe a topic also learns that it does not exist. */
-  private static Errors checkDeletion(Call call, @Nullable String name, Uuid topicId) {
+  private static Errors checkDeletion(AuthorizedRequest call, @Nullable String name, Uuid topicId) {
     return name != null
             && !call.view().topicsByName().containsKey(name)
             && call.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name)
@@ -172,7 +172,8 @@ final class TopicRules {
         : call.checkTopic(AclOperation.DELETE, name, topicId);
   }
 
-  private static CompletableFuture<? extends ApiMessage> describeTopicPartitions(Call call) {
+  private static CompletableFuture<? extends ApiMessage> describeTopicPartitions(
+      AuthorizedRequest call) {
     DescribeTopicPartitionsRequestData data =
         call.getData(DescribeTopicPartitionsRequestData.class);
     if (call.access().isEnabled()) {
@@ -214,7 +215,8 @@ final class TopicRules {
   }
 
   /** Drops the topics before the cursor, and the cursor itself if its topic is not visible. */
-  private static void skipToVisibleTopic(Call call, DescribeTopicPartitionsRequestData data) {
+  private static void skipToVisibleTopic(
+      AuthorizedRequest call, DescribeTopicPartitionsRequestData data) {
     if (data.cursor() == null) {
       return;
     }

@@ -67,11 +67,11 @@ final class TransactionRules {
   }
 
   @CanIgnoreReturnValue
-  private static Call requireProducer(Call call, String transactionalId) {
+  private static AuthorizedRequest requireProducer(AuthorizedRequest call, String transactionalId) {
     return call.requireAccess(AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, transactionalId);
   }
 
-  private static CompletableFuture<? extends ApiMessage> initProducerId(Call call) {
+  private static CompletableFuture<? extends ApiMessage> initProducerId(AuthorizedRequest call) {
     String transactionalId = call.getData(InitProducerIdRequestData.class).transactionalId();
     if (transactionalId != null) {
       requireProducer(call, transactionalId);
@@ -82,7 +82,7 @@ final class TransactionRules {
   }
 
   /** No partition is added unless all may be. Only versions up to 3 are served. */
-  private static CompletableFuture<? extends ApiMessage> addPartitions(Call call) {
+  private static CompletableFuture<? extends ApiMessage> addPartitions(AuthorizedRequest call) {
     AddPartitionsToTxnRequestData data = call.getData(AddPartitionsToTxnRequestData.class);
     requireProducer(call, data.v3AndBelowTransactionalId());
     Map<TopicPartition, Errors> errors = new HashMap<>();
@@ -105,7 +105,7 @@ final class TransactionRules {
         : call.callHandler();
   }
 
-  private static CompletableFuture<? extends ApiMessage> commitOffsets(Call call) {
+  private static CompletableFuture<? extends ApiMessage> commitOffsets(AuthorizedRequest call) {
     TxnOffsetCommitRequestData data = call.getData(TxnOffsetCommitRequestData.class);
     requireProducer(call, data.transactionalId());
     return GroupRules.requireMember(call, data.groupId())
@@ -117,7 +117,8 @@ final class TransactionRules {
             TxnOffsetCommitResponseData::topics);
   }
 
-  private static CompletableFuture<? extends ApiMessage> describeTransactions(Call call) {
+  private static CompletableFuture<? extends ApiMessage> describeTransactions(
+      AuthorizedRequest call) {
     return call.editResponse(
         call.filterItems(
             DescribeTransactionsRequestData.class,

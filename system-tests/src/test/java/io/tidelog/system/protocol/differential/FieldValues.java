@@ -137,6 +137,8 @@ final class FieldValues {
           "includeTopicAuthorizedOperations",
           "includeAuthorizedOperations",
           "includeFencedBrokers",
+          "includeSynonyms",
+          "allowReplicationFactorChange",
           "requireStable",
           "committed" ->
           choices.chooseOne(true, false);
@@ -231,7 +233,9 @@ final class FieldValues {
       case "matchType" -> choices.chooseValid(0, 1, 2, 9);
       case "key" ->
           choices.chooseValid(
-              ordinal % 2 == 0 ? "producer_byte_rate" : "consumer_byte_rate", "invalid_rate");
+              List.of("producer_byte_rate", "consumer_byte_rate", "request_percentage")
+                  .get(ordinal % 3),
+              "invalid_rate");
       case "value" -> choices.chooseValid(1_000_000, 0, -1, 1.5);
       case "remove", "strict", "validateOnly" -> choices.chooseOne(true, false, false);
       default -> DEFAULT;

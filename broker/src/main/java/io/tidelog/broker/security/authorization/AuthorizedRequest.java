@@ -31,7 +31,8 @@ import org.apache.kafka.security.authorizer.AclEntry;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its way to its handler, and the checks that rules apply to it. */
-record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHandler handler) {
+record AuthorizedRequest(
+    AccessControl access, ClusterView view, KafkaRequest request, ApiHandler handler) {
   <Q extends ApiMessage> Q getData(Class<Q> type) {
     return type.cast(request.body().data());
   }
@@ -86,7 +87,7 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
   }
 
   @CanIgnoreReturnValue
-  Call requireAccess(AclOperation operation, ResourceType type, String name) {
+  AuthorizedRequest requireAccess(AclOperation operation, ResourceType type, String name) {
     Errors error = checkAccess(operation, type, name);
     if (error != Errors.NONE) {
       throw error.exception();
@@ -95,7 +96,7 @@ record Call(AccessControl access, ClusterView view, KafkaRequest request, ApiHan
   }
 
   @CanIgnoreReturnValue
-  Call requireClusterAccess(AclOperation operation) {
+  AuthorizedRequest requireClusterAccess(AclOperation operation) {
     return requireAccess(operation, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * topic until the ACLs change. Without ACLs and quotas, a request costs a few field reads. Confined
  * to the connection's event loop.
  */
-public final class TrafficGuard {
+public final class DataRequestAuthorizer {
   /** The API key, the version and the correlation id precede the client id. */
   private static final int CLIENT_ID_POSITION = 8;
 
@@ -48,7 +48,8 @@ public final class TrafficGuard {
   private @Nullable String allowedTransactionalId;
   private long aclGeneration;
 
-  TrafficGuard(AccessControl access, Quotas quotas, Connection connection, ApiKeys apiKey) {
+  DataRequestAuthorizer(
+      AccessControl access, Quotas quotas, Connection connection, ApiKeys apiKey) {
     this.access = access;
     this.quotas = quotas;
     this.connection = connection;
