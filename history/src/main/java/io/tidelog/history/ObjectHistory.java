@@ -86,8 +86,8 @@ public final class ObjectHistory implements History, AutoCloseable {
 
   @Override
   public CompletableFuture<Long> uploadFlush(
-      long walEpoch, long holderEpoch, List<TailSlice> slices) {
-    return uploader.uploadFlush(walEpoch, holderEpoch, slices);
+      long walEpoch, long holderEpoch, List<TailSlice> slices, boolean backlogged) {
+    return uploader.uploadFlush(walEpoch, holderEpoch, slices, backlogged);
   }
 
   @Override

@@ -131,6 +131,18 @@ class FlushUploadTest {
   }
 
   @Test
+  void uploadsABacklogInSmallObjectsHoweverLongThePreviousFlushTook() {
+    var large =
+        new HistoryFixture(
+            1,
+            1,
+            Map.of("history.poll.interval.ms", "100000000", "history.object.bytes", "134217728"));
+    large.appendBatches(large.createPartition(Map.of()), 96, 512 << 10);
+    large.uploadFlush(large.members.getFirst(), true);
+    assertEquals(2, large.verifyBucket().objectCount());
+  }
+
+  @Test
   void failsTheStreamOfAPutThatHasEnded() throws IOException {
     var builder = new ObjectBuilder(new ObjectId(1, 0), ObjectFooter.Kind.DATA);
     builder.addBlock(BlockPayload.wrapBytes(new byte[100]));
@@ -153,7 +165,9 @@ class FlushUploadTest {
   }
 
   private static CompletableFuture<Long> startUpload(Member member, TailSlice slice) {
-    return member.history().uploadFlush(member.walEpoch(), member.walEpoch(), List.of(slice));
+    return member
+        .history()
+        .uploadFlush(member.walEpoch(), member.walEpoch(), List.of(slice), false);
   }
 
   /**
@@ -210,7 +224,8 @@ class FlushUploadTest {
     var upload =
         writer
             .history()
-            .uploadFlush(writer.walEpoch(), holderEpoch, fixture.createSlices(writer.walEpoch()));
+            .uploadFlush(
+                writer.walEpoch(), holderEpoch, fixture.createSlices(writer.walEpoch()), false);
     fixture.scheduler.runFor(1500);
     assertEquals(recovered ? 8 : 2, fixture.store.getKeys().size());
     fixture.scheduler.awaitResult(upload);

@@ -190,10 +190,15 @@ final class HistoryFixture {
   }
 
   void uploadFlush(Member member) {
+    uploadFlush(member, false);
+  }
+
+  void uploadFlush(Member member, boolean backlogged) {
     scheduler.awaitResult(
         member
             .history()
-            .uploadFlush(member.walEpoch(), member.walEpoch(), createSlices(member.walEpoch())));
+            .uploadFlush(
+                member.walEpoch(), member.walEpoch(), createSlices(member.walEpoch()), backlogged));
   }
 
   void uploadFlush() {

@@ -20,6 +20,9 @@ final class Flusher {
   /** The longest wait of a WAL that takes no appends; its handoffs get the bandwidth first. */
   private static final long INACTIVE_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A flush that leaves more full segments than this for the next one has started late. */
+  private static final int MAX_TIMELY_SEGMENT_COUNT = 2;
+
   private final LogContext context;
   private final Wal wal;
   private final Ring ring;
@@ -83,11 +86,12 @@ final class Flusher {
         lastFlushTimeNs = nowNs;
       }
       startFlush(
-          new Flush(tails.getAllTails(), backlog.firstSegmentNumber(), endSegmentNumber, segments));
+          new Flush(tails.getAllTails(), backlog.firstSegmentNumber(), endSegmentNumber, segments),
+          backlog.lastSegmentNumber() - endSegmentNumber > MAX_TIMELY_SEGMENT_COUNT);
     }
   }
 
-  private void startFlush(Flush flush) {
+  private void startFlush(Flush flush, boolean backlogged) {
     if (flush.isEmpty()) {
       return;
     }
@@ -99,7 +103,7 @@ final class Flusher {
                 context
                     .dependencies
                     .history()
-                    .uploadFlush(wal.walEpoch(), wal.holderEpoch(), slices),
+                    .uploadFlush(wal.walEpoch(), wal.holderEpoch(), slices, backlogged),
                 version -> {
                   context.countEvent(LogEvent.FLUSH_COMMITTED);
                   lastCommitVersion = version;

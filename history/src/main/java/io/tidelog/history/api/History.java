@@ -15,8 +15,12 @@ public interface History {
    * Completes with the state version of the last commit, and fails only if {@code holderEpoch} has
    * been replaced, or with CorruptDataException if a recovered slice has a gap or a wrong checksum.
    * Either way the slices are no longer read. A WAL has one flush at a time.
+   *
+   * @param backlogged whether the next flush is already waiting, so that speed matters more than
+   *     the size of the objects
    */
-  CompletableFuture<Long> uploadFlush(long walEpoch, long holderEpoch, List<TailSlice> slices);
+  CompletableFuture<Long> uploadFlush(
+      long walEpoch, long holderEpoch, List<TailSlice> slices, boolean backlogged);
 
   /**
    * Reads at least one batch, from the one that contains {@code offset}, and none at or after

@@ -20,6 +20,7 @@ import java.util.function.Function;
 
 /** Validates each flush, writes its objects and commits them. Thread-safe. */
 public final class FlushUploader {
+  private static final long MIN_FLUSH_INTERVAL_MS = 1000;
   private static final long DEFAULT_FLUSH_INTERVAL_MS = 30_000;
 
   /** One connection carries about 55 MiB/s, and an object should take half a flush interval. */
@@ -48,22 +49,25 @@ public final class FlushUploader {
 
   /** Implements {@link io.tidelog.history.api.History#uploadFlush}. */
   public CompletableFuture<Long> uploadFlush(
-      long walEpoch, long holderEpoch, List<TailSlice> slices) {
+      long walEpoch, long holderEpoch, List<TailSlice> slices, boolean backlogged) {
     long nowNs = context.scheduler().getTimeNs();
     long intervalMs =
         Math.clamp(
             TimeUnit.NANOSECONDS.toMillis(nowNs - lastFlushStartTimeNs),
-            1000,
+            MIN_FLUSH_INTERVAL_MS,
             DEFAULT_FLUSH_INTERVAL_MS);
     lastFlushStartTimeNs = nowNs;
     long timeMs = clock.getTimeMs();
-    long compressionDeadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(intervalMs) / 2;
+    // With a backlog, intervalMs is only the duration of the previous flush.
+    long availableMs = backlogged ? MIN_FLUSH_INTERVAL_MS : intervalMs;
+    long compressionDeadlineNs =
+        backlogged ? nowNs : nowNs + TimeUnit.MILLISECONDS.toNanos(availableMs) / 2;
     var planner =
         new FlushPlanner(
             context,
             timeMs,
             intervalMs,
-            (int) Math.min(objectBytes, intervalMs * OBJECT_BYTES_PER_INTERVAL_MS));
+            (int) Math.min(objectBytes, availableMs * OBJECT_BYTES_PER_INTERVAL_MS));
     var violation = new CompletableFuture<CorruptDataException>();
     if (holderEpoch == walEpoch) {
       // The writer's memory is damaged, so it halts and a standby uploads from the volume. The
@@ -106,7 +110,7 @@ public final class FlushUploader {
                               commit,
                               holderEpoch,
                               compressionDeadlineNs,
-                              () -> computePacingWindowMs(walEpoch, intervalMs));
+                              () -> computePacingWindowMs(walEpoch, availableMs));
                       return commitWriter
                           .writeObjects()
                           .thenCompose(_ -> writer.commitCommand(createCommand.apply(commitWriter)))
