@@ -86,8 +86,8 @@ public final class ObjectHistory implements History, AutoCloseable {
 
   @Override
   public CompletableFuture<Long> uploadFlush(
-      long walEpoch, long holderEpoch, List<TailSlice> slices, boolean backlogged) {
-    return uploader.uploadFlush(walEpoch, holderEpoch, slices, backlogged);
+      long walEpoch, long holderEpoch, List<TailSlice> slices, long availableMs) {
+    return uploader.uploadFlush(walEpoch, holderEpoch, slices, availableMs);
   }
 
   @Override

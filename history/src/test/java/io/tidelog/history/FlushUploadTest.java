@@ -138,7 +138,7 @@ class FlushUploadTest {
             1,
             Map.of("history.poll.interval.ms", "100000000", "history.object.bytes", "134217728"));
     large.appendBatches(large.createPartition(Map.of()), 96, 512 << 10);
-    large.uploadFlush(large.members.getFirst(), true);
+    large.uploadFlush(large.members.getFirst(), 0);
     assertEquals(2, large.verifyBucket().objectCount());
   }
 
@@ -167,7 +167,7 @@ class FlushUploadTest {
   private static CompletableFuture<Long> startUpload(Member member, TailSlice slice) {
     return member
         .history()
-        .uploadFlush(member.walEpoch(), member.walEpoch(), List.of(slice), false);
+        .uploadFlush(member.walEpoch(), member.walEpoch(), List.of(slice), 30_000);
   }
 
   /**
@@ -225,7 +225,7 @@ class FlushUploadTest {
         writer
             .history()
             .uploadFlush(
-                writer.walEpoch(), holderEpoch, fixture.createSlices(writer.walEpoch()), false);
+                writer.walEpoch(), holderEpoch, fixture.createSlices(writer.walEpoch()), 30_000);
     fixture.scheduler.runFor(1500);
     assertEquals(recovered ? 8 : 2, fixture.store.getKeys().size());
     fixture.scheduler.awaitResult(upload);

@@ -190,15 +190,18 @@ final class HistoryFixture {
   }
 
   void uploadFlush(Member member) {
-    uploadFlush(member, false);
+    uploadFlush(member, 30_000);
   }
 
-  void uploadFlush(Member member, boolean backlogged) {
+  void uploadFlush(Member member, long availableMs) {
     scheduler.awaitResult(
         member
             .history()
             .uploadFlush(
-                member.walEpoch(), member.walEpoch(), createSlices(member.walEpoch()), backlogged));
+                member.walEpoch(),
+                member.walEpoch(),
+                createSlices(member.walEpoch()),
+                availableMs));
   }
 
   void uploadFlush() {

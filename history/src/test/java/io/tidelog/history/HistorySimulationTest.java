@@ -138,7 +138,7 @@ class HistorySimulationTest {
           holdersByWalEpoch
               .get(walEpoch)
               .history()
-              .uploadFlush(walEpoch, holderEpoch, fixture.createSlices(walEpoch), false));
+              .uploadFlush(walEpoch, holderEpoch, fixture.createSlices(walEpoch), 30_000));
     }
   }
 

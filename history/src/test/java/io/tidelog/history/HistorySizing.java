@@ -369,7 +369,7 @@ public final class HistorySizing {
       }
     }
     scheduler.onCompletion(
-        uploader.uploadFlush(walEpoch, walEpoch, slices, false),
+        uploader.uploadFlush(walEpoch, walEpoch, slices, intervalMs),
         _ ->
             scheduler.scheduleMs(
                 timeMs + intervalMs - scheduler.getWallTimeMs(),

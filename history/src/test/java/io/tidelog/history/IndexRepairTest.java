@@ -42,7 +42,7 @@ class IndexRepairTest {
         slices.add(models.getFirst().createSlice(0, 0, Long.MAX_VALUE));
       }
       fixture.scheduler.awaitResult(
-          writer.history().uploadFlush(writer.walEpoch(), writer.walEpoch(), slices, false));
+          writer.history().uploadFlush(writer.walEpoch(), writer.walEpoch(), slices, 30_000));
       fixture.scheduler.runFor(30_000);
     }
     fixture.scheduler.runFor(60_000);

@@ -23,6 +23,8 @@ final class Flusher {
   /** A flush that leaves more full segments than this for the next one has started late. */
   private static final int MAX_TIMELY_SEGMENT_COUNT = 2;
 
+  private static final long MAX_FILL_TIME_MS = 30_000;
+
   private final LogContext context;
   private final Wal wal;
   private final Ring ring;
@@ -35,6 +37,11 @@ final class Flusher {
   private long lastCommitVersion;
   private long lastFlushTimeNs;
   private long retryTimeNs;
+  private long sampleSegmentNumber;
+  private long sampleTimeNs;
+
+  /** How long the appends take to fill a flush, at their latest rate. */
+  private long fillTimeMs = MAX_FILL_TIME_MS;
 
   Flusher(LogContext context, Wal wal, TailTable tails, SegmentSource segments) {
     this.context = context;
@@ -49,6 +56,7 @@ final class Flusher {
     flushSegmentCount = Math.max(1, flushBytes / ring.segmentSizeBytes());
     intervalNs = TimeUnit.MILLISECONDS.toNanos(context.getSetting(LogSettings.FLUSH_INTERVAL_MS));
     lastFlushTimeNs = context.scheduler.getTimeNs();
+    sampleTimeNs = lastFlushTimeNs;
     // After a takeover, the handoffs and then the consumers' reads of the newest segments go first.
     boolean recovered = wal.phase() == Wal.Phase.REVOKED;
     retryTimeNs = lastFlushTimeNs + (recovered ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0);
@@ -64,7 +72,11 @@ final class Flusher {
     long nowNs = context.scheduler.getTimeNs();
     if (backlog.isEmpty()) {
       lastFlushTimeNs = nowNs;
+      sampleTimeNs = nowNs;
       return;
+    }
+    if (active) {
+      sampleFillTime(backlog.lastSegmentNumber(), nowNs);
     }
     if (flushing || context.getView().version() < lastCommitVersion || nowNs - retryTimeNs < 0) {
       return;
@@ -87,11 +99,27 @@ final class Flusher {
       }
       startFlush(
           new Flush(tails.getAllTails(), backlog.firstSegmentNumber(), endSegmentNumber, segments),
-          backlog.lastSegmentNumber() - endSegmentNumber > MAX_TIMELY_SEGMENT_COUNT);
+          backlog.lastSegmentNumber() - endSegmentNumber > MAX_TIMELY_SEGMENT_COUNT
+              ? 0
+              : fillTimeMs);
     }
   }
 
-  private void startFlush(Flush flush, boolean backlogged) {
+  private void sampleFillTime(long segmentNumber, long nowNs) {
+    long segmentCount = segmentNumber - sampleSegmentNumber;
+    if (segmentCount > flushSegmentCount / 4) {
+      fillTimeMs =
+          Math.min(
+              MAX_FILL_TIME_MS,
+              TimeUnit.NANOSECONDS.toMillis(nowNs - sampleTimeNs)
+                  * flushSegmentCount
+                  / segmentCount);
+      sampleSegmentNumber = segmentNumber;
+      sampleTimeNs = nowNs;
+    }
+  }
+
+  private void startFlush(Flush flush, long availableMs) {
     if (flush.isEmpty()) {
       return;
     }
@@ -103,7 +131,7 @@ final class Flusher {
                 context
                     .dependencies
                     .history()
-                    .uploadFlush(wal.walEpoch(), wal.holderEpoch(), slices, backlogged),
+                    .uploadFlush(wal.walEpoch(), wal.holderEpoch(), slices, availableMs),
                 version -> {
                   context.countEvent(LogEvent.FLUSH_COMMITTED);
                   lastCommitVersion = version;

@@ -16,11 +16,10 @@ public interface History {
    * been replaced, or with CorruptDataException if a recovered slice has a gap or a wrong checksum.
    * Either way the slices are no longer read. A WAL has one flush at a time.
    *
-   * @param backlogged whether the next flush is already waiting, so that speed matters more than
-   *     the size of the objects
+   * @param availableMs the expected time until the next flush is full; 0 if it already is
    */
   CompletableFuture<Long> uploadFlush(
-      long walEpoch, long holderEpoch, List<TailSlice> slices, boolean backlogged);
+      long walEpoch, long holderEpoch, List<TailSlice> slices, long availableMs);
 
   /**
    * Reads at least one batch, from the one that contains {@code offset}, and none at or after

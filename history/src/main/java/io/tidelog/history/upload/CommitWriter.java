@@ -113,7 +113,10 @@ final class CommitWriter {
     CompletableFuture<Void> write = writer.writeObject(content);
     writes.add(write);
     if (content.computeCompressedBytes() > MAX_UNAWAITED_HEAP_BYTES) {
-      return write.thenApply(_ -> true);
+      // The objects after the deadline are plain, and hold no heap.
+      long remainingNs = compressionDeadlineNs - context.scheduler().getTimeNs();
+      return write.applyToEither(
+          context.awaitDelay(Math.max(0, Math.ceilDiv(remainingNs, 1_000_000))), _ -> true);
     }
     long delayMs = pacingWindowMs.getAsLong() * PARALLEL_ENCODER_COUNT / commit.objects().size();
     return delayMs == 0

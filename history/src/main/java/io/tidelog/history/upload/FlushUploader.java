@@ -49,7 +49,7 @@ public final class FlushUploader {
 
   /** Implements {@link io.tidelog.history.api.History#uploadFlush}. */
   public CompletableFuture<Long> uploadFlush(
-      long walEpoch, long holderEpoch, List<TailSlice> slices, boolean backlogged) {
+      long walEpoch, long holderEpoch, List<TailSlice> slices, long availableMs) {
     long nowNs = context.scheduler().getTimeNs();
     long intervalMs =
         Math.clamp(
@@ -58,16 +58,15 @@ public final class FlushUploader {
             DEFAULT_FLUSH_INTERVAL_MS);
     lastFlushStartTimeNs = nowNs;
     long timeMs = clock.getTimeMs();
-    // With a backlog, intervalMs is only the duration of the previous flush.
-    long availableMs = backlogged ? MIN_FLUSH_INTERVAL_MS : intervalMs;
-    long compressionDeadlineNs =
-        backlogged ? nowNs : nowNs + TimeUnit.MILLISECONDS.toNanos(availableMs) / 2;
+    // The last plain object takes up to another half of availableMs.
+    long compressionDeadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(availableMs) / 3;
+    long uploadTimeMs = Math.clamp(availableMs, MIN_FLUSH_INTERVAL_MS, intervalMs);
     var planner =
         new FlushPlanner(
             context,
             timeMs,
             intervalMs,
-            (int) Math.min(objectBytes, availableMs * OBJECT_BYTES_PER_INTERVAL_MS));
+            (int) Math.min(objectBytes, uploadTimeMs * OBJECT_BYTES_PER_INTERVAL_MS));
     var violation = new CompletableFuture<CorruptDataException>();
     if (holderEpoch == walEpoch) {
       // The writer's memory is damaged, so it halts and a standby uploads from the volume. The
@@ -110,7 +109,7 @@ public final class FlushUploader {
                               commit,
                               holderEpoch,
                               compressionDeadlineNs,
-                              () -> computePacingWindowMs(walEpoch, availableMs));
+                              () -> computePacingWindowMs(walEpoch, uploadTimeMs));
                       return commitWriter
                           .writeObjects()
                           .thenCompose(_ -> writer.commitCommand(createCommand.apply(commitWriter)))
