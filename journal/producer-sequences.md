@@ -47,6 +47,8 @@ reported a failure, and their offsets were consecutive. These are single runs, w
   now needs a known producer.
 - librdkafka 2.0.2 still ends with "rewound sequence number" if the first send after `purge()` times out. Kafka 4.4 gave the same
   message in the same test. Accepting real gaps would avoid it, but would extend the race above to every producer.
+- Re-creation passed with librdkafka 2.0.2, but 2.14 then never delivered: it ignores a leader epoch below the one that it knows, also
+  with a new topic id. Kafka's epochs rarely rise, and ours do with every move. A re-created topic now starts above its predecessor's epochs.
 
 ## Deletion
 

@@ -114,11 +114,12 @@ final class TailManager {
       return lostTails.createTail(partitionId, bounds, topic.isInternal());
     }
     checkState(
-        bounds.leaderEpoch() == 0,
+        bounds.leaderEpoch() == topic.firstLeaderEpoch(),
         "walEpoch=%d has no state for %s of partitionId=%d",
         wal.walEpoch(),
         bounds,
         partitionId);
-    return WalTail.createOpen(new TailKey(partitionId, 0), PartitionState.createEmpty(topic));
+    return WalTail.createOpen(
+        new TailKey(partitionId, bounds.leaderEpoch()), PartitionState.createEmpty(topic));
   }
 }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicView;
 import io.tidelog.wal.CorruptWalException;
 import java.util.ArrayList;
@@ -67,7 +68,8 @@ final class TailTable {
     for (TopicView topic : view.topicsByNumber().values()) {
       for (Partition partition : topic.partitions()) {
         for (Tail bounds : partition.tails()) {
-          if (bounds.walEpoch() == walEpoch && !coversBounds(partition.partitionId(), bounds)) {
+          if (bounds.walEpoch() == walEpoch
+              && !coversBounds(topic.topic(), partition.partitionId(), bounds)) {
             throw new CorruptWalException("The WAL lacks %s of %s", bounds, partition);
           }
         }
@@ -76,12 +78,12 @@ final class TailTable {
   }
 
   /** A partition's first tail has no state until its first append. */
-  private boolean coversBounds(long partitionId, Tail bounds) {
+  private boolean coversBounds(Topic topic, long partitionId, Tail bounds) {
     WalTail tail = findTail(new TailKey(partitionId, bounds.leaderEpoch()));
     long requiredOffset =
         bounds.endOffset() == Tail.OPEN_END ? bounds.startOffset() : bounds.endOffset();
     return tail == null
-        ? bounds.leaderEpoch() == 0 && requiredOffset == 0
+        ? bounds.leaderEpoch() == topic.firstLeaderEpoch() && requiredOffset == 0
         : requiredOffset <= tail.state.getHighWatermark();
   }
 

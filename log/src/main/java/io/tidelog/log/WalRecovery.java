@@ -149,7 +149,7 @@ final class WalRecovery {
     if (tail == null) {
       // Only a partition's first tail starts without a snapshot. Any other has been released.
       Topic topic = view.findTopic(key.partitionId());
-      if (key.leaderEpoch() != 0 || baseOffset != 0 || topic == null) {
+      if (topic == null || key.leaderEpoch() != topic.firstLeaderEpoch() || baseOffset != 0) {
         return;
       }
       tail = WalTail.createOpen(key, PartitionState.createEmpty(topic));

@@ -37,6 +37,7 @@ final class ReferenceLog {
 
   ReferenceLog(Topic topic, long partitionId) {
     this.topic = topic;
+    leaderEpoch = topic.firstLeaderEpoch();
     this.partitionId = partitionId;
     state = new ReferenceState(topic.isInternal());
   }

@@ -6,6 +6,7 @@ import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.LostRange;
+import io.tidelog.metadata.model.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,8 +64,11 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
             });
   }
 
-  private static TimestampedOffset findEpochEnd(ReadablePartition leader, int leaderEpoch) {
-    return leaderEpoch < 0 || leaderEpoch > leader.getLeaderEpoch()
+  private TimestampedOffset findEpochEnd(ReadablePartition leader, int leaderEpoch) {
+    Topic topic = directory.getLog().getView().findTopic(leader.getPartitionId());
+    return topic == null
+            || leaderEpoch < topic.firstLeaderEpoch()
+            || leaderEpoch > leader.getLeaderEpoch()
         ? OffsetLookups.NOT_FOUND
         : new TimestampedOffset(
             leader.getLostRanges().stream()

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * walEpoch}. The other components are current only on a broker that holds the owning WAL, the
  * attempt's target WAL or the WAL of a tail. Any other broker sees no attempt and no tails.
  *
- * @param leaderEpoch 0 at creation, when the partition starts empty in its WAL without a handoff
+ * @param leaderEpoch the topic's firstLeaderEpoch at creation, when the partition starts empty in
+ *     its WAL without a handoff
  * @param walEpoch the WAL that owns the partition
  * @param tails in offset order; the last one is open. All other offsets from logStartOffset are in
  *     objects

@@ -13,6 +13,8 @@ import java.util.UUID;
  * @param wasCompacted whether an earlier cleanup policy included key compaction
  * @param deletionVersion the version at which its deletion began, or 0
  * @param defaultConfigs the cluster's current defaults, where they differ from Kafka's
+ * @param firstLeaderEpoch exceeds the leader epochs of earlier topics of this name, because
+ *     librdkafka ignores a lower epoch even with a new topic id
  */
 public record Topic(
     int topicNumber,
@@ -24,7 +26,8 @@ public record Topic(
     boolean wasCompacted,
     long deletionVersion,
     Map<String, String> defaultConfigs,
-    ReplicationFactors replicationFactors) {
+    ReplicationFactors replicationFactors,
+    int firstLeaderEpoch) {
   public static final String CONSUMER_OFFSETS = "__consumer_offsets";
   public static final String TRANSACTION_STATE = "__transaction_state";
 
@@ -41,7 +44,8 @@ public record Topic(
         false,
         0,
         Map.of(),
-        new ReplicationFactors(1, Map.of()));
+        new ReplicationFactors(1, Map.of()),
+        0);
   }
 
   public Topic withPartitionCount(int count) {
@@ -55,7 +59,8 @@ public record Topic(
         wasCompacted,
         deletionVersion,
         defaultConfigs,
-        replicationFactors);
+        replicationFactors,
+        firstLeaderEpoch);
   }
 
   public Topic withConfigs(Map<String, String> newConfigs) {
@@ -73,7 +78,8 @@ public record Topic(
         mayBeCompacted(),
         deletionVersion,
         newDefaults,
-        replicationFactors);
+        replicationFactors,
+        firstLeaderEpoch);
   }
 
   public Topic withDeletionVersion(long version) {
@@ -87,7 +93,8 @@ public record Topic(
         wasCompacted,
         version,
         defaultConfigs,
-        replicationFactors);
+        replicationFactors,
+        firstLeaderEpoch);
   }
 
   public Topic withReplicationFactors(ReplicationFactors newFactors) {
@@ -101,7 +108,8 @@ public record Topic(
         wasCompacted,
         deletionVersion,
         defaultConfigs,
-        newFactors);
+        newFactors,
+        firstLeaderEpoch);
   }
 
   /** Returns {@link #defaultConfigs} overridden by {@link #configs}. */

@@ -109,7 +109,9 @@ public final class PartitionTable {
     Row previous = rows.get(partitionId);
     Attempt attempt = partition.attempt();
     int lastLeaderEpoch =
-        attempt != null ? attempt.leaderEpoch() : previous == null ? 0 : previous.lastLeaderEpoch();
+        attempt != null
+            ? attempt.leaderEpoch()
+            : previous == null ? partition.leaderEpoch() : previous.lastLeaderEpoch();
     rows.put(partitionId, new Row(partition, lastLeaderEpoch));
     List<IndexKey> oldKeys = previous == null ? List.of() : getIndexKeys(previous.partition());
     List<IndexKey> newKeys = getIndexKeys(partition);

@@ -17,13 +17,21 @@ import org.jspecify.annotations.Nullable;
 /** The topics and the key-value entries. Only commands mutate. */
 final class TopicTable {
   /** The contents of the table. */
-  record Snapshot(int lastTopicNumber, List<Topic> topics, Map<String, byte[]> entries) {}
+  record Snapshot(
+      int lastTopicNumber,
+      List<Topic> topics,
+      Map<String, byte[]> entries,
+      Map<Integer, Integer> firstLeaderEpochsByNameHash) {}
+
+  /** Bounds what deleted topics leave behind. A collision only raises a first leader epoch. */
+  private static final int NAME_HASH_COUNT = 1 << 16;
 
   private final ChangeTracker changes;
   private final Map<Integer, Topic> topicsByNumber = new TreeMap<>();
   private final Map<UUID, Topic> topicsById = new HashMap<>();
   private final Map<String, Topic> topicsByName = new HashMap<>();
   private Map<String, byte[]> entries = Map.of();
+  private final Map<Integer, Integer> firstLeaderEpochsByNameHash = new TreeMap<>();
   private int lastTopicNumber;
 
   TopicTable(ChangeTracker changes) {
@@ -58,6 +66,15 @@ final class TopicTable {
     return topicsByName.containsKey(name);
   }
 
+  /** Returns the first leader epoch for a new topic of this name. */
+  int getFirstLeaderEpoch(String name) {
+    return firstLeaderEpochsByNameHash.getOrDefault(hashName(name), 0);
+  }
+
+  void raiseFirstLeaderEpoch(String name, int leaderEpoch) {
+    firstLeaderEpochsByNameHash.merge(hashName(name), leaderEpoch, Math::max);
+  }
+
   int allocateTopicNumber() {
     return ++lastTopicNumber;
   }
@@ -88,12 +105,21 @@ final class TopicTable {
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(lastTopicNumber, List.copyOf(getTopics()), entries);
+    return new Snapshot(
+        lastTopicNumber,
+        List.copyOf(getTopics()),
+        entries,
+        new TreeMap<>(firstLeaderEpochsByNameHash));
   }
 
   void loadSnapshot(Snapshot snapshot) {
     lastTopicNumber = snapshot.lastTopicNumber();
     snapshot.topics().forEach(this::putTopic);
     replaceEntries(snapshot.entries());
+    firstLeaderEpochsByNameHash.putAll(snapshot.firstLeaderEpochsByNameHash());
+  }
+
+  private static int hashName(String name) {
+    return Math.floorMod(name.hashCode(), NAME_HASH_COUNT);
   }
 }

@@ -117,7 +117,8 @@ final class TopicTransitions {
             /* wasCompacted= */ false,
             /* deletionVersion= */ 0,
             defaultConfigs,
-            new ReplicationFactors(newTopic.replicationFactor(), Map.of())),
+            new ReplicationFactors(newTopic.replicationFactor(), Map.of()),
+            topics.getFirstLeaderEpoch(name)),
         owners);
   }
 
@@ -165,11 +166,11 @@ final class TopicTransitions {
       partitions.putPartition(
           new Partition(
               PartitionIds.of(topic.topicNumber(), index++),
-              0,
+              topic.firstLeaderEpoch(),
               walEpoch,
               null,
               0,
-              List.of(new Tail(0, walEpoch, 0, Tail.OPEN_END))));
+              List.of(new Tail(topic.firstLeaderEpoch(), walEpoch, 0, Tail.OPEN_END))));
     }
   }
 
@@ -184,7 +185,12 @@ final class TopicTransitions {
     Topic topic = topics.findTopicById(topicId);
     if (topic != null) {
       for (int index = 0; index < topic.partitionCount(); index++) {
-        partitions.removePartition(PartitionIds.of(topic.topicNumber(), index));
+        long partitionId = PartitionIds.of(topic.topicNumber(), index);
+        if (topic.isDeleting()) {
+          topics.raiseFirstLeaderEpoch(
+              topic.name(), partitions.getPartition(partitionId).leaderEpoch() + 1);
+        }
+        partitions.removePartition(partitionId);
       }
       topics.removeTopic(topic);
     }

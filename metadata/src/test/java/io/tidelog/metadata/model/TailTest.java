@@ -9,7 +9,8 @@ class TailTest {
   private final OpenTransaction spanning = new OpenTransaction(1, (short) 0, 1);
   private final OpenTransaction ended = new OpenTransaction(2, (short) 0, 2);
   private final OpenTransaction succeeded = new OpenTransaction(3, (short) 0, 3);
-  private final Tail openTail = new Tail(0, 1, 0, Tail.OPEN_END).withStart(10, List.of(spanning, ended, succeeded));
+  private final Tail openTail =
+      new Tail(0, 1, 0, Tail.OPEN_END).withStart(10, List.of(spanning, ended, succeeded));
 
   @Test
   void abortsEveryTransactionAtTheStartOfLostOpenTail() {

@@ -11,6 +11,8 @@ import io.tidelog.system.failover.RecordingProducer.Library;
 import io.tidelog.system.protocol.Batches;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
@@ -90,6 +92,28 @@ class TopicRecreationTest {
       FIXTURE.setVolumeStalled(wal, false);
     }
     waitUntil("the topic is deleted", () -> !hasTopic("unfenced"));
+  }
+
+  /** From version 2.1, librdkafka would otherwise keep sending to the deleted topic's leader. */
+  @Test
+  void startsRecreatedTopicAboveItsFormerLeaderEpochsAndRecoversItsFirstTail() {
+    var _ = FIXTURE.createTopic("epochs", 1, 1);
+    FIXTURE.moveTopic("epochs", 0);
+    int formerEpoch = FIXTURE.getPartitions("epochs").getFirst().leaderEpoch();
+    assertEquals(Errors.NONE, deleteTopic("epochs", 60_000));
+    try (Admin admin = FIXTURE.cluster.createKafkaAdmin();
+        var producer =
+            new RecordingProducer(Library.JAVA, FIXTURE.cluster.getBootstrap(), Map.of())) {
+      KafkaClients.getResult(
+          admin.createTopics(List.of(new NewTopic("epochs", Map.of(0, List.of(2))))).all());
+      assertEquals(formerEpoch + 1, FIXTURE.getPartitions("epochs").getFirst().leaderEpoch());
+      producer.sendValue("epochs", 0, "first");
+      producer.waitForAcknowledgements();
+    }
+
+    FIXTURE.getBroker(2).killProcess();
+
+    assertEquals(List.of("first"), readValues("epochs", 1));
   }
 
   private static void assertDeletionIsPending(String topic) {

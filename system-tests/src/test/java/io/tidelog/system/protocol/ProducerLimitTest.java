@@ -23,7 +23,9 @@ class ProducerLimitTest {
         WireClient source = fixture.createTopic(TOPIC, 1)) {
       for (int firstId = 0; firstId < MAX_PRODUCER_COUNT; firstId += PIPELINE_DEPTH) {
         for (int id = firstId; id < firstId + PIPELINE_DEPTH; id++) {
-          source.sendRequest(Batches.createProduceRequest(TOPIC, createIdempotentBatch(id, 0, 0, "")), ProtocolFixture.PRODUCE_VERSION);
+          source.sendRequest(
+              Batches.createProduceRequest(TOPIC, createIdempotentBatch(id, 0, 0, "")),
+              ProtocolFixture.PRODUCE_VERSION);
         }
         for (int id = firstId; id < firstId + PIPELINE_DEPTH; id++) {
           assertAppended(id, Batches.getOnlyResult((ProduceResponseData) source.receiveResponse()));
@@ -32,8 +34,12 @@ class ProducerLimitTest {
 
       try (WireClient target = fixture.moveTopic(TOPIC, 1)) {
         assertAppended(7, produceBatch(target, TOPIC, createIdempotentBatch(7, 0, 0, "")));
-        assertAppended(MAX_PRODUCER_COUNT, produceBatch(target, TOPIC, createIdempotentBatch(7, 0, 1, "")));
-        assertError(Errors.NOT_ENOUGH_REPLICAS, produceBatch(target, TOPIC, createIdempotentBatch(MAX_PRODUCER_COUNT, 0, 0, "")).errorCode());
+        assertAppended(
+            MAX_PRODUCER_COUNT, produceBatch(target, TOPIC, createIdempotentBatch(7, 0, 1, "")));
+        assertError(
+            Errors.NOT_ENOUGH_REPLICAS,
+            produceBatch(target, TOPIC, createIdempotentBatch(MAX_PRODUCER_COUNT, 0, 0, ""))
+                .errorCode());
       }
     }
   }
