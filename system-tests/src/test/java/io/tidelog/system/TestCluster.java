@@ -40,6 +40,8 @@ public final class TestCluster implements AutoCloseable {
           Map.entry("volume.api.calls.per.second", "1000"),
           Map.entry("object.service.latency.ms", "0"),
           Map.entry("object.service.faults.per.million", "0"),
+          // Saves a JVM per broker. FrozenBrokerTest enables it.
+          Map.entry("watchdog.enabled", "false"),
           // Short runs never repay the optimizing compiler's CPU time.
           Map.entry("jvm.options", "-XX:TieredStopAtLevel=1"));
 

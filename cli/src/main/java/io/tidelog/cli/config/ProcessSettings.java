@@ -30,6 +30,11 @@ public final class ProcessSettings {
           0,
           86_400_000,
           "How long a node prepares its stop after SIGTERM, which for a broker is a drain, before it exits regardless.");
+  public static final Setting<Boolean> WATCHDOG_ENABLED =
+      Setting.ofBoolean(
+          "watchdog.enabled",
+          true,
+          "Whether a broker starts a child process that resets its incoming connections while the broker is frozen.");
   public static final Setting<List<String>> JVM_OPTIONS =
       Setting.of(
           "jvm.options",

@@ -21,6 +21,11 @@ public final class JavaCommand {
   private JavaCommand() {}
 
   public static List<String> createCommand(List<String> jvmOptions, String... arguments) {
+    return createCommand("io.tidelog.cli.TidelogCommand", jvmOptions, List.of(arguments));
+  }
+
+  public static List<String> createCommand(
+      String mainClassName, List<String> jvmOptions, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
@@ -28,8 +33,8 @@ public final class JavaCommand {
         Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator));
-    command.addAll(List.of("-cp", classPath, "io.tidelog.cli.TidelogCommand"));
-    command.addAll(List.of(arguments));
+    command.addAll(List.of("-cp", classPath, mainClassName));
+    command.addAll(arguments);
     return command;
   }
 }

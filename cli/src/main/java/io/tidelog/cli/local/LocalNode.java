@@ -143,14 +143,19 @@ public final class LocalNode {
     waitUntilExited(EXIT_TIMEOUT);
   }
 
-  /** Sends SIGSTOP. */
+  /** Sends SIGSTOP to the node's process group, so a broker's connections stay open. */
   public void pauseProcess() {
-    sendSignal("STOP");
+    sendSignal("-s STOP -- -$0 $0");
+  }
+
+  /** Sends SIGSTOP to the node's JVM only, so a broker's watchdog keeps running. */
+  public void pauseMainProcess() {
+    sendSignal("-s STOP $0");
   }
 
   /** Sends SIGCONT. */
   public void resumeProcess() {
-    sendSignal("CONT");
+    sendSignal("-s CONT -- -$0 $0");
   }
 
   @Override
@@ -199,12 +204,16 @@ public final class LocalNode {
     Polling.waitUntil(id + " has exited", timeout, () -> !isRunning());
   }
 
-  private void sendSignal(String signalName) {
+  /** $0 in {@code killArguments} is the pid. Its group does not exist until setsid has run. */
+  private void sendSignal(String killArguments) {
     Long pid = getPid();
     if (pid != null) {
       try {
         // The JDK sends only SIGTERM and SIGKILL. The shell's builtin needs no procps package.
-        new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + pid).start().onExit().join();
+        new ProcessBuilder("sh", "-c", "kill " + killArguments, pid.toString())
+            .start()
+            .onExit()
+            .join();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

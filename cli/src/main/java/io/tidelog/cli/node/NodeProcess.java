@@ -12,6 +12,7 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.Secrets;
 import io.tidelog.cli.console.LazyConsole;
 import io.tidelog.cli.http.HttpEndpoint;
+import io.tidelog.cli.watchdog.WatchdogLauncher;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.common.Node;
 import io.tidelog.common.ServiceNodeFactory;
@@ -45,6 +46,9 @@ final class NodeProcess {
   void runUntilRetired() {
     Node node = startNode();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
+    if (role == Role.BROKER && settings.getValue(ProcessSettings.WATCHDOG_ENABLED)) {
+      WatchdogLauncher.startWatchdog(settings);
+    }
     node.getRetirement().join();
     LOGGER.info("Retired {} {}", role, settings.getValue(NodeSettings.NODE_ID));
   }

@@ -26,18 +26,24 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Kills, freezes or cuts off the last broker that is not draining, or stalls its volume. */
+/**
+ * Kills, freezes, pauses or cuts off the last broker that is not draining, or stalls its volume.
+ */
 final class BrokerFailureScenario implements Scenario {
   /** What happens to the broker. */
   enum Fault {
     KILL,
     FREEZE,
+    PAUSE,
     CUT_OFF,
     STALL
   }
 
   /** Longer than any target, so that the end of the fault cannot be what resumes a client. */
   private static final Duration FAULT_DURATION = Duration.ofSeconds(6);
+
+  /** Too short for a takeover. */
+  private static final Duration PAUSE_DURATION = Duration.ofMillis(600);
 
   /** The drains have begun their moves by then. */
   private static final Duration DRAIN_LEAD_TIME = Duration.ofMillis(100);
@@ -129,6 +135,12 @@ final class BrokerFailureScenario implements Scenario {
     LocalNode victim = harness.getCluster().getNode(Role.BROKER, victimId);
     long startTimeNs = System.nanoTime();
     Runnable endFault = injectFault(victim, harness, wal);
+    if (fault == Fault.PAUSE) {
+      Polling.sleepFor(PAUSE_DURATION);
+      endFault.run();
+      figures.addFigure("pause of the broker, ms", (System.nanoTime() - startTimeNs) / 1e6);
+      return;
+    }
     figures.addFigure(
         "failure to all partitions writable, ms",
         Measurements.measureUntil(
@@ -158,8 +170,8 @@ final class BrokerFailureScenario implements Scenario {
         ProcessHandle.of(requireNonNull(victim.getPid())).ifPresent(ProcessHandle::destroyForcibly);
         yield () -> {};
       }
-      case FREEZE -> {
-        victim.pauseProcess();
+      case FREEZE, PAUSE -> {
+        victim.pauseMainProcess();
         yield victim::resumeProcess;
       }
       case CUT_OFF -> {

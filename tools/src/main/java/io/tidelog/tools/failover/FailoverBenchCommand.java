@@ -40,7 +40,7 @@ public final class FailoverBenchCommand implements Callable<Integer> {
       index = "0",
       paramLabel = "EVENT",
       description =
-          "move, kill, freeze, cut-off, stall, kill-controller, freeze-controller or resize.")
+          "move, kill, freeze, pause, cut-off, stall, kill-controller, freeze-controller or resize.")
   private String eventName = "";
 
   @Parameters(
@@ -108,6 +108,7 @@ public final class FailoverBenchCommand implements Callable<Integer> {
       case "move" -> new MoveScenario(options);
       case "kill" -> new BrokerFailureScenario(options, Fault.KILL);
       case "freeze" -> new BrokerFailureScenario(options, Fault.FREEZE);
+      case "pause" -> new BrokerFailureScenario(options, Fault.PAUSE);
       case "cut-off" -> new BrokerFailureScenario(options, Fault.CUT_OFF);
       case "stall" -> new BrokerFailureScenario(options, Fault.STALL);
       case "kill-controller" -> new ControllerFailureScenario(options, false);

@@ -43,6 +43,12 @@ final class ScenarioOptions {
   boolean objectStoreDown;
 
   @Option(
+      names = "--bootstrap-all",
+      description =
+          "The clients list every broker in bootstrap.servers, instead of the shared port.")
+  boolean bootstrapAll;
+
+  @Option(
       names = "--peak-brokers",
       paramLabel = "N",
       description = "The size to which resize grows the fleet. Default: ${DEFAULT-VALUE}")

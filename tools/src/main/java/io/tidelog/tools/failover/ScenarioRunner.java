@@ -158,7 +158,7 @@ final class ScenarioRunner implements Scenario.Figures {
   private BenchResult runLoad(ClusterHarness target, String overrides) {
     BenchResult result =
         Benchmark.runLoad(
-            target.getBootstrap(),
+            options.bootstrapAll ? listBrokerAddresses(target) : target.getBootstrap(),
             createLoadOptions(overrides),
             Map.of(),
             new ProgressPrinter(System.err, this::startEventIfDue));
@@ -177,6 +177,12 @@ final class ScenarioRunner implements Scenario.Figures {
                 splitArguments("--topic-prefix " + Measurements.TOPIC_PREFIX + " " + overrides))
             .flatMap(arguments -> arguments)
             .toArray(String[]::new));
+  }
+
+  private static String listBrokerAddresses(ClusterHarness target) {
+    return target.getAdmin().fetchView().brokers().values().stream()
+        .map(broker -> broker.kafkaAddress().toString())
+        .collect(Collectors.joining(","));
   }
 
   private static Stream<String> splitArguments(String text) {
