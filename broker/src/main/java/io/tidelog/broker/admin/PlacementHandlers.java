@@ -108,7 +108,9 @@ final class PlacementHandlers {
     var response =
         new AlterPartitionReassignmentsResponseData()
             .setErrorMessage(null)
-            .setAllowReplicationFactorChange(data.allowReplicationFactorChange());
+            // Kafka answers an empty request with the default values.
+            .setAllowReplicationFactorChange(
+                data.allowReplicationFactorChange() || data.topics().isEmpty());
     Map<Long, Integer> targetIds = new TreeMap<>();
     Map<Long, Integer> replicationFactors = new TreeMap<>();
     for (ReassignableTopic topic : data.topics()) {
