@@ -24,6 +24,7 @@ final class Flusher {
   private static final int MAX_TIMELY_SEGMENT_COUNT = 2;
 
   private static final long MAX_FILL_TIME_MS = 30_000;
+private static final long NO_SAMPLE = -1;
 
   private final LogContext context;
   private final Wal wal;
@@ -37,7 +38,7 @@ final class Flusher {
   private long lastCommitVersion;
   private long lastFlushTimeNs;
   private long retryTimeNs;
-  private long sampleSegmentNumber;
+  private long sampleSegmentNumber = NO_SAMPLE;
   private long sampleTimeNs;
 
   /** How long the appends take to fill a flush, at their latest rate. */
@@ -56,7 +57,7 @@ final class Flusher {
     flushSegmentCount = Math.max(1, flushBytes / ring.segmentSizeBytes());
     intervalNs = TimeUnit.MILLISECONDS.toNanos(context.getSetting(LogSettings.FLUSH_INTERVAL_MS));
     lastFlushTimeNs = context.scheduler.getTimeNs();
-    sampleTimeNs = lastFlushTimeNs;
+    
     // After a takeover, the handoffs and then the consumers' reads of the newest segments go first.
     boolean recovered = wal.phase() == Wal.Phase.REVOKED;
     retryTimeNs = lastFlushTimeNs + (recovered ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0);
@@ -71,9 +72,7 @@ final class Flusher {
   void flushIfDue(UnuploadedSegments backlog, boolean active) {
     long nowNs = context.scheduler.getTimeNs();
     if (backlog.isEmpty()) {
-      lastFlushTimeNs = nowNs;
-      sampleTimeNs = nowNs;
-      return;
+      lastFlushTimeNs = nowNs; sampleSegmentNumber = NO_SAMPLE; fillTimeMs = MAX_FILL_TIME_MS; return;
     }
     if (active) {
       sampleFillTime(backlog.lastSegmentNumber(), nowNs);
@@ -106,14 +105,11 @@ final class Flusher {
   }
 
   private void sampleFillTime(long segmentNumber, long nowNs) {
-    long segmentCount = segmentNumber - sampleSegmentNumber;
-    if (segmentCount > flushSegmentCount / 4) {
-      fillTimeMs =
-          Math.min(
-              MAX_FILL_TIME_MS,
-              TimeUnit.NANOSECONDS.toMillis(nowNs - sampleTimeNs)
-                  * flushSegmentCount
-                  / segmentCount);
+    if (sampleSegmentNumber == NO_SAMPLE) { sampleSegmentNumber = segmentNumber; sampleTimeNs = nowNs; }
+long segmentCount = segmentNumber - sampleSegmentNumber;
+long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - sampleTimeNs);
+if (segmentCount > flushSegmentCount / 4 || elapsedMs >= MAX_FILL_TIME_MS) {
+fillTimeMs = Math.min(MAX_FILL_TIME_MS, elapsedMs * flushSegmentCount / Math.max(1, segmentCount));
       sampleSegmentNumber = segmentNumber;
       sampleTimeNs = nowNs;
     }
