@@ -139,7 +139,7 @@ class FlushUploadTest {
             Map.of("history.poll.interval.ms", "100000000", "history.object.bytes", "134217728"));
     large.appendBatches(large.createPartition(Map.of()), 96, 512 << 10);
     large.uploadFlush(large.members.getFirst(), 0);
-    assertEquals(2, large.verifyBucket().objectCount());
+    assertTrue(large.verifyBucket().objectCount() >= 4);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.tidelog.wal.CorruptWalException;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.WalLayout;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,7 @@ final class Flusher {
   private static final int MAX_TIMELY_SEGMENT_COUNT = 2;
 
   private static final long MAX_FILL_TIME_MS = 30_000;
-private static final long NO_SAMPLE = -1;
+  private static final long NO_SAMPLE = -1;
 
   private final LogContext context;
   private final Wal wal;
@@ -57,7 +58,7 @@ private static final long NO_SAMPLE = -1;
     flushSegmentCount = Math.max(1, flushBytes / ring.segmentSizeBytes());
     intervalNs = TimeUnit.MILLISECONDS.toNanos(context.getSetting(LogSettings.FLUSH_INTERVAL_MS));
     lastFlushTimeNs = context.scheduler.getTimeNs();
-    
+
     // After a takeover, the handoffs and then the consumers' reads of the newest segments go first.
     boolean recovered = wal.phase() == Wal.Phase.REVOKED;
     retryTimeNs = lastFlushTimeNs + (recovered ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0);
@@ -72,7 +73,10 @@ private static final long NO_SAMPLE = -1;
   void flushIfDue(UnuploadedSegments backlog, boolean active) {
     long nowNs = context.scheduler.getTimeNs();
     if (backlog.isEmpty()) {
-      lastFlushTimeNs = nowNs; sampleSegmentNumber = NO_SAMPLE; fillTimeMs = MAX_FILL_TIME_MS; return;
+      lastFlushTimeNs = nowNs;
+      sampleSegmentNumber = NO_SAMPLE;
+      fillTimeMs = MAX_FILL_TIME_MS;
+      return;
     }
     if (active) {
       sampleFillTime(backlog.lastSegmentNumber(), nowNs);
@@ -85,10 +89,12 @@ private static final long NO_SAMPLE = -1;
     boolean full =
         active && backlog.lastSegmentNumber() - backlog.firstSegmentNumber() >= flushSegmentCount;
     if (full || nowNs - lastFlushTimeNs >= delayNs) {
+      boolean inMemory = segments.isInMemory(backlog.firstSegmentNumber());
+      // Half of the memory for rereading is for the next flush, whose reads overlap this upload.
       long segmentCount =
-          segments.isInMemory(backlog.firstSegmentNumber())
+          inMemory
               ? flushSegmentCount
-              : Math.min(flushSegmentCount, context.getColdSegmentCount(ring));
+              : Math.min(flushSegmentCount, context.getColdSegmentCount(ring) / 2);
       long endSegmentNumber = backlog.firstSegmentNumber() + segmentCount;
       // Keep lastFlushTimeNs if segments remain after endSegmentNumber, so that they are due at
       // once.
@@ -101,15 +107,25 @@ private static final long NO_SAMPLE = -1;
           backlog.lastSegmentNumber() - endSegmentNumber > MAX_TIMELY_SEGMENT_COUNT
               ? 0
               : fillTimeMs);
+      if (!inMemory) {
+        LongStream.range(
+                endSegmentNumber,
+                Math.min(endSegmentNumber + segmentCount, backlog.lastSegmentNumber()))
+            .forEach(segments::prefetchSegment);
+      }
     }
   }
 
   private void sampleFillTime(long segmentNumber, long nowNs) {
-    if (sampleSegmentNumber == NO_SAMPLE) { sampleSegmentNumber = segmentNumber; sampleTimeNs = nowNs; }
-long segmentCount = segmentNumber - sampleSegmentNumber;
-long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - sampleTimeNs);
-if (segmentCount > flushSegmentCount / 4 || elapsedMs >= MAX_FILL_TIME_MS) {
-fillTimeMs = Math.min(MAX_FILL_TIME_MS, elapsedMs * flushSegmentCount / Math.max(1, segmentCount));
+    if (sampleSegmentNumber == NO_SAMPLE) {
+      sampleSegmentNumber = segmentNumber;
+      sampleTimeNs = nowNs;
+    }
+    long segmentCount = segmentNumber - sampleSegmentNumber;
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - sampleTimeNs);
+    if (segmentCount > flushSegmentCount / 4 || elapsedMs >= MAX_FILL_TIME_MS) {
+      fillTimeMs =
+          Math.min(MAX_FILL_TIME_MS, elapsedMs * flushSegmentCount / Math.max(1, segmentCount));
       sampleSegmentNumber = segmentNumber;
       sampleTimeNs = nowNs;
     }

@@ -30,6 +30,7 @@ final class SegmentLoader implements SegmentSource {
   private final LinkedHashMap<Long, SegmentBatches> cachedSegments = new LinkedHashMap<>();
   private final TreeMap<Long, CompletableFuture<SegmentBatches>> readerLoads = new TreeMap<>();
   private final TreeMap<Long, CompletableFuture<SegmentBatches>> uploadLoads = new TreeMap<>();
+  private final TreeMap<Long, CompletableFuture<SegmentBatches>> prefetchedLoads = new TreeMap<>();
   private boolean loading;
   private boolean uploadIsNext;
 
@@ -57,6 +58,13 @@ final class SegmentLoader implements SegmentSource {
   }
 
   @Override
+  public void prefetchSegment(long number) {
+    if (!isInMemory(number)) {
+      prefetchedLoads.put(number, loadSegment(number, Purpose.UPLOAD));
+    }
+  }
+
+  @Override
   public boolean isInMemory(long number) {
     return hotCache != null && hotCache.findByNumber(number) != null;
   }
@@ -64,9 +72,15 @@ final class SegmentLoader implements SegmentSource {
   @Override
   public void releaseSegments(long number) {
     cachedSegments.keySet().removeIf(cachedNumber -> cachedNumber < number);
+    prefetchedLoads.headMap(number).clear();
   }
 
   private CompletableFuture<SegmentBatches> loadSegment(long number, Purpose purpose) {
+    CompletableFuture<SegmentBatches> prefetched =
+        purpose == Purpose.UPLOAD ? prefetchedLoads.remove(number) : null;
+    if (prefetched != null && !prefetched.isCompletedExceptionally()) {
+      return prefetched;
+    }
     SegmentBatches cached = cachedSegments.get(number);
     if (cached != null) {
       cachedSegments.putLast(number, cached);

@@ -13,6 +13,9 @@ interface SegmentSource {
   /** Completes on the log's thread. The caller releases the result's buffer. */
   CompletableFuture<SegmentBatches> acquireSegment(long number, Purpose purpose);
 
+  /** Starts to load a complete segment that the next flush will probably acquire. */
+  default void prefetchSegment(long number) {}
+
   /** Returns whether acquiring the segment takes no further memory and no read. */
   boolean isInMemory(long number);
 

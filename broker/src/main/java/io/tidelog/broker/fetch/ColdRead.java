@@ -21,6 +21,7 @@ final class ColdRead {
   private final FetchSession session;
   private final MemoryBudget memory;
   private final CompletableFuture<ReadResult> read;
+  private final long limitOffset;
   private final int maxBytes;
   private final long retryTimeNs;
 
@@ -32,10 +33,12 @@ final class ColdRead {
       FetchSession session,
       Connection connection,
       CompletableFuture<ReadResult> read,
+      long limitOffset,
       int maxBytes,
       int reservedBytes) {
     this.session = session;
     this.read = read;
+    this.limitOffset = limitOffset;
     this.maxBytes = maxBytes;
     memory = connection.getResources().coldReadMemory();
     retryTimeNs = connection.getTimeNs() + RETRY_DELAY_NS;
@@ -54,6 +57,11 @@ final class ColdRead {
   /** Returns the batches, or null while the read runs or if it failed. */
   @Nullable ReadResult getResult() {
     return read.state() == Future.State.SUCCESS ? read.resultNow() : null;
+  }
+
+  /** Returns the offset below which all batches of the result lie. */
+  long getLimitOffset() {
+    return limitOffset;
   }
 
   boolean hasFailed() {

@@ -91,6 +91,10 @@ final class FetchEvaluator {
       setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
       return false;
     }
+    // An earlier request, with another isolation level, may have started the read.
+    if (entry.coldRead != null && entry.coldRead.getLimitOffset() > getEndOffset(entry)) {
+      entry.discardColdRead();
+    }
     if (entry.coldRead != null && entry.coldRead.hasFailedPermanently()) {
       entry.discardColdRead();
       setError(entry, Errors.KAFKA_STORAGE_ERROR);
@@ -134,6 +138,7 @@ final class FetchEvaluator {
             connection,
             requireNonNull(entry.partition)
                 .readCold(entry.fetchOffset, getEndOffset(entry), maxBytes),
+            getEndOffset(entry),
             maxBytes,
             Math.max(maxBytes, entry.topic.getConfig().maxMessageSize()));
   }

@@ -190,6 +190,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     loop.addConnection(this);
+    // Netty fires no channelInactive for a channel that closes between two loops.
+    context
+        .channel()
+        .closeFuture()
+        .addListener(
+            _ -> {
+              inactive = true;
+              wakeUp();
+            });
     context.channel().config().setAutoRead(true);
   }
 
@@ -204,12 +213,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     } finally {
       received.release();
     }
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    inactive = true;
-    wakeUp();
   }
 
   @Override

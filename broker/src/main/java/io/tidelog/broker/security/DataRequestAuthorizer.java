@@ -137,8 +137,7 @@ public final class DataRequestAuthorizer {
   }
 
   /**
-   * Counts bytes against the quota, and pauses the connection if they exceed it. Must not run under
-   * the log's lock.
+   * Counts bytes against the quota, and pauses the connection if they exceed it.
    *
    * @return the throttle time for the response, in milliseconds
    */

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The part of the log that is in objects. Called under the log's lock, so no method may block or
+ * The part of the log that is in objects. Called on the log's thread, so no method may block or
  * copy data on the calling thread. Futures complete on any thread.
  */
 public interface History {

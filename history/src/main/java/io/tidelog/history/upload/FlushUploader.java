@@ -20,6 +20,7 @@ import java.util.function.Function;
 
 /** Validates each flush, writes its objects and commits them. Thread-safe. */
 public final class FlushUploader {
+  private static final long MIN_UPLOAD_TIME_MS = 400;
   private static final long MIN_FLUSH_INTERVAL_MS = 1000;
   private static final long DEFAULT_FLUSH_INTERVAL_MS = 30_000;
 
@@ -60,7 +61,7 @@ public final class FlushUploader {
     long timeMs = clock.getTimeMs();
     // The last plain object takes up to another half of availableMs.
     long compressionDeadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(availableMs) / 3;
-    long uploadTimeMs = Math.clamp(availableMs, MIN_FLUSH_INTERVAL_MS, intervalMs);
+    long uploadTimeMs = Math.clamp(availableMs, MIN_UPLOAD_TIME_MS, intervalMs);
     var planner =
         new FlushPlanner(
             context,
