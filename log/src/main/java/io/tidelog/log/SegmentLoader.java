@@ -59,7 +59,7 @@ final class SegmentLoader implements SegmentSource {
 
   @Override
   public void prefetchSegment(long number) {
-    if (!isInMemory(number)) {
+    if (!isInMemory(number) && ring.getSegmentPosition(number + 1) <= getEndPosition.getAsLong()) {
       prefetchedLoads.put(number, loadSegment(number, Purpose.UPLOAD));
     }
   }

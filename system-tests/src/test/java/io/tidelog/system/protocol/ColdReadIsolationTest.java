@@ -1,0 +1,53 @@
+package io.tidelog.system.protocol;
+
+import static io.tidelog.system.protocol.ProtocolFixture.FETCH_VERSION;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.system.compatibility.WireClient;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+
+/** A cold read outlives the request that started it. */
+class ColdReadIsolationTest {
+  @Test
+  void withholdsAnOpenTransactionThatAnEarlierRequestHasRead() throws Exception {
+    try (var fixture = new ProtocolFixture(2, Map.of());
+        var producer =
+            new KafkaProducer<>(
+                Map.<String, Object>of(
+                    "bootstrap.servers",
+                    fixture.failover.cluster.getKafkaAddress(0).toString(),
+                    "transactional.id",
+                    "open"),
+                new StringSerializer(),
+                new StringSerializer())) {
+      try (WireClient client = fixture.createTopic("events", 1)) {
+        ProtocolFixture.assertAppended(
+            0, ProtocolFixture.produceBatch(client, "events", Batches.createBatch("committed")));
+      }
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("events", "uncommitted")).get();
+
+      try (WireClient client = fixture.moveTopic("events", 1)) {
+        assertEquals(2, ProtocolFixture.fetchPartition(client, "events", 0).highWatermark());
+        FetchRequestData request =
+            Batches.createFetchRequest("events", 0, 1)
+                .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+                .setMinBytes(1)
+                .setMaxWaitMs(20_000);
+
+        FetchResponseData response = client.callBroker(request, FETCH_VERSION);
+
+        assertEquals(List.of("committed"), Batches.readValues(Batches.getOnlyResult(response)));
+      }
+    }
+  }
+}
