@@ -20,14 +20,7 @@ class ColdReadIsolationTest {
   void withholdsAnOpenTransactionThatAnEarlierRequestHasRead() throws Exception {
     try (var fixture = new ProtocolFixture(2, Map.of());
         var producer =
-            new KafkaProducer<>(
-                Map.<String, Object>of(
-                    "bootstrap.servers",
-                    fixture.failover.cluster.getKafkaAddress(0).toString(),
-                    "transactional.id",
-                    "open"),
-                new StringSerializer(),
-                new StringSerializer())) {
+            KafkaClients.createProducer(fixture.failover.cluster.getKafkaAddress(0).toString(), Map.of("transactional.id", "open"))) {
       try (WireClient client = fixture.createTopic("events", 1)) {
         ProtocolFixture.assertAppended(
             0, ProtocolFixture.produceBatch(client, "events", Batches.createBatch("committed")));
