@@ -13,8 +13,9 @@ import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.common.settings.Settings;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -88,8 +89,7 @@ public final class ProduceService {
     return CompletableFuture.runAsync(
         () -> {
           if (!connection.getChannel().isOpen()) {
-            throw new CancellationException(
-                "The connection closed before its request was validated");
+            throw new UncheckedIOException(new ClosedChannelException());
           }
           createValidator().validateEntries(request, bytes, 0, RequestValidator.Mode.ALL);
         },

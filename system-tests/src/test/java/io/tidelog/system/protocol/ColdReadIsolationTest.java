@@ -4,6 +4,7 @@ import static io.tidelog.system.protocol.ProtocolFixture.FETCH_VERSION;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.system.compatibility.WireClient;
+import io.tidelog.system.KafkaClients;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
