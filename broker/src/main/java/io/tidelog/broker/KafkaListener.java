@@ -80,9 +80,10 @@ public final class KafkaListener implements AutoCloseable {
             settings, loops, endpoints, security.createAdmission(apiVersions), metrics);
     metadataHandler =
         new MetadataHandler(log::getView, security.getAccessControl(), apis.getTopicCreator());
-    var traffic = new TrafficMetrics(metrics, produceLatencyListener);
+
     var directory =
         new PartitionDirectory(log, brokerId, settings.getValue(ListenerSettings.PAUSE_MAX_MS));
+    var traffic = new TrafficMetrics(metrics, directory, produceLatencyListener);
     var produceService =
         new ProduceService(
             settings,

@@ -275,11 +275,6 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   @Override
-  public int getKeyedValueSizeBytes(byte[] key) {
-    return state.getKeyedValueSizeBytes(key);
-  }
-
-  @Override
   public List<OpenTransaction> listOpenTransactions() {
     return state.listOpenTransactions();
   }

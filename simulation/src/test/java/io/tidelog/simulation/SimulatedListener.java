@@ -65,7 +65,7 @@ final class SimulatedListener {
     var directory =
         new PartitionDirectory(
             log, broker.getBrokerId(), settings.getValue(ListenerSettings.PAUSE_MAX_MS));
-    var traffic = new TrafficMetrics(metrics, _ -> {});
+    var traffic = new TrafficMetrics(metrics, directory, _ -> {});
     var pacer = new Pacer(settings, process.getTimeNs());
     var security = new BrokerSecurity(settings, log::getView, metrics);
     var produce =

@@ -2,6 +2,7 @@ package io.tidelog.broker.fetch;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.partition.TrafficCounters;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.history.api.ReadResult;
@@ -120,14 +121,15 @@ final class FetchEntry {
         || logStartOffset != sentLogStartOffset;
   }
 
-  void markAsSent(TrafficMetrics metrics) {
+  void markAsSent(TrafficMetrics metrics, TrafficCounters principalCounters) {
     sentHighWatermark = highWatermark;
     sentLastStableOffset = lastStableOffset;
     sentLogStartOffset = logStartOffset;
     if (error != Errors.NONE) {
-      metrics.recordError(error);
+      metrics.recordError(error, topic, principalCounters);
     } else if (recordBytes > 0) {
       requireNonNull(partition).recordFetch(recordBytes);
+      topic.getCounters().recordFetch(recordBytes);
       if (coldResult != null) {
         metrics.recordColdBytes(recordBytes);
       }

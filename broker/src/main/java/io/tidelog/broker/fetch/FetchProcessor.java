@@ -4,6 +4,7 @@ import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
+import io.tidelog.broker.partition.TrafficCounters;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
 import java.util.List;
@@ -38,6 +39,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private final FetchService service;
   private final Connection connection;
   private final DataRequestAuthorizer guard;
+  private final TrafficCounters principalCounters;
   private final FetchSession session;
   private final FetchRequest request = new FetchRequest();
   private final FetchPlan plan;
@@ -52,6 +54,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   FetchProcessor(FetchService service, Connection connection, DataRequestAuthorizer guard) {
     this.guard = guard;
+    principalCounters = service.metrics.getPrincipalCounters(connection.getClient());
     this.service = service;
     this.connection = connection;
     session = new FetchSession(service, connection, guard, this::onSessionChanged);
@@ -127,7 +130,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
             connection.getClient().getListenerName());
     loop.responseWriter.writeResponse(output, request, header, entries);
     if (sessionError == Errors.NONE) {
-      session.commitResponse(service.metrics);
+      session.commitResponse(service.metrics, principalCounters);
     }
     phase = Phase.IDLE;
     lastResponseNs = nowNs;

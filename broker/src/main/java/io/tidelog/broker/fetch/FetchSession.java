@@ -1,6 +1,7 @@
 package io.tidelog.broker.fetch;
 
 import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.partition.TrafficCounters;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireReader;
@@ -159,13 +160,13 @@ final class FetchSession {
    * Records that the evaluated candidates were sent. Those that got records move to the end, so
    * that a size limit starves no partition.
    */
-  void commitResponse(TrafficMetrics metrics) {
+  void commitResponse(TrafficMetrics metrics, TrafficCounters principalCounters) {
     responseNumber++;
     int recordBytes = 0;
     int keptCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
       FetchEntry entry = candidates.get(index);
-      entry.markAsSent(metrics);
+      entry.markAsSent(metrics, principalCounters);
       if (entry.recordBytes > 0) {
         recordBytes += entry.recordBytes;
         entry.servedResponseNumber = responseNumber;
@@ -184,7 +185,7 @@ final class FetchSession {
       candidates.removeLast();
     }
     removeUnknownEntries();
-    metrics.recordFetch(recordBytes);
+    metrics.recordFetch(recordBytes, principalCounters);
   }
 
   /** Removes the forgotten entries that no request has listed since the previous call. */

@@ -6,7 +6,9 @@ import io.netty.buffer.Unpooled;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.metadata.model.Topic;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,8 @@ public final class TopicTable {
                           topic.topicId().getLeastSignificantBits());
                   return previous != null && topic.equals(previous.topic)
                       ? previous
-                      : new WireTopic(topic);
+                      : new WireTopic(
+                          topic, previous == null ? new TrafficCounters() : previous.getCounters());
                 })
             .toList());
   }
@@ -56,7 +59,7 @@ public final class TopicTable {
       long idHigh = reader.readLong();
       long idLow = reader.readLong();
       WireTopic topic = findById(idHigh, idLow);
-      return topic != null ? topic : new WireTopic(new byte[0], idHigh, idLow, null);
+      return topic != null ? topic : new WireTopic(new byte[0], idHigh, idLow);
     }
     int length = reader.readStringLength();
     int index = reader.skipBytes(length);
@@ -64,12 +67,22 @@ public final class TopicTable {
     for (int slot = hashName(buffer, index, length); ; slot++) {
       WireTopic topic = slotsByName[slot & mask];
       if (topic == null) {
-        return new WireTopic(ByteBufUtil.getBytes(buffer, index, length), 0, 0, null);
+        return new WireTopic(ByteBufUtil.getBytes(buffer, index, length), 0, 0);
       }
       if (hasName(topic, buffer, index, length)) {
         return topic;
       }
     }
+  }
+
+  Map<String, TrafficCounters> getCountersByName() {
+    Map<String, TrafficCounters> counters = new HashMap<>();
+    for (WireTopic topic : slotsById) {
+      if (topic != null) {
+        counters.put(topic.getName(), topic.getCounters());
+      }
+    }
+    return counters;
   }
 
   private @Nullable WireTopic findById(long idHigh, long idLow) {

@@ -2,11 +2,18 @@ package io.tidelog.broker.partition;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.network.ClientState;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 
 /** Counts Produce and Fetch traffic. Thread-safe, except where a method says otherwise. */
 public final class TrafficMetrics {
+  private static final String OTHER_PRINCIPALS = "other";
+
+  private final Map<String, TrafficCounters> countersByPrincipal = new ConcurrentHashMap<>();
   private final Counter errors;
   private final Counter produceRequestCount;
   private final Counter batchCount;
@@ -17,7 +24,10 @@ public final class TrafficMetrics {
   private final LatencyHistogram produceLatency;
   private final LongConsumer produceLatencyListener;
 
-  public TrafficMetrics(PrometheusRegistry registry, LongConsumer produceLatencyListener) {
+  public TrafficMetrics(
+      PrometheusRegistry registry,
+      PartitionDirectory directory,
+      LongConsumer produceLatencyListener) {
     this.produceLatencyListener = produceLatencyListener;
     errors =
         createBuilder(
@@ -49,6 +59,23 @@ public final class TrafficMetrics {
             "tidelog_produce_latency_seconds",
             "Time from parsing a Produce request to the outcome of its WAL write");
     registry.register(produceLatency);
+    registry.register(
+        new TrafficBreakdown("topic", () -> directory.getTopics().getCountersByName()));
+    registry.register(new TrafficBreakdown("principal", () -> countersByPrincipal));
+  }
+
+  /** Returns the counters of an authenticated client. Principals beyond the limit share one set. */
+  public TrafficCounters getPrincipalCounters(ClientState client) {
+    String name =
+        (client.getTenant() instanceof KafkaPrincipal principal
+                ? principal
+                : KafkaPrincipal.ANONYMOUS)
+            .toString();
+    boolean listed =
+        countersByPrincipal.size() < TrafficBreakdown.MAX_SERIES_COUNT - 1
+            || countersByPrincipal.containsKey(name);
+    return countersByPrincipal.computeIfAbsent(
+        listed ? name : OTHER_PRINCIPALS, _ -> new TrafficCounters());
   }
 
   public void recordAppends(int requestCount, int appendedBatchCount, long sizeBytes) {
@@ -57,7 +84,8 @@ public final class TrafficMetrics {
     bytesIn.inc(sizeBytes);
   }
 
-  public void recordFetch(int sizeBytes) {
+  public void recordFetch(int sizeBytes, TrafficCounters principalCounters) {
+    principalCounters.recordFetch(sizeBytes);
     fetchResponseCount.inc();
     bytesOut.inc(sizeBytes);
   }
@@ -72,7 +100,9 @@ public final class TrafficMetrics {
     produceLatencyListener.accept(latencyNs);
   }
 
-  public void recordError(Errors error) {
+  public void recordError(Errors error, WireTopic topic, TrafficCounters principalCounters) {
+    topic.getCounters().errorCount.increment();
+    principalCounters.errorCount.increment();
     errors.labelValues(error.name()).inc();
   }
 

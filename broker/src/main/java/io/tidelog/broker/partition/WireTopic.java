@@ -12,10 +12,12 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.jspecify.annotations.Nullable;
 
-/** A topic as Produce and Fetch name it. An unknown topic has no partitions. Immutable. */
+/** A topic as Produce and Fetch name it. An unknown topic has no partitions. Thread-safe. */
 public final class WireTopic {
   /** The first version of Produce and of Fetch that names topics by id. */
   static final short FIRST_TOPIC_ID_VERSION = 13;
+
+  private static final TrafficCounters UNREPORTED_COUNTERS = new TrafficCounters();
 
   final byte[] utf8Name;
   final long idHigh;
@@ -26,15 +28,25 @@ public final class WireTopic {
   private final boolean internal;
   private final @Nullable LogConfig config;
 
-  WireTopic(Topic topic) {
+  private final TrafficCounters counters;
+
+  WireTopic(Topic topic, TrafficCounters counters) {
     this(
         topic.name().getBytes(StandardCharsets.UTF_8),
         topic.topicId().getMostSignificantBits(),
         topic.topicId().getLeastSignificantBits(),
-        topic);
+        topic,
+        counters);
   }
 
-  WireTopic(byte[] utf8Name, long idHigh, long idLow, @Nullable Topic topic) {
+  /** Creates an unknown topic. */
+  WireTopic(byte[] utf8Name, long idHigh, long idLow) {
+    this(utf8Name, idHigh, idLow, null, UNREPORTED_COUNTERS);
+  }
+
+  private WireTopic(
+      byte[] utf8Name, long idHigh, long idLow, @Nullable Topic topic, TrafficCounters counters) {
+    this.counters = counters;
     this.utf8Name = utf8Name;
     this.idHigh = idHigh;
     this.idLow = idLow;
@@ -47,6 +59,10 @@ public final class WireTopic {
 
   public String getName() {
     return new String(utf8Name, StandardCharsets.UTF_8);
+  }
+
+  public TrafficCounters getCounters() {
+    return counters;
   }
 
   public boolean isKnown() {

@@ -18,6 +18,7 @@ final class ProduceEntry {
   int batchPosition;
 
   int batchSizeBytes;
+  int recordCount;
 
   /** Replaces the batch in the request. */
   @Nullable ByteBuf recompressedBatch;

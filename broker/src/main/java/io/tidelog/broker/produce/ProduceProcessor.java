@@ -5,6 +5,7 @@ import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
+import io.tidelog.broker.partition.TrafficCounters;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
 import io.tidelog.log.api.ReadablePartition;
@@ -39,6 +40,7 @@ final class ProduceProcessor implements RequestProcessor {
   volatile boolean closed;
 
   private final DataRequestAuthorizer guard;
+  private final TrafficCounters principalCounters;
   private final RetryTracker retries = new RetryTracker();
 
   private boolean hasStartedRequest;
@@ -50,6 +52,7 @@ final class ProduceProcessor implements RequestProcessor {
     this.service = service;
     this.connection = connection;
     this.guard = guard;
+    principalCounters = service.metrics.getPrincipalCounters(connection.getClient());
 
     inlineDecompressionTimeNs = connection.getTimeNs();
   }
@@ -107,6 +110,8 @@ final class ProduceProcessor implements RequestProcessor {
   }
 
   void writeResponse(ProduceRequest request, ResponseOutput output) {
+    long sizeBytes = 0;
+    long recordCount = 0;
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       entry.error =
@@ -118,14 +123,19 @@ final class ProduceProcessor implements RequestProcessor {
               entry.baseSequence,
               entry.oldest,
               entry.error);
-      if (entry.error != Errors.NONE) {
-        service.metrics.recordError(entry.error);
+      if (entry.error == Errors.NONE) {
+        entry.topic.getCounters().recordProduce(entry.batchSizeBytes, entry.recordCount);
+        sizeBytes += entry.batchSizeBytes;
+        recordCount += entry.recordCount;
+      } else {
+        service.metrics.recordError(entry.error, entry.topic, principalCounters);
         // Only a closed connection makes a client that expects no response refresh its metadata.
         if (request.acks == 0) {
           connection.closeChannel("a Produce request with acks=0 got " + entry.error);
         }
       }
     }
+    principalCounters.recordProduce(sizeBytes, recordCount);
     if (request.acks != 0) {
       request.writeResponse(
           output, service.getLoop(connection).hints, connection.getClient().getListenerName());

@@ -113,6 +113,7 @@ final class RequestValidator {
         entry.recompressedBatch =
             batchValidator.recompressBatch(buffer, batchIndex, entry.batchSizeBytes, config);
       }
+      entry.recordCount = buffer.getInt(batchIndex + RecordBatches.RECORD_COUNT_OFFSET);
       entry.producerId = RecordBatches.getProducerId(buffer, batchIndex);
       entry.producerEpoch = RecordBatches.getProducerEpoch(buffer, batchIndex);
       entry.baseSequence = RecordBatches.getBaseSequence(buffer, batchIndex);

@@ -7,6 +7,6 @@ public final class WireTopics {
   private WireTopics() {}
 
   public static WireTopic createTopic(Topic topic) {
-    return new WireTopic(topic);
+    return new WireTopic(topic, new TrafficCounters());
   }
 }

@@ -62,7 +62,4 @@ public interface LeaderPartition extends ReadablePartition {
 
   /** Returns the size of {@link #getKeyedRecords}. */
   long getKeyedSizeBytes();
-
-  /** Returns the size of the key's latest committed value, or -1 if it has none. */
-  int getKeyedValueSizeBytes(byte[] key);
 }

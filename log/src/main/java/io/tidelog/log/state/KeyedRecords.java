@@ -81,10 +81,6 @@ final class KeyedRecords {
   }
 
   /** Returns the size of the key's latest committed value, or -1 if it has none. */
-  int getValueSizeBytes(byte[] key) {
-    return committed.findValueSizeBytes(key);
-  }
-
   void releaseRecords() {
     committed.close();
   }

@@ -312,10 +312,6 @@ public final class PartitionState {
     return keyedRecords == null ? 0 : keyedRecords.getSizeBytes();
   }
 
-  public int getKeyedValueSizeBytes(byte[] key) {
-    return keyedRecords == null ? -1 : keyedRecords.getValueSizeBytes(key);
-  }
-
   /** Copies the confirmed keyed records. The result decodes them in offset order, on any thread. */
   public Supplier<List<KeyedRecord>> copyKeyedRecords() {
     return keyedRecords == null ? List::of : keyedRecords.toSnapshot()::decodeRecords;
