@@ -27,8 +27,8 @@ final class Flusher {
   private static final long MAX_FILL_TIME_MS = 30_000;
   private static final long NO_SAMPLE = -1;
 
-/** The time for building the slices, the commit, and the view that shows it. */
-private static final long FLUSH_OVERHEAD_MS = 1000;
+  /** The time for building the slices, the commit, and the view that shows it. */
+  private static final long FLUSH_OVERHEAD_MS = 1000;
 
   private final LogContext context;
   private final Wal wal;
@@ -108,7 +108,8 @@ private static final long FLUSH_OVERHEAD_MS = 1000;
       startFlush(
           new Flush(tails.getAllTails(), backlog.firstSegmentNumber(), endSegmentNumber, segments),
           backlog.lastSegmentNumber() - endSegmentNumber > MAX_TIMELY_SEGMENT_COUNT
-              ? 0 : Math.max(0, fillTimeMs - FLUSH_OVERHEAD_MS));
+              ? 0
+              : Math.max(0, fillTimeMs - FLUSH_OVERHEAD_MS));
       if (!inMemory) {
         LongStream.range(
                 endSegmentNumber,

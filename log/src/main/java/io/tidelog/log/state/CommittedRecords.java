@@ -80,12 +80,6 @@ final class CommittedRecords implements AutoCloseable {
     return position == NO_RECORD ? -1 : records.getBuffer().getLong(position);
   }
 
-  /** Returns the size of the key's value, or -1. */
-  int findValueSizeBytes(byte[] key) {
-    int position = getLivePosition(findSlot(key));
-    return position == NO_RECORD ? -1 : records.getBuffer().getInt(position + VALUE_SIZE);
-  }
-
   /** Replaces the key's record, or deletes it if {@code value} is null. */
   void putRecord(long offset, byte[] key, byte @Nullable [] value) {
     int position = getLivePosition(findSlot(key));

@@ -3,16 +3,14 @@ package io.tidelog.system.protocol;
 import static io.tidelog.system.protocol.ProtocolFixture.FETCH_VERSION;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.KafkaClients;
+import io.tidelog.system.compatibility.WireClient;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 /** A cold read outlives the request that started it. */
@@ -21,7 +19,9 @@ class ColdReadIsolationTest {
   void withholdsAnOpenTransactionThatAnEarlierRequestHasRead() throws Exception {
     try (var fixture = new ProtocolFixture(2, Map.of());
         var producer =
-            KafkaClients.createProducer(fixture.failover.cluster.getKafkaAddress(0).toString(), Map.of("transactional.id", "open"))) {
+            KafkaClients.createProducer(
+                fixture.failover.cluster.getKafkaAddress(0).toString(),
+                Map.of("transactional.id", "open"))) {
       try (WireClient client = fixture.createTopic("events", 1)) {
         ProtocolFixture.assertAppended(
             0, ProtocolFixture.produceBatch(client, "events", Batches.createBatch("committed")));
