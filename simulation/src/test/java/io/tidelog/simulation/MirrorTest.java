@@ -62,6 +62,25 @@ class MirrorTest {
     FinalChecks.checkCluster(cluster, workload);
   }
 
+  /** The retired volumes reach the host's attachment limit while the current pair fills. */
+  @Test
+  void keepsReplacingPairsAlthoughEveryDetachmentHangs() {
+    var settings =
+        Map.of(
+            SimulatedLeader.MIRROR_CAPACITY_KEY,
+            "1048576",
+            "volume.detach.hangs.per.thousand",
+            "1000",
+            "volume.host.max.volumes",
+            "6");
+    SimulatedCluster limited = new Scenario(1, 1, 1 << 20, settings).cluster;
+    for (int index = 0; index < 3_000; index++) {
+      limited.runUntil(
+          "command " + index + " is applied",
+          limited.getOperator().submitCommand(ALLOCATION)::isDone);
+    }
+  }
+
   @Test
   void emptyControllersStartNoSecondCluster() {
     controller.replaceDisks(null);

@@ -6,8 +6,11 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Completions;
 import io.tidelog.controller.backup.BackupSource;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +29,13 @@ final class MirrorRotation implements BackupSource {
   private final Proposer proposer;
   private long backupIndex;
   private boolean switching;
-  private boolean deleting;
+
+  /** The retired volumes whose deletion has started. */
+  private final Set<String> deletingVolumeIds = new HashSet<>();
+
+  // The pairStartIndex for which PublishConfirmedIndex was last submitted, and last applied.
+  private long publishingIndex;
+  private long publishedIndex;
 
   MirrorRotation(
       MirrorContext context,
@@ -46,9 +55,15 @@ final class MirrorRotation implements BackupSource {
       switching = true;
       scope.onSuccess(switchPair(), _ -> switching = false);
     }
-    if (!deleting && !state.getRetiredVolumeIds().isEmpty() && !isBackupRequired()) {
-      deleting = true;
-      scope.onSuccess(deleteVolumes(state.getRetiredVolumeIds()), _ -> deleting = false);
+    deletingVolumeIds.retainAll(state.getRetiredVolumeIds());
+    if (deletingVolumeIds.size() < state.getRetiredVolumeIds().size() && !isBackupRequired()) {
+      if (isSwitchPublished()) {
+        state.getRetiredVolumeIds().stream()
+            .filter(deletingVolumeIds::add)
+            .forEach(this::startDeletion);
+      } else {
+        publishSwitch();
+      }
     }
   }
 
@@ -107,20 +122,44 @@ final class MirrorRotation implements BackupSource {
         () -> context.volumeManager().attachVolume(volumeId, context.volumeHost().getHostId()));
   }
 
-  /** First publishes that the switch is confirmed, or the next leader would need the old pair. */
-  private CompletableFuture<Void> deleteVolumes(List<String> volumeIds) {
-    return proposer
-        .submitAction(new LogEntry.PublishConfirmedIndex())
-        .thenCompose(_ -> Completions.awaitAll(volumeIds.stream().map(this::deleteVolume).toList()))
-        .thenCompose(_ -> proposer.submitAction(new LogEntry.RemoveRetiredVolumes(volumeIds)));
+  /** Until an entry states that the switch is confirmed, the next leader needs the old pair. */
+  private boolean isSwitchPublished() {
+    // A full pair accepts no such entry, but has one: earlier proposals fill at most half of a
+    // pair.
+    MirrorCursor cursor = state.getAppliedCursor();
+    return publishedIndex == state.getPairStartIndex()
+        || cursor.position() > cursor.pair().capacityBytes() / 4 * 3;
+  }
+
+  private void publishSwitch() {
+    long index = state.getPairStartIndex();
+    if (publishingIndex < index) {
+      publishingIndex = index;
+      scope.onSuccess(
+          proposer.submitAction(new LogEntry.PublishConfirmedIndex()),
+          _ -> publishedIndex = Math.max(publishedIndex, index));
+    }
+  }
+
+  /**
+   * Needs no space in the mirror, whose replacement may be waiting for this volume's attachments.
+   */
+  private void startDeletion(String volumeId) {
+    scope.onSuccess(
+        deleteVolume(volumeId)
+            .thenCompose(
+                _ -> proposer.submitAction(new LogEntry.RemoveRetiredVolumes(List.of(volumeId)))),
+        _ -> {});
   }
 
   private CompletableFuture<Void> deleteVolume(String volumeId) {
+    long forceTimeNs =
+        scope.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(TaskScope.CLOUD_TIMEOUT_MS);
     return scope.retryCall(
         "delete the mirror's retired volumeId=" + volumeId,
         TaskScope.CLOUD_TIMEOUT_MS,
         () ->
-            detachAllHosts(volumeId)
+            detachAllHosts(volumeId, scope.getTimeNs() - forceTimeNs >= 0)
                 .thenCompose(_ -> context.volumeManager().deleteVolume(volumeId))
                 .exceptionallyCompose(
                     error ->
@@ -130,7 +169,7 @@ final class MirrorRotation implements BackupSource {
                             : CompletableFuture.failedFuture(error)));
   }
 
-  private CompletableFuture<Void> detachAllHosts(String volumeId) {
+  private CompletableFuture<Void> detachAllHosts(String volumeId, boolean forced) {
     VolumeManager manager = context.volumeManager();
     return manager
         .listVolumes()
@@ -140,7 +179,11 @@ final class MirrorRotation implements BackupSource {
                     volumes.stream()
                         .filter(volume -> volume.volumeId().equals(volumeId))
                         .flatMap(volume -> volume.attachedHostIds().stream())
-                        .map(hostId -> manager.detachVolume(volumeId, hostId))
+                        .map(
+                            hostId ->
+                                forced
+                                    ? manager.forceDetachVolume(volumeId, hostId)
+                                    : manager.detachVolume(volumeId, hostId))
                         .toList()));
   }
 }

@@ -37,6 +37,7 @@ final class LeaderContext {
   private final Runnable reconciler;
   private final Set<Object> pendingKeys = new HashSet<>();
   private boolean reconciliationRequested;
+  private long lastSubmitFailureTimeMs = Long.MIN_VALUE;
   private boolean closed;
 
   LeaderContext(
@@ -146,8 +147,16 @@ final class LeaderContext {
               onRefusal.accept(result);
             }
           },
-          onRefusal::accept);
+          error -> {
+            lastSubmitFailureTimeMs = getTimeMs();
+            onRefusal.accept(error);
+          });
     }
+  }
+
+  /** Returns whether the log has failed to take a command within {@code durationMs}. */
+  boolean hasSubmitFailedWithin(long durationMs) {
+    return lastSubmitFailureTimeMs > getTimeMs() - durationMs;
   }
 
   boolean isPending(Object key) {

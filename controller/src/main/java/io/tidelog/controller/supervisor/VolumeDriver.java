@@ -93,7 +93,8 @@ final class VolumeDriver {
 
   void refillBudget() {
     callsPerTick = Math.clamp(2L * callsPerTick, 1, MAX_CALLS_PER_TICK);
-    remainingCallCount = callsPerTick;
+    // No outcome could be committed, and the replacement of a full mirror needs the API rate.
+    remainingCallCount = context.hasSubmitFailedWithin(RETRY_DELAY_MS) ? 0 : callsPerTick;
   }
 
   void reconcileCloudVolumes() {
