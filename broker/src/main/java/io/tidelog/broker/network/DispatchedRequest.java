@@ -173,8 +173,7 @@ final class DispatchedRequest {
         executors.quota.chargeThreadTime(requestContext, client.unchargedThreadTimeNs.getAndSet(0));
     long sizeBytes = body.unsharedBytes();
     if (body.sizeBytes() <= SMALL_RESPONSE_BYTES) {
-      completeResponse(
-          RequestCodec.frameResponse(header, body.encoder().apply(throttleTimeMs), () -> {}));
+      completeResponse(RequestCodec.frameResponse(header, encodeBody(header, body), () -> {}));
       return;
     }
     essential = false;
@@ -182,7 +181,7 @@ final class DispatchedRequest {
         executors.largeResponses,
         0,
         () -> {
-          ByteBuf encoded = body.encoder().apply(throttleTimeMs);
+          ByteBuf encoded = encodeBody(header, body);
           executors.largeResponses.addUsage(tenant, sizeBytes);
           responseTimeNs = System.nanoTime();
           holdsLargeResponse = sizeBytes > 0;
@@ -197,6 +196,12 @@ final class DispatchedRequest {
           // A burst of responses would otherwise precede all other work on the network threads.
           written.completeOnTimeout(null, MAX_WRITE_WAIT_MS, TimeUnit.MILLISECONDS).join();
         });
+  }
+
+  private ByteBuf encodeBody(RequestHeader header, ResponseBody body) {
+    ByteBuf encoded = body.encoder().apply(throttleTimeMs);
+    executors.apiMetrics.recordResponse(header, encoded);
+    return encoded;
   }
 
   private boolean isAbandoned() {

@@ -80,9 +80,11 @@ public final class RequestExecutors implements AutoCloseable {
           largeResponses);
 
   final RequestQuota quota;
+  final ApiMetrics apiMetrics;
 
   public RequestExecutors(RequestQuota quota, PrometheusRegistry metrics) {
     this.quota = quota;
+    apiMetrics = new ApiMetrics(metrics);
     GaugeWithCallback.builder()
         .name("tidelog_kafka_handler_bytes")
         .help(

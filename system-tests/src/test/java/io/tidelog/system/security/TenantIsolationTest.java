@@ -135,13 +135,16 @@ class TenantIsolationTest {
   }
 
   @Test
-  void refusesPatternThatWouldNeverCompile() {
+  void refusesAndCountsPatternThatWouldNeverCompile() throws IOException {
     try (WireClient client = SECURE.connectAs(0, "tenant")) {
       ListTransactionsResponseData response =
           client.callBroker(
               new ListTransactionsRequestData().setTransactionalIdPattern("(?i)\u1c80"), 2);
       assertEquals(Errors.INVALID_REGULAR_EXPRESSION.code(), response.errorCode());
     }
+    var metrics = SECURE.cluster.getBroker(0).scrapeMetrics();
+    assertEquals(1, metrics.getSum("tidelog_kafka_api_requests_total", "ListTransactions"));
+    assertEquals(1, metrics.getSum("tidelog_kafka_api_errors_total", "INVALID_REGULAR_EXPRESSION"));
   }
 
   @Test
