@@ -3,6 +3,7 @@ package io.tidelog.tools;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.tngtech.archunit.core.domain.Dependency;
@@ -78,6 +79,11 @@ class ModuleDependenciesTest {
         .dependOnClassesThat(
             resideInAPackage("io.tidelog..").and(not(resideInAPackage("io.tidelog.tools.checker"))))
         .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("io.tidelog.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -15,7 +15,7 @@ import io.tidelog.cli.http.HttpEndpoint;
 import io.tidelog.cli.watchdog.WatchdogLauncher;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.common.Node;
-import io.tidelog.common.ServiceNodeFactory;
+import io.tidelog.common.node.ServiceNodeFactory;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.PrivateDirectories;
 import io.tidelog.common.settings.Settings;

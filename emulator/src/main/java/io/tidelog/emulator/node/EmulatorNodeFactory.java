@@ -2,7 +2,7 @@ package io.tidelog.emulator.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.Node;
-import io.tidelog.common.ServiceNodeFactory;
+import io.tidelog.common.node.ServiceNodeFactory;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.object.ObjectServiceNode;
 import io.tidelog.emulator.volume.VolumeServiceNode;

@@ -1,6 +1,7 @@
-package io.tidelog.common;
+package io.tidelog.common.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.common.Node;
 import io.tidelog.common.settings.Settings;
 
 /**
