@@ -143,6 +143,13 @@ public sealed interface Event {
   /** An injected fault, from its start until it was healed. */
   record Fault(String type, String description, long startNs, long endNs) implements Event {}
 
+  /**
+   * An operation failed by a known defect of the client, which only a fault or a timeout may
+   * trigger.
+   */
+  record ClientDefect(String description, long startNs, long endNs, boolean mayHaveTimedOut)
+      implements Event {}
+
   /** A violation that needs no analysis, such as a crash or an exception in a client. */
   record Failure(Anomaly anomaly, String description, long timeNs) implements Event {}
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -40,11 +41,15 @@ record ObservedLog(
     NavigableMap<Long, Long> valuesByOffset = addEntries(deletedValues, fullRead);
     var offsetsByValue = new HashMap<Long, Long>();
     valuesByOffset.forEach((offset, valueId) -> offsetsByValue.putIfAbsent(valueId, offset));
+    List<Send> orderedSends =
+        sends.stream().sorted(Comparator.comparingLong(Send::valueId)).toList();
+    inferDeletedOffsets(orderedSends, fullRead.startOffset(), deletedValues, offsetsByValue);
+    valuesByOffset.putAll(deletedValues);
     return new ObservedLog(
         fullRead.partition(),
         fullRead.startOffset(),
         fullRead.endOffset(),
-        sends.stream().sorted(Comparator.comparingLong(Send::valueId)).toList(),
+        orderedSends,
         polls,
         valuesByOffset,
         addEntries(deletedValues, committedRead),
@@ -62,6 +67,35 @@ record ObservedLog(
 
   NavigableMap<Long, Long> getVisibleValues(boolean committedOnly) {
     return committedOnly ? committedValuesByOffset : valuesByOffset;
+  }
+
+  /**
+   * Locates the deleted records that were acknowledged without an offset and never read. Each gets
+   * the first unobserved offset below {@code startOffset} after its producer's previous record. If
+   * there is none, the record counts as lost.
+   */
+  private static void inferDeletedOffsets(
+      List<Send> sends,
+      long startOffset,
+      Map<Long, Long> deletedValues,
+      Map<Long, Long> offsetsByValue) {
+    var lastOffsetsByProducer = new HashMap<String, Long>();
+    for (Send send : sends) {
+      if (send.outcome() == Outcome.SUCCEEDED
+          && send.offset() < 0
+          && !offsetsByValue.containsKey(send.valueId())) {
+        LongStream.range(lastOffsetsByProducer.getOrDefault(send.producer(), -1L) + 1, startOffset)
+            .filter(offset -> !deletedValues.containsKey(offset))
+            .findFirst()
+            .ifPresent(
+                offset -> {
+                  deletedValues.put(offset, send.valueId());
+                  offsetsByValue.put(send.valueId(), offset);
+                });
+      }
+      lastOffsetsByProducer.merge(
+          send.producer(), offsetsByValue.getOrDefault(send.valueId(), -1L), Math::max);
+    }
   }
 
   private static NavigableMap<Long, Long> addEntries(

@@ -57,6 +57,7 @@ public final class TraceChecker {
     checker.checkLogs(logs);
     checker.checkTransactionsAndOffsets(logs);
     checker.checkAppendTimes();
+    checker.checkClientDefects();
     checker.checkLimitsWereReached();
     checker.checkMoveDelays();
     checker.checkMoveTraffic();
@@ -161,6 +162,19 @@ public final class TraceChecker {
             && current.timestampMs() < previous.timestampMs()) {
           violations.addViolation(Anomaly.WRONG_TIMESTAMP, "%s follows %s", current, previous);
         }
+      }
+    }
+  }
+
+  private void checkClientDefects() {
+    List<Event.Fault> faults = trace.getEvents(Event.Fault.class);
+    for (Event.ClientDefect defect : trace.getEvents(Event.ClientDefect.class)) {
+      if (!defect.mayHaveTimedOut()
+          && faults.stream()
+              .noneMatch(
+                  fault ->
+                      fault.startNs() <= defect.endNs() && fault.endNs() >= defect.startNs())) {
+        violations.addViolation(Anomaly.CLIENT_ERROR, "%s without a fault or a timeout", defect);
       }
     }
   }

@@ -170,8 +170,24 @@ public final class AgedWorkload {
         client.waitForCallbacks(Workload.PROGRESS_TIMEOUT);
         // The gap is real, so no response avoids that defect once a fault has made this send time
         // out.
+        long startNs = context.getTimeNs();
         producer.sendRecord(
-            partition, Event.NO_TRANSACTION, () -> !client.hasRewoundSequenceDefect());
+            partition,
+            Event.NO_TRANSACTION,
+            () -> {
+              boolean hasDefect = client.hasRewoundSequenceDefect();
+              if (hasDefect) {
+                context
+                    .getTrace()
+                    .addEvent(
+                        new Event.ClientDefect(
+                            name + " rewound its sequence",
+                            startNs,
+                            context.getTimeNs(),
+                            context.hasRequestTimeoutElapsed(startNs)));
+              }
+              return !hasDefect;
+            });
       }
     }
   }
@@ -210,6 +226,7 @@ public final class AgedWorkload {
               Map.of("enable.idempotence", false, "retries", 0),
               plain.getFirst()));
       startTransactions(name + "-transactions", transactional, library);
+      context.addNewProducerActivity(name + "-transactions");
     }
   }
 
@@ -288,7 +305,13 @@ public final class AgedWorkload {
     actors.startActor(
         name,
         new TransactionWriter(
-            context, name, partitions, library, RecordFormat.PLAIN, createRandom()));
+            context,
+            name,
+            partitions,
+            library,
+            RecordFormat.PLAIN,
+            ClientFactory.getFrequentRefreshConfig(library),
+            createRandom()));
   }
 
   private List<TopicPartition> createTopic(

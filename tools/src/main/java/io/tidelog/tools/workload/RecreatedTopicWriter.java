@@ -29,6 +29,7 @@ final class RecreatedTopicWriter implements Actor {
     producerFactory = () -> context.createProducer(library, name, config);
     producer = producerFactory.get();
     context.expectProgress(name, List.of(partition));
+    context.addNewProducerActivity(name + " " + partition);
   }
 
   @Override

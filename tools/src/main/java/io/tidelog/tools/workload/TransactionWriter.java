@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -35,6 +34,7 @@ final class TransactionWriter implements Actor {
   private final List<TopicPartition> partitions;
   private final ClientLibrary library;
   private final RecordFormat format;
+  private final Map<String, ?> overrides;
   private @Nullable RecordingProducer currentProducer;
 
   TransactionWriter(
@@ -43,12 +43,14 @@ final class TransactionWriter implements Actor {
       List<TopicPartition> partitions,
       ClientLibrary library,
       RecordFormat format,
+      Map<String, ?> overrides,
       Random random) {
     this.context = context;
     this.name = name;
     this.partitions = partitions;
     this.library = library;
     this.format = format;
+    this.overrides = overrides;
     this.random = random;
     context.reportProgress(name, 0);
   }
@@ -68,9 +70,8 @@ final class TransactionWriter implements Actor {
     var config = new HashMap<String, Object>(Map.of("transactional.id", context.qualifyName(name)));
     if (library.equals(ClientLibrary.JAVA)) {
       config.put("max.block.ms", CALL_TIMEOUT_MS);
-    } else {
-      config.putAll(ClientFactory.getFrequentRefreshConfig(library));
     }
+    config.putAll(overrides);
     currentProducer = context.createProducer(library, name, config).withFormat(format);
     currentProducer.client().initTransactions();
     return currentProducer;
@@ -114,9 +115,7 @@ final class TransactionWriter implements Actor {
     }
     // librdkafka has no epoch per transaction (KIP-890), so a request that timed out could reach
     // its next transaction unless a new producer fences it (KAFKA-17754).
-    if (library instanceof Librdkafka
-        && TimeUnit.NANOSECONDS.toMillis(context.getTimeNs() - startNs)
-            >= ClientFactory.REQUEST_TIMEOUT_MS) {
+    if (library instanceof Librdkafka && context.hasRequestTimeoutElapsed(startNs)) {
       abandonProducer();
     }
   }

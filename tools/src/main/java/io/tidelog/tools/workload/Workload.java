@@ -87,16 +87,13 @@ public final class Workload {
 
   /** Waits until every client has completed new work on every partition, or records a failure. */
   public boolean waitForProgress() throws InterruptedException {
-    long valueId = context.allocateValueId();
-    if (context.pollUntil(() -> context.listActivitiesBehind(valueId).isEmpty())) {
+    List<String> stalledActivities = context.waitForActivities();
+    if (stalledActivities.isEmpty()) {
       return true;
     }
     trace.addFailure(
         Anomaly.NO_PROGRESS,
-        "stalled for "
-            + PROGRESS_TIMEOUT.toSeconds()
-            + " s: "
-            + context.listActivitiesBehind(valueId));
+        "stalled for " + PROGRESS_TIMEOUT.toSeconds() + " s: " + stalledActivities);
     return false;
   }
 
@@ -272,7 +269,9 @@ public final class Workload {
       throws InterruptedException {
     startOffsetFetches(name);
     writers.startActor(
-        name, new TransactionWriter(context, name, partitions, library, format, createRandom()));
+        name,
+        new TransactionWriter(
+            context, name, partitions, library, format, Map.of(), createRandom()));
   }
 
   private void startWriter(RecordingProducer producer, int recordsPerSecond) {

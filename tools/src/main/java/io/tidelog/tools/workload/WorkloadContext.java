@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,8 @@ final class WorkloadContext {
 
   private record Reader(String name, TopicPartition partition) {}
 
+  private static final long POLL_INTERVAL_MS = 20;
+
   private final ClientFactory clients;
   private final ClientTrace trace;
   private final String namePrefix = "check-" + UUID.randomUUID().toString().substring(0, 8) + "-";
@@ -43,9 +46,10 @@ final class WorkloadContext {
   private final List<TopicPartition> trimmedPartitions = createPartitions("trimmed", 3);
   private final List<TopicPartition> transactionalPartitions = createPartitions("transactional", 4);
 
-  /** A full budget refuses new producers until this time, so no timeout runs before it. */
+  /** A full budget refuses new producers until this time. */
   private volatile long refusalEndNs;
 
+  private final Set<String> newProducerActivities = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastValueId = new AtomicLong();
   private final Map<String, Long> progressByActivity = new ConcurrentHashMap<>();
   private final Map<Reader, Long> highestOffsets = new ConcurrentHashMap<>();
@@ -121,7 +125,39 @@ final class WorkloadContext {
     partitions.forEach(partition -> reportProgress(client + " " + partition, 0));
   }
 
-  List<String> listActivitiesBehind(long valueId) {
+  /**
+   * Declares that {@code activity} keeps needing new producer state, which a full budget refuses.
+   */
+  void addNewProducerActivity(String activity) {
+    newProducerActivities.add(activity);
+  }
+
+  /**
+   * Waits until every activity has completed new work, and returns those that exceed the progress
+   * timeout. The timeout of an activity that needs new producer state starts when refusals end.
+   */
+  List<String> waitForActivities() throws InterruptedException {
+    long valueId = allocateValueId();
+    long startNs = getTimeNs();
+    while (true) {
+      List<String> pending = listActivitiesBehind(valueId);
+      long expiredStartNs = getTimeNs() - Workload.PROGRESS_TIMEOUT.toNanos();
+      List<String> stalled =
+          pending.stream()
+              .filter(
+                  activity ->
+                      startNs < expiredStartNs
+                          && (!newProducerActivities.contains(activity)
+                              || refusalEndNs < expiredStartNs))
+              .toList();
+      if (pending.isEmpty() || !stalled.isEmpty()) {
+        return stalled;
+      }
+      Thread.sleep(POLL_INTERVAL_MS);
+    }
+  }
+
+  private List<String> listActivitiesBehind(long valueId) {
     return progressByActivity.entrySet().stream()
         .filter(entry -> entry.getValue() < valueId)
         .map(Map.Entry::getKey)
@@ -159,6 +195,10 @@ final class WorkloadContext {
     return highestOffsets.getOrDefault(new Reader(reader, partition), -1L);
   }
 
+  boolean hasRequestTimeoutElapsed(long startNs) {
+    return TimeUnit.NANOSECONDS.toMillis(getTimeNs() - startNs) >= ClientFactory.REQUEST_TIMEOUT_MS;
+  }
+
   /** Records a commit that began at {@code startNs} and has just ended. */
   void addOffsetCommit(
       String group,
@@ -167,8 +207,7 @@ final class WorkloadContext {
       long startNs,
       Outcome outcome) {
     long endNs = getTimeNs();
-    boolean resent =
-        TimeUnit.NANOSECONDS.toMillis(endNs - startNs) >= ClientFactory.REQUEST_TIMEOUT_MS;
+    boolean resent = hasRequestTimeoutElapsed(startNs);
     offsets.forEach(
         (partition, offset) ->
             trace.addEvent(
@@ -200,10 +239,10 @@ final class WorkloadContext {
   private boolean pollUntil(Duration timeout, Condition condition) throws InterruptedException {
     long startNs = getTimeNs();
     while (!condition.test()) {
-      if (getTimeNs() > Math.max(startNs, refusalEndNs) + timeout.toNanos()) {
+      if (getTimeNs() > startNs + timeout.toNanos()) {
         return false;
       }
-      Thread.sleep(20);
+      Thread.sleep(POLL_INTERVAL_MS);
     }
     return true;
   }

@@ -612,4 +612,26 @@ class TraceCheckerTest {
     trace.addEvent(new Event.LimitReached("expiry", 20));
     assertAnomalies();
   }
+
+  @Test
+  void acceptsDeletedRecordWithoutOffsetOnlyIfAnOffsetIsLeftForIt() {
+    addAcknowledgedSend(100, 0, 0, 10);
+    addAcknowledgedSend(101, -1, 0, 10);
+    addAcknowledgedSend(103, 2, 0, 10);
+    addFinalLog(2, 103);
+    trace.addEvent(new Event.Expiration(PARTITION, 102, 20));
+    assertAnomalies();
+    addAcknowledgedSend(102, -1, 0, 10);
+    assertAnomalies(LOST_WRITE);
+  }
+
+  @Test
+  void acceptsClientDefectOnlyWithAFaultOrATimeout() {
+    trace.addEvent(new Event.Fault("kill broker", "broker-0", 10, 20));
+    trace.addEvent(new Event.ClientDefect("defect", 15, 25, false));
+    trace.addEvent(new Event.ClientDefect("defect", 30, 40, true));
+    assertAnomalies();
+    trace.addEvent(new Event.ClientDefect("defect", 21, 25, false));
+    assertAnomalies(CLIENT_ERROR);
+  }
 }
