@@ -53,8 +53,9 @@ final class HotCacheReader implements HotReader {
 
   @Override
   public boolean readBatches(
-      ReadablePartition partition, BatchRange range, BatchConsumer consumer) {
-    return readRange(((OwnedPartition) partition).getHotCache(), range, consumer);
+      ReadablePartition partition, long offset, BatchRange range, BatchConsumer consumer) {
+    var owned = (OwnedPartition) partition;
+    return offset >= owned.getMinHotOffset() && readRange(owned.getHotCache(), range, consumer);
   }
 
   @Override

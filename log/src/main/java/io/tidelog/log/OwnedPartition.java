@@ -31,6 +31,12 @@ final class OwnedPartition implements LeaderPartition {
   private static final AtomicLongFieldUpdater<OwnedPartition> FETCHED_BYTES =
       AtomicLongFieldUpdater.newUpdater(OwnedPartition.class, "fetchedBytes");
 
+  /**
+   * With more aborted transactions, which count against the producer budget, uploaded batches are
+   * read from the objects.
+   */
+  private static final int MAX_CACHED_ABORTED_COUNT = 32;
+
   private final LogContext context;
   private final WalAppender appender;
   private final WalTail tail;
@@ -143,11 +149,16 @@ final class OwnedPartition implements LeaderPartition {
         && requireNonNull(context.getView().findTopic(partitionId)).mayBeCompacted()) {
       minHotOffset = tail.getUploadedOffset();
     }
-    if (state.hasAbortedTransactions()) {
+    long uploadedOffset = partition.tails().getFirst().startOffset();
+    if (state.getAbortedTransactionCount() > MAX_CACHED_ABORTED_COUNT
+        && minHotOffset < uploadedOffset) {
+      minHotOffset = uploadedOffset;
+    }
+    if (state.getAbortedTransactionCount() > 0) {
       state.removeAbortedTransactions(
           Math.min(
-              partition.tails().getFirst().startOffset(),
-              hotCache.getFirstCachedOffset(tail.hotBatches)));
+              uploadedOffset,
+              Math.max(minHotOffset, hotCache.getFirstCachedOffset(tail.hotBatches))));
     }
   }
 

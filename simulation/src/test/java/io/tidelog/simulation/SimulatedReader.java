@@ -181,6 +181,7 @@ final class SimulatedReader {
         reader.locateBatches(partition, offset, endOffset, maxBytes, true, range)
             && reader.readBatches(
                 partition,
+                offset,
                 range,
                 (segment, index, sizeBytes) ->
                     output.writeBytes(segment.getBuffer(), index, sizeBytes));

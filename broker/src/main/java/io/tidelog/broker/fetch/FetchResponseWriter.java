@@ -150,7 +150,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
             ? partition.getAbortedTransactions(entry.fetchOffset, entry.hotRange.getNextOffset())
             : List.of(),
         entry.recordBytes);
-    if (!hotReader.readBatches(partition, entry.hotRange, this)) {
+    if (!hotReader.readBatches(partition, entry.fetchOffset, entry.hotRange, this)) {
       // The batches were evicted after the plan. The next request starts a cold read.
       entry.recordBytes = 0;
       writer.getBuffer().writerIndex(startIndex);

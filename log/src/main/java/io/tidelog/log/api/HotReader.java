@@ -26,8 +26,12 @@ public interface HotReader {
   /** Loads what {@link #locateBatches} needs. See {@link LeaderPartition#prefetchState}. */
   long prefetchState(ReadablePartition partition);
 
-  /** Passes every batch of {@code range} in order, or none and returns false if one was evicted. */
-  boolean readBatches(ReadablePartition partition, BatchRange range, BatchConsumer consumer);
+  /**
+   * Passes every batch of {@code range}, which was located from {@code offset}, in order; or none,
+   * and returns false, if one was evicted.
+   */
+  boolean readBatches(
+      ReadablePartition partition, long offset, BatchRange range, BatchConsumer consumer);
 
   /** Lets the cache reuse the segments that {@link #readBatches} has read. */
   void unpinSegments();

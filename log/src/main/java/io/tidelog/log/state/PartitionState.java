@@ -318,8 +318,8 @@ public final class PartitionState {
   }
 
   /** Thread-safe. */
-  public boolean hasAbortedTransactions() {
-    return transactions != null && transactions.hasAborted();
+  public int getAbortedTransactionCount() {
+    return transactions == null ? 0 : transactions.getAbortedCount();
   }
 
   /** Returns the aborted transactions that overlap [startOffset, rangeEndOffset). Thread-safe. */

@@ -51,8 +51,8 @@ final class TransactionIndex {
         * TRANSACTION_SIZE_BYTES;
   }
 
-  boolean hasAborted() {
-    return !abortedByMarkerOffset.isEmpty();
+  int getAbortedCount() {
+    return abortedByMarkerOffset.size();
   }
 
   /** Returns the first offset of the producer's open transaction, or -1. */
