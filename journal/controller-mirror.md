@@ -52,6 +52,8 @@ which would let a stale switch reuse a pair, so an entry names its term and is s
 - `--accept-data-loss` first ignored the surviving volume, and lost a topic that was created after the backup.
 - The first model reported a violation for a restore that replays an entry which no leader had confirmed. That is correct
   behavior; the model's record of what had taken effect was wrong.
+- Aged seeds stopped making progress. A hung detachment of a retired volume was never forced, and its deletion needed an entry
+  that a full mirror refuses, so the host reached its attachment limit. `MirrorTest` now hangs every detachment.
 
 ## Remaining assumption
 
