@@ -2,6 +2,7 @@ package io.tidelog.broker.group;
 
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiHandler;
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -62,7 +64,29 @@ final class OffsetFetchHandler implements ApiHandler {
                         OffsetFetchRequest.useTopicIds(request.getVersion())),
             (group, error) -> OffsetFetchResponse.groupError(group, error, request.getVersion()))
         .thenApply(
-            results -> new OffsetFetchResponse.Builder(results).build(request.getVersion()).data());
+            results -> {
+              if (ClientState.isLibrdkafkaClient(request.context().clientInformation)) {
+                for (int position = 0; position < groups.size(); position++) {
+                  markPartitionsForRetry(groups.get(position), results.get(position));
+                }
+              }
+              return new OffsetFetchResponse.Builder(results).build(request.getVersion()).data();
+            });
+  }
+
+  /**
+   * After a group's error, librdkafka looks up the coordinator but never starts the partitions of
+   * its assignment. It repeats the request if a partition also has UNSTABLE_OFFSET_COMMIT.
+   */
+  private static void markPartitionsForRetry(
+      OffsetFetchRequestGroup requested, OffsetFetchResponseGroup result) {
+    if (requested.topics() != null
+        && Errors.forCode(result.errorCode()).exception() instanceof RetriableException) {
+      result.setTopics(
+          requested.topics().stream()
+              .map(topic -> buildError(topic, Errors.UNSTABLE_OFFSET_COMMIT).setName(topic.name()))
+              .toList());
+    }
   }
 
   /** The coordinator lists offsets without their topic ids, so the listed ones are read again. */

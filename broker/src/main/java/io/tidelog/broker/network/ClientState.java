@@ -97,8 +97,12 @@ public final class ClientState {
     return information.softwareName().equals(JAVA_CLIENT_NAME);
   }
 
-  /** Confluent's wrappers replace the software name, and append "-rdkafka-" to their version. */
   public boolean isLibrdkafkaClient() {
+    return isLibrdkafkaClient(information);
+  }
+
+  /** Confluent's wrappers replace the software name, and append "-rdkafka-" to their version. */
+  public static boolean isLibrdkafkaClient(ClientInformation information) {
     return information.softwareName().equals(LIBRDKAFKA_NAME)
         || information.softwareVersion().contains("-rdkafka-");
   }

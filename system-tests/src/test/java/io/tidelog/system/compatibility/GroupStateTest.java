@@ -6,7 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
+import io.tidelog.system.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +114,37 @@ class GroupStateTest {
       assertEquals(
           Set.of(Errors.INVALID_COMMIT_OFFSET_SIZE),
           commitOffsets(fixture, "new", partitionCount, metadata));
+    }
+  }
+
+  @Test
+  void startsLibrdkafkaConsumerThatFetchesOffsetsFromItsFormerCoordinator() throws IOException {
+    Path python = Path.of("../.tools/python/bin/python");
+    Programs.requirePrecondition(Files.exists(python), "Run .ci/install-clients");
+    try (var fixture = new KafkaFixture();
+        var producer = fixture.createProducer(Map.of())) {
+      fixture.createTopic(TOPIC, 1);
+      List.of("consumed", "next")
+          .forEach(value -> getResult(producer.send(new ProducerRecord<>(TOPIC, value))));
+      getResult(
+          fixture
+              .getAdmin()
+              .alterConsumerGroupOffsets(
+                  "group", Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(1)))
+              .all());
+      int formerId = fixture.findCoordinator(CoordinatorType.GROUP, "group");
+      try (var client =
+          CommandRun.startCommand(
+              new ProcessBuilder(
+                  python.toString(),
+                  "src/test/resources/clients/assign_after_move.py",
+                  fixture.getBootstrap(),
+                  TOPIC))) {
+        client.waitForOutput("connected");
+        fixture.moveTopics((formerId + 1) % 3, Topic.CONSUMER_OFFSETS);
+        client.getProcess().getOutputStream().close();
+        assertEquals("connected\nnext\n", client.assertExitCode(0).getOutput());
+      }
     }
   }
 

@@ -43,10 +43,12 @@ final class OffsetFetchRule {
         .callHandler()
         .thenApplyAsync(
             response -> {
+              var data = (OffsetFetchResponseData) response;
+              if (data.errorCode() != Errors.NONE.code()) {
+                return data; // It has no offsets, and at most the requested partitions.
+              }
               OffsetFetchResponseGroup group =
-                  new OffsetFetchResponse((OffsetFetchResponseData) response, version)
-                      .group(requested.groupId())
-                      .duplicate();
+                  new OffsetFetchResponse(data, version).group(requested.groupId()).duplicate();
               if (group.errorCode() != Errors.NONE.code()) {
                 // Version 1 reports the error on each partition, and the conversion omits those.
                 group =
