@@ -53,7 +53,7 @@ the cause is the volume. Lower thread priority was not tried: it does nothing un
 
 With the new client and the backoff, the p99 on two cores was 21.6 ms beside a replay of 157 MB/s, which varied between
 100 and 250. That run also had a longer warm-up and more data, and **the gains of the client and of the backoff were not
-measured separately** there. The current figures are in docs/history.md.
+measured separately** there. The figures are [below](#runs-for-release-010).
 
 The throttled run missed because of four slow seconds. Two things happened then: another cluster restarted on the same
 disk, and the broker passed 5 minutes of uptime, when jobs can become due. In a separate run, two compactions and seven
@@ -66,3 +66,62 @@ Upload and compaction together took 1.1 to 1.3 CPU seconds per GB with 333 parti
 of the bytes is compacted, while PUT still used the SDK. With Netty, 333 partitions take 0.9; 1,333 were not measured again. The largest item is gathering 1 KiB batches from the hot cache,
 at 0.4 s/GB of cache misses. The object service's profile is flat: a receive, a copy into an aligned buffer, a direct
 write and two thread handoffs per 512 KiB. Removing the copy would save about 0.15 s/GB, and was not done.
+
+## Runs for release 0.1.0
+
+All used a 32-core AMD EPYC VM. The metered runs had a WAL of 2.5 GiB.
+
+### Uploads on a running cluster
+
+One broker ingested single-partition topics with Zipf popularity and the retention mix above, from
+`./tidelog bench --client light --groups 1 --topics N --partitions N --rate R`. The counts are the object service's.
+
+| | 333 partitions, 25 MB/s | 1,333 partitions, 33 MB/s |
+|---|---|---|
+| Ingested | 15.0 GB | 15.9 GB |
+| PUT requests per GB, for data | 12.5 | 13.4 |
+| PUT requests per GB, with the index and the controller's backups | 13.6 | 15.6 |
+| Bytes written per byte | 1.01 | 1.16 |
+| Bytes stored per byte | 1.000 | 1.001 |
+
+The index and the backups cost the same for one broker as for a fleet, so the third row overstates a fleet's cost. The
+runs end between two compactions, which understates the bytes written.
+
+Upload and compaction cost the broker 0.9 CPU seconds per GB on the fleet shape at 25 MB/s, by async-profiler's samples
+of their threads over 126 s on a busy machine. With 1,333 partitions, where a fifth of the bytes is compacted,
+it was 1.8 with an earlier, costlier upload client.
+
+An outage of the object store for 180 s filled two WALs of 512 MiB after 90 s. Producers then waited, continued
+within seconds of its end, and no record was lost or repeated.
+
+### Replays
+
+```sh
+bench/history-replay.sh /tmp/replay 15000 14 baseline,throttled,unthrottled,partition \
+  --set object-service/data.directory=/dev/shm/objects --set 'broker/launch.prefix=taskset -c 0-3'
+```
+
+One broker replays 14.8 GB, 11 times its caches, of 333 partitions from a timestamp. Beside that it takes the fleet shape
+at 25 MB/s on 333 other partitions, with Java clients and three groups. **Each row is one run,** of commit `0896049` with
+G1 unless it says otherwise. Those rows with four cores ran at the same time as the others, on separate cores and the same disk.
+
+| Replay | Broker cores | Replay rate | Producer p99 (target 20 ms) | End-to-end p99 | Bytes read per byte (1.2) | Tail fetches from the hot cache (99.9%) |
+|---|---|---|---|---|---|---|
+| None | 4 | | 17.7 ms | 29.4 ms | | |
+| Three times the ingest rate | 4 | 75 MB/s | **89.6 ms** | 92.2 ms | 1.003 | 100% |
+| The same alone on the machine, at `0ed20c5` with ZGC | 4 | 75 MB/s | 15.3 ms | 32.0 ms | 1.003 | 100% |
+| No rate limit | 4 | 174 MB/s | 18.0 ms | 32.0 ms | 1.003 | 100% |
+| None | 2 | | 16.8 ms | 28.8 ms | | |
+| No rate limit | 2 | 157 MB/s | **21.6 ms** | 33.5 ms | 1.004 | 100% |
+
+Two rows miss the target. The 89.6 ms comes from 4 of 186 seconds, whose p99 was 170 to 297 ms; the median second had
+17 ms. The other cluster restarted on the same disk at about that time, and the run alone on the machine did not repeat it. On two cores,
+the replay and its JIT compilation compete with the network loop.
+
+| Measure, with empty caches | Target | Result |
+|---|---|---|
+| One Java consumer replays one partition of 14.3 GB, on 16 shared cores without producers | 200 MB/s | 246 MB/s; about 160 for the first 7 s |
+| `kcat` starts, seeks to a timestamp and gets the first record | 1 s | 302, 196 and 162 ms |
+
+These seeks read no index page, since the controller still had the extents. On seven days of simulated history, the index
+reads of a seek took at most 395 ms, to which the data read adds up to 200.

@@ -116,3 +116,59 @@ best, the fifth best and the worst cycle.
   lines. That cluster's longest write pause was 6.4 s, against 6.8, 22.7 and 35 s in the earlier stalls. The other two
   clusters logged no stall.
 - The bytes at 30 brokers are less even. The window now begins earlier after the drain starts, but the cause was not examined.
+
+## Runs for release 0.1.0
+
+### 30 to 120 brokers on one machine
+
+Every process ran on one virtual machine with 32 AMD EPYC cores, 125 GiB and one disk, at commit 32b087d. The services had
+their default delays and limits. The ten cycles used three clusters (`--runs` 4, 3 and 3). Every record was verified, and
+no send failed. [At scale](../docs/scale.md) has a growth on separate machines.
+
+```sh
+tidelog optimize
+tidelog failover-bench resize --dir DIR --runs 4 --brokers 30 --peak-brokers 120 -- --partitions 40000 --rate 48 --warmup 20
+```
+
+*Balanced* is the start of the first 10 s in which every broker's partitions and bytes in are within 10% of the mean. The
+deviations are those of the worst broker in that window. The median is the fifth best cycle.
+
+| Figure | Target | Best | Median | Worst of 10 | Met |
+|---|---|---|---|---|---|
+| Growth: `scale` returns | | 33 s | 34 s | 36 s | |
+| Growth: balanced | 60 s | 47 s | 48 s | 66 s | In 9 cycles |
+| At 120: partitions | 10% | 1.0% | 1.1% | 1.3% | Yes |
+| At 120: bytes in | 10% | 6.0% | 7.7% | 9.5% | Yes |
+| At 120: batches | 10% | 24% | 26% | 29% | No |
+| Shrinking: `scale` returns | 60 s | 8 s | 11 s | 23 s | Yes |
+| Shrinking: balanced | 60 s | 8 s | 11 s | 28 s | Yes |
+| At 30: partitions | 10% | 0.6% | 0.7% | 1.0% | Yes |
+| At 30: bytes in | 10% | 3.1% | 7.6% | 9.3% | Yes |
+| At 30: batches | 10% | 12% | 15% | 21% | No |
+| Longest write pause of a cycle | 5 s | 1.5 s | 1.8 s | 6.4 s | In 9 cycles |
+| Longest consume pause of a cycle | | 1.6 s | 2.3 s | 6.4 s | |
+
+| Limit | Bottleneck |
+|---|---|
+| Growth | 90 brokers need 180 attachments, which is 26 s at 50 plus 5 calls a second. The moves take about 12 s more, while 90 new JVMs compile their code on the same cores |
+| Batches | A partition of the busiest topic is 56% of a broker's bytes at 120 brokers, but under 10% of its batches, so both cannot be even |
+| Pauses of up to 4.7 s | All processes share the cores during the moves, and the leader's thread sends every move to every broker |
+| The pause of 6.4 s | Once in that cluster, writes to the volumes of all 120 brokers exceeded `wal.stall.timeout.ms`. The likely cause is a drain's uploads, which go to the same disk as all the volumes |
+
+### 400,000 partitions
+
+```sh
+tidelog failover-bench kill --dir DIR --runs 4 --brokers 9 --idle-partitions 400000 \
+  --set cache.hot.bytes=67108864 --set wal.capacity.bytes=1073741824 -- --partitions 1000 --rate 1 --producers 2 --groups 1
+```
+
+Other jobs shared this 32-core machine, and the brokers used the G1 collector. The killed broker owns 500 partitions, and
+the balancer is off. The machine's load varied more than the two rows differ.
+
+| Partitions | Kill to all partitions writable: least, median and worst of 4 | Load average |
+|---|---|---|
+| 1,000 | 0.59, 0.92 and 2.25 s | 123 |
+| 401,000 | 0.53, 0.60 and 1.20 s | 58 |
+
+`BalancerTest` plans and completes a rebalancing of 400,000 partitions with simulated brokers, and takes over a broker
+in the middle of it. The planner works in steps of 2,000 partitions, so a plan does not delay a takeover.
