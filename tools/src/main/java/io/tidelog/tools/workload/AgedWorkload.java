@@ -36,7 +36,7 @@ public final class AgedWorkload {
   /** Exceeds the time for which a round of faults makes a client retry. */
   public static final Duration RETRY_WINDOW = Duration.ofSeconds(45);
 
-  static final Duration TRANSACTIONAL_ID_EXPIRY = Duration.ofSeconds(60);
+  private static final Duration TRANSACTIONAL_ID_EXPIRY_MARGIN = Duration.ofSeconds(75);
   private static final Duration LIMIT_PERIOD = Duration.ofMinutes(5);
   private static final Duration PRODUCER_EXPIRY_MARGIN = Duration.ofSeconds(15);
   private static final int SHORT_LIVED_COUNT_PER_LIBRARY = 4;
@@ -75,7 +75,7 @@ public final class AgedWorkload {
         "history.erase.deadline.ms",
         "60000",
         "transactional.id.expiration.ms",
-        String.valueOf(TRANSACTIONAL_ID_EXPIRY.toMillis()),
+        String.valueOf(getTransactionalIdExpiry(maxOutage).toMillis()),
         "transaction.state.max.bytes",
         "8192",
         "offsets.retention.minutes",
@@ -96,6 +96,11 @@ public final class AgedWorkload {
     partitions.addAll(startTimeRetention());
     actors.startLoop("limits", () -> Thread.sleep(100), this::expectLimits);
     return partitions;
+  }
+
+  /** An id that is evicted must be found absent between the retry window and its expiry. */
+  static Duration getTransactionalIdExpiry(Duration maxOutage) {
+    return maxOutage.plus(TRANSACTIONAL_ID_EXPIRY_MARGIN);
   }
 
   private static Duration getProducerExpiry(Duration maxOutage) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -22,8 +21,14 @@ final class ExpiryProbes {
 
   private static final int PROBED_PARTITION_COUNT = 4;
   private static final int LARGE_ID_LENGTH = 3000;
-  private static final Duration LARGE_ID_INTERVAL =
-      AgedWorkload.TRANSACTIONAL_ID_EXPIRY.multipliedBy(3);
+
+  /**
+   * Large ids are created during one of {@link #SLOTS_PER_PERIOD} slots. In the others, ids expire.
+   */
+  private static final Duration SLOT_DURATION = Duration.ofSeconds(40);
+
+  private static final int SLOTS_PER_PERIOD = 5;
+  private static final int LARGE_ID_SLOT = 2;
 
   private final WorkloadContext context;
   private final AdminOperations admin;
@@ -31,7 +36,6 @@ final class ExpiryProbes {
   private final Queue<String> idleGroups = new ArrayDeque<>();
   private final Map<String, Long> creationTimesNsByTransactionalId = new LinkedHashMap<>();
   private final Map<TopicPartition, Set<Long>> producerIdsByPartition = new HashMap<>();
-  private long nextLargeIdTimeNs = TimeUnit.SECONDS.toNanos(30);
 
   ExpiryProbes(
       WorkloadContext context, AdminOperations admin, List<TopicPartition> sparsePartitions) {
@@ -75,12 +79,13 @@ final class ExpiryProbes {
     if (admin.createTransactionalIds(List.of(newId))) {
       creationTimesNsByTransactionalId.put(newId, startNs);
     }
-    if (startNs >= nextLargeIdTimeNs
-        && admin.createTransactionalIds(
-            IntStream.range(0, LARGE_ID_COUNT)
-                .mapToObj(index -> newId + "x".repeat(LARGE_ID_LENGTH) + index)
-                .toList())) {
-      nextLargeIdTimeNs = startNs + LARGE_ID_INTERVAL.toNanos();
+    if (startNs / SLOT_DURATION.toNanos() % SLOTS_PER_PERIOD == LARGE_ID_SLOT) {
+      // The coordinators refuse the ids for which they cannot evict enough.
+      var _ =
+          admin.createTransactionalIds(
+              IntStream.range(0, LARGE_ID_COUNT)
+                  .mapToObj(index -> newId + "x".repeat(LARGE_ID_LENGTH) + index)
+                  .toList());
     }
     for (var entries = creationTimesNsByTransactionalId.entrySet().iterator();
         entries.hasNext(); ) {
@@ -88,7 +93,8 @@ final class ExpiryProbes {
       if (admin.isTransactionalIdAbsent(entry.getKey())) {
         boolean expired =
             context.getTimeNs() - entry.getValue()
-                >= AgedWorkload.TRANSACTIONAL_ID_EXPIRY.toNanos();
+                >= AgedWorkload.getTransactionalIdExpiry(context.getClients().maxOutage())
+                    .toNanos();
         context.reportLimit(
             expired ? Limit.TRANSACTIONAL_ID_EXPIRY : Limit.TRANSACTIONAL_ID_BUDGET);
         entries.remove();
