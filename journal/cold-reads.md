@@ -125,3 +125,8 @@ the replay and its JIT compilation compete with the network loop.
 
 These seeks read no index page, since the controller still had the extents. On seven days of simulated history, the index
 reads of a seek took at most 395 ms, to which the data read adds up to 200.
+
+### The object service's CPU time
+
+Receiving costs about 1 CPU second per GB, and serving ranges of 1 MiB about 1.5, after the first few GB. That was
+measured from `/proc` on a shared 32-core AMD EPYC VM, with 8 concurrent PUTs of 128 MiB and 64 concurrent GETs.
