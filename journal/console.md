@@ -35,3 +35,10 @@ The first row excludes the 120 RPCs, and the second has only four.
 - The object request rate almost always read 0/s, because brokers upload in bursts. It is now a one-minute mean.
 - The brokers had no latency histogram. Theirs is a plain array under the lock that the request already holds, which
   adds two clock reads and a binary search per request. Its cost was not measured separately.
+
+## Runs for release 0.1.0
+
+With 120 simulated brokers, 40,000 partitions and 500 groups, the page renders in 1.2 s and then takes 10% of one core,
+with no task over 50 ms (headless Chromium on a busy AMD EPYC). With
+120 real brokers and 40,000 partitions under light load on one 32-core machine, the page's requests took up to 0.35 s, and
+the first 0.65 s.

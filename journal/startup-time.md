@@ -40,3 +40,13 @@ after the controllers, so that they register and the volume delays begin earlier
 - Brokers later changed to ZGC, which cannot use a cache made with compressed object pointers. There are now two
   caches, so `optimize` takes twice as long. `ArchiveTest` asserts that every node has mapped one.
 - The caches are valid only for one JDK build, so the archive cannot contain them.
+
+## Runs for release 0.1.0
+
+| `time tidelog up --detach`, new default cluster | Until ready | Resident memory when idle |
+|---|---|---|
+| 32 cores, shared with other work; three runs | 9.7-10.1 s | 1.2 GiB |
+| 2 cores, idle; six runs | 30-34 s | 1.3 GiB |
+| 2 cores after `optimize`, which takes 45 s there; six runs | 14.5-26 s | 1.4 GiB |
+
+All are virtual AMD EPYC machines.

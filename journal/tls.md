@@ -40,6 +40,22 @@ averages of 40 to 130. Tidelog's CPU time is that of its brokers and controllers
 These runs verified every record and settle little else. The machine was starved of CPU, Kafka fell behind on the fleet
 shape, and its JIT compiler was probably still at work.
 
-The comparison in `docs/security.md` was then made at commit cd96e0a on machines that ran nothing else, with 60 s of
+The comparison below was then made at commit cd96e0a on machines that ran nothing else, with 60 s of
 warm-up. Eight cores were too few: on the fleet shape the Java clients alone took four to five. A run at 25 MB/s per
 broker with spare cores is still missing.
+
+## Runs for release 0.1.0
+
+Three brokers, their services and the Java clients shared one 8-core AMD EPYC machine; Kafka 4.4 had replication factor
+3, plaintext replication and no fsync. Each cell has two runs of 15 s, on two machines and in opposite order. CPU time is
+per GB produced, with three consumer groups.
+
+| Shape | System | CPU s/GB: brokers and controllers | With the volume and object services | Acknowledgement p99 | End-to-end p99 |
+|---|---|---|---|---|---|
+| fleet, 12 MB/s | Tidelog | 139, 146 | 196, 214 | 182, 352 ms | 230, 412 ms |
+| | Kafka | 304, 284 | | 2.2, 8.9 s | 2.2, 8.5 s |
+| bulk, 60 MB/s | Tidelog | 29, 31 | 42, 44 | 25, 41 ms | 31, 42 ms |
+| | Kafka | 79, 75 | | 287, 477 ms | 360, 578 ms |
+
+The machine's cores were saturated in every run except Tidelog's bulk runs, so the latencies show only which system
+copes better, not what either achieves with spare cores. The cost per GB is high because the rates are low.
