@@ -1,5 +1,7 @@
 package io.tidelog.cloud.device;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
@@ -25,6 +27,11 @@ import java.util.stream.IntStream;
 final class Catalog {
   private static final int COPY_COUNT = 2;
 
+  /** After the slots, each host has a block that it fills before it first writes its slot. */
+  private static final long FLAGS_POSITION = getPosition(DeviceSettings.MAX_HOST_COUNT, 0);
+
+  private static final int FLAG_SIZE_BYTES = BlockVolume.BLOCK_SIZE_BYTES;
+
   private final SharedDevice device;
   private final List<String> hostIds;
   private final int hostIndex;
@@ -41,12 +48,18 @@ final class Catalog {
   void readSlots() {
     slots.clear();
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment content =
-          arena.allocate(
-              getPosition(DeviceSettings.MAX_HOST_COUNT, 0), BlockVolume.BLOCK_SIZE_BYTES);
-      device.readBytes(0, content);
+      MemorySegment flags =
+          arena.allocate((long) DeviceSettings.MAX_HOST_COUNT * FLAG_SIZE_BYTES, FLAG_SIZE_BYTES);
+      MemorySegment copies =
+          arena.allocate((long) COPY_COUNT * CatalogSlot.SIZE_BYTES, BlockVolume.BLOCK_SIZE_BYTES);
+      device.readBytes(FLAGS_POSITION, flags);
       for (int slotIndex = 0; slotIndex < DeviceSettings.MAX_HOST_COUNT; slotIndex++) {
-        slots.add(decodeNewerCopy(content, slotIndex));
+        if (flags.get(JAVA_LONG, (long) slotIndex * FLAG_SIZE_BYTES) == 0) {
+          slots.add(CatalogSlot.EMPTY);
+        } else {
+          device.readBytes(getPosition(slotIndex, 0), copies);
+          slots.add(decodeNewerCopy(copies, slotIndex));
+        }
       }
     }
     for (int slotIndex = 0; slotIndex < hostIds.size(); slotIndex++) {
@@ -118,7 +131,7 @@ final class Catalog {
     return slotIndex < hostIds.size() && hostIds.get(slotIndex).equals(DeviceSettings.REMOVED_HOST);
   }
 
-  private CatalogSlot decodeNewerCopy(MemorySegment content, int slotIndex) {
+  private CatalogSlot decodeNewerCopy(MemorySegment copies, int slotIndex) {
     CatalogSlot newer = null;
     for (int copyIndex = 0; copyIndex < COPY_COUNT; copyIndex++) {
       CatalogSlot copy =
@@ -150,6 +163,11 @@ final class Catalog {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment copy = arena.allocate(CatalogSlot.SIZE_BYTES, BlockVolume.BLOCK_SIZE_BYTES);
       slot.encodeSlot(copy.asByteBuffer());
+      if (slot.sequenceNumber() == 1) {
+        device.writeBytes(
+            FLAGS_POSITION + (long) hostIndex * FLAG_SIZE_BYTES,
+            arena.allocate(FLAG_SIZE_BYTES, FLAG_SIZE_BYTES).fill((byte) 1));
+      }
       device.writeBytes(getPosition(hostIndex, olderCopyIndex), copy);
       device.writeBytes(getPosition(hostIndex, 1 - olderCopyIndex), copy);
     }
