@@ -35,6 +35,7 @@ final class FaultSchedule {
     ISOLATION,
     ISOLATION_WITH_LATE_WRITES,
     VOLUME_PARTITION,
+    FOREIGN_DETACH,
     CLOCK_JUMP,
     VOLUME_FAULT,
     KILL_ALL,
@@ -187,6 +188,7 @@ final class FaultSchedule {
         cluster.getNetwork().setLossProbability(drawValue(random, 0.05, 0.3));
         scheduleRepair(drawDurationMs(), () -> cluster.getNetwork().setLossProbability(0));
       }
+      case FOREIGN_DETACH -> detachVolumes(nodeName);
       case OBJECT_FAULT -> injectObjectFault();
       case LEADER_CHANGE -> {
         cluster.getController().deposeLeader(random.nextBoolean() ? 0 : drawDurationMs());
@@ -239,6 +241,13 @@ final class FaultSchedule {
     FaultInjector faults = cluster.getVolumes().getFaults();
     faults.setProbability(fault, scope, probability);
     scheduleRepair(durationMs, () -> faults.setProbability(fault, scope, 0));
+  }
+
+  /** The host loses its WAL volumes and their reservations, without the controller's knowledge. */
+  private void detachVolumes(String hostId) {
+    for (Wal wal : cluster.getState().getFleet().getWals()) {
+      var _ = cluster.getVolumes().forceDetachVolume(wal.volumeId(), hostId);
+    }
   }
 
   private void injectObjectFault() {
