@@ -1,18 +1,20 @@
 package io.tidelog.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.wal.Frames;
 import io.tidelog.wal.WalLayout;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -29,8 +31,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  * either serve exactly the acknowledged records or report the corruption.
  *
  * <p>A commit is acknowledged after one write. Until a later write records its confirmation, damage
- * to it leaves the same bytes as a torn write, so such a frame is not damaged here. After an idle
- * period, none may exist.
+ * to it leaves the same bytes as a torn write, so recovery must then end exactly at that frame.
+ * After an idle period, none may exist.
  */
 class WalRecoveryFuzzTest {
   enum Damage {
@@ -45,6 +47,7 @@ class WalRecoveryFuzzTest {
   private enum Outcome {
     RECOVERED,
     REPORTED_CORRUPT,
+    ENDED_AT_DAMAGE,
     WRONG_CONTENT
   }
 
@@ -88,9 +91,15 @@ class WalRecoveryFuzzTest {
     cluster.getBroker(0).killProcess(true);
     cluster.getScheduler().runFor(10);
     Map<Long, byte[]> blocks = cluster.getVolumes().getStorage().getBlocks(wal.volumeId());
-    List<byte[]> unrecordedBlocks = listUnrecordedBlocks(blocks, WalLayout.of(wal));
+    var unrecordedBlocks = findUnrecordedBlocks(blocks, WalLayout.of(wal));
     assertTrue(busy || unrecordedBlocks.isEmpty());
-    damageBlock(blocks, unrecordedBlocks, damage, random);
+    Long tornPosition = unrecordedBlocks.get(damageBlock(blocks, damage, random));
+    if (tornPosition != null && damage != Damage.VALID_CHECKSUM) {
+      scenario.runUntilApplied(BrokerCommand.CommitWalEnd.class);
+      assertEquals(
+          tornPosition, cluster.getState().getFleet().findWal(wal.walEpoch()).endPosition());
+      return Outcome.ENDED_AT_DAMAGE;
+    }
 
     cluster.getTrace().tolerateCorruption();
     cluster.getObjects().setUnavailable(false);
@@ -126,8 +135,12 @@ class WalRecoveryFuzzTest {
     workload.stopLoad();
   }
 
-  /** Returns the blocks of the data frames that no frame or marker states to be confirmed. */
-  private static List<byte[]> listUnrecordedBlocks(Map<Long, byte[]> blocks, WalLayout layout) {
+  /**
+   * Returns the blocks of the data frames that no frame or marker states to be confirmed, each with
+   * its frame's position.
+   */
+  private static IdentityHashMap<byte[], Long> findUnrecordedBlocks(
+      Map<Long, byte[]> blocks, WalLayout layout) {
     Map<Long, StoredFrame> dataFrames = new TreeMap<>();
     long recordedPosition = 0;
     for (Map.Entry<Long, byte[]> block : blocks.entrySet()) {
@@ -141,30 +154,24 @@ class WalRecoveryFuzzTest {
                 recordedPosition, ByteBuffer.wrap(frame.block()).getLong(Frames.HEADER_SIZE_BYTES));
       }
     }
-    List<byte[]> unrecordedBlocks = new ArrayList<>();
+    var unrecordedBlocks = new IdentityHashMap<byte[], Long>();
     for (Map.Entry<Long, StoredFrame> frame : dataFrames.entrySet()) {
       if (frame.getValue().getPosition() >= recordedPosition) {
         for (int offset = 0;
             offset < frame.getValue().getFrameSizeBytes();
             offset += BlockVolume.BLOCK_SIZE_BYTES) {
-          unrecordedBlocks.add(blocks.get(frame.getKey() + offset));
+          unrecordedBlocks.put(blocks.get(frame.getKey() + offset), frame.getValue().getPosition());
         }
       }
     }
     return unrecordedBlocks;
   }
 
-  private static void damageBlock(
-      Map<Long, byte[]> blocks,
-      List<byte[]> unrecordedBlocks,
-      Damage damage,
-      RandomGenerator random) {
+  private static byte[] damageBlock(
+      Map<Long, byte[]> blocks, Damage damage, RandomGenerator random) {
     List<byte[]> all = List.copyOf(blocks.values());
     // The markers and the state ring come first, and recovery reads much more of them.
     byte[] block = all.get(random.nextInt(random.nextBoolean() ? all.size() : 1 + all.size() / 4));
-    if (unrecordedBlocks.contains(block)) {
-      return;
-    }
     var frame = new StoredFrame(block);
     int usedBytes = frame.getUsedBytes();
     switch (damage) {
@@ -184,5 +191,6 @@ class WalRecoveryFuzzTest {
         frame.updateChecksum();
       }
     }
+    return block;
   }
 }

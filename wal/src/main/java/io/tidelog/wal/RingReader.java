@@ -100,13 +100,21 @@ public final class RingReader {
               if (position == nextSegmentPosition) {
                 return scanSegment(position, reads, readAheadCount, visitor);
               }
-              checkNoFrameCoversHole(buffer, startPosition, position);
-              return reads
-                  .getFirst()
-                  .thenApplyAsync(
-                      nextBuffer -> {
-                        checkNoFrameCoversHole(nextBuffer, nextSegmentPosition, position);
-                        return position;
+              return rereadFrame(position)
+                  .thenComposeAsync(
+                      valid -> {
+                        if (valid) {
+                          return scanFrames(position, readAheadCount, visitor);
+                        }
+                        checkNoFrameCoversHole(buffer, startPosition, position);
+                        return reads
+                            .getFirst()
+                            .thenApplyAsync(
+                                nextBuffer -> {
+                                  checkNoFrameCoversHole(nextBuffer, nextSegmentPosition, position);
+                                  return position;
+                                },
+                                executor);
                       },
                       executor);
             },
@@ -123,6 +131,24 @@ public final class RingReader {
             && payloadSizeBytes <= GroupCommitter.getMaxEntrySizeBytes(ring)
         ? readBytes(position, Frames.getFrameSizeBytes(payloadSizeBytes))
         : CompletableFuture.completedFuture(buffer);
+  }
+
+  /**
+   * Returns whether a second read finds a valid frame: the first may have been damaged in transit.
+   */
+  private CompletableFuture<Boolean> rereadFrame(long position) {
+    return readBytes(position, BlockVolume.BLOCK_SIZE_BYTES)
+        .thenCompose(
+            header -> {
+              int payloadSizeBytes = Frames.getPayloadSizeBytes(header, 0);
+              return Frames.hasHeader(header, 0, ring, position)
+                      && payloadSizeBytes >= 0
+                      && payloadSizeBytes
+                          <= ring.getRemainingBytes(position) - Frames.HEADER_SIZE_BYTES
+                  ? readBytes(position, Frames.getFrameSizeBytes(payloadSizeBytes))
+                  : readSpanningFrame(header, position);
+            })
+        .thenApplyAsync(frame -> Frames.isValid(frame, 0, ring, position), executor);
   }
 
   private long visitFrames(ByteBuf buffer, long startPosition, FrameVisitor visitor) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entries of any size, up to several segments, on a ring that wraps. */
 class SpanningFrameTest implements GroupCommitter.Listener<String> {
@@ -65,6 +67,22 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
     completeOperations();
 
     assertEquals(CorruptWalException.class, scanEnd.exceptionNow().getClass());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 33, 5_000})
+  void findsTheLastFrameAlthoughOneReadOfItIsDamaged(int damagedOffset) {
+    appendEntry(10_000);
+    completeOperations();
+    int index = (int) ring.volumeOffset() + damagedOffset;
+
+    content[index] ^= 1;
+    var scanEnd = reader.scanFrames(0, 1, (_, _, _, _) -> {});
+    host.completeReads();
+    content[index] ^= 1;
+    completeOperations();
+
+    assertEquals(committer.getConfirmedPosition(), scanEnd.resultNow());
   }
 
   @Test

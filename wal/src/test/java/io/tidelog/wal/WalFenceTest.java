@@ -131,9 +131,9 @@ class WalFenceTest {
     var endPosition =
         new RingReader(recovererHost, layout.dataRing(), Runnable::run, 1)
             .scanFrames(0, 1, (_, _, _, _) -> {});
-    recovererHost.completeReads();
+    runSteps(recovererHost::completeReads, recovererHost::completeReads);
 
-    assertEquals(0, endPosition.join());
+    assertEquals(0, endPosition.resultNow());
   }
 
   @Test
@@ -147,7 +147,7 @@ class WalFenceTest {
 
     var markers = WalMarkers.readMarkers(recovererHost, layout);
     recovererHost.completeReads();
-    assertEquals(new WalMarkers(0, BLOCK_SIZE_BYTES), markers.join());
+    assertEquals(new WalMarkers(0, BLOCK_SIZE_BYTES), markers.resultNow());
   }
 
   private void submitEntry() {
@@ -171,7 +171,7 @@ class WalFenceTest {
   private boolean readFence() {
     var fenced = layout.fence().readFence(writerHost);
     writerHost.completeReads();
-    return fenced.join();
+    return fenced.resultNow();
   }
 
   private final class CommitListener implements GroupCommitter.Listener<String> {

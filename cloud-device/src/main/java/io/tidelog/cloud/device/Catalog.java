@@ -136,8 +136,8 @@ final class Catalog {
     for (int copyIndex = 0; copyIndex < COPY_COUNT; copyIndex++) {
       CatalogSlot copy =
           CatalogSlot.decodeSlot(
-              content
-                  .asSlice(getPosition(slotIndex, copyIndex), CatalogSlot.SIZE_BYTES)
+              copies
+                  .asSlice((long) copyIndex * CatalogSlot.SIZE_BYTES, CatalogSlot.SIZE_BYTES)
                   .asByteBuffer());
       if (copy != null && (newer == null || copy.sequenceNumber() > newer.sequenceNumber())) {
         newer = copy;
