@@ -7,6 +7,7 @@ import io.tidelog.broker.network.KafkaRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -35,6 +36,8 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 
 /** Answers the requests for group membership and group administration. */
 public final class GroupApis {
+  private static final int MAX_FILTER_COUNT = 64;
+
   private final GroupService service;
   private final LogAccess logAccess;
 
@@ -107,6 +110,11 @@ public final class GroupApis {
 
   private CompletableFuture<ListGroupsResponseData> listGroups(KafkaRequest request) {
     ListGroupsRequestData data = request.getBody(ListGroupsRequest.class).data();
+    // The coordinator's threads process the filters again for each shard.
+    if (data.statesFilter().size() + data.typesFilter().size() > MAX_FILTER_COUNT) {
+      throw new InvalidRequestException(
+          "ListGroups has more than " + MAX_FILTER_COUNT + " filters");
+    }
     return service.readAllShards(coordinator -> coordinator.listGroups(request.context(), data));
   }
 

@@ -34,6 +34,8 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -145,6 +147,17 @@ class TenantIsolationTest {
     var metrics = SECURE.cluster.getBroker(0).scrapeMetrics();
     assertEquals(1, metrics.getSum("tidelog_kafka_api_requests_total", "ListTransactions"));
     assertEquals(1, metrics.getSum("tidelog_kafka_api_errors_total", "INVALID_REGULAR_EXPRESSION"));
+  }
+
+  @Test
+  void refusesListGroupsWithThousandsOfFilters() {
+    try (WireClient client = SECURE.connectAs(0, "tenant")) {
+      ListGroupsResponseData response =
+          client.callBroker(
+              new ListGroupsRequestData().setStatesFilter(Collections.nCopies(250_000, "Stable")),
+              5);
+      assertEquals(Errors.INVALID_REQUEST.code(), response.errorCode());
+    }
   }
 
   @Test
