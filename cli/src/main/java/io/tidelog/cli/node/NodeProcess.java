@@ -102,7 +102,7 @@ final class NodeProcess {
    * Halts with status 0 after an orderly stop; the JVM would report 128 plus the signal's number.
    */
   private void stopProcess(Node node) {
-    int exitCode = 0;
+    int exitCode = node.getRetirement().isCompletedExceptionally() ? 1 : 0;
     try {
       if (!node.getRetirement().isDone()) {
         LOGGER.info("Preparing to stop");
