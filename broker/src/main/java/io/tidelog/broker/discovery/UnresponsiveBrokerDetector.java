@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,13 +17,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds failed brokers whose clients are still waiting for them. The kernel resets the connections
- * of a killed process, and refuses new ones; a frozen or unreachable broker does neither, and its
+ * of a killed process, and refuses new ones; so does the watchdog of a frozen one. If the whole host is frozen or unreachable, its
  * clients wait for their request timeout unless the healthy brokers intervene. Guarded by the log's
  * lock.
  */
 public final class UnresponsiveBrokerDetector implements Log.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnresponsiveBrokerDetector.class);
   private static final int CONNECT_TIMEOUT_MS = 100;
+
+  /** A watchdog begins its resets up to 300 ms after the fence. */
+  private static final int RESET_TIMEOUT_MS = 400;
 
   private final int brokerId;
   private final Consumer<CompletableFuture<Void>> onUnresponsiveBroker;
@@ -64,18 +68,37 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   }
 
   private void probeBroker(Broker broker, CompletableFuture<Void> replacement) {
-    try (var socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(broker.kafkaAddress().host(), broker.kafkaAddress().port()),
-          CONNECT_TIMEOUT_MS);
-    } catch (ConnectException e) {
+    if (isRefusingConnections(broker)) {
       return;
-    } catch (IOException e) {
-      LOGGER.debug("Broker {} is unreachable", broker.brokerId(), e);
     }
     LOGGER.info(
         "Broker {} failed without closing its connections; making clients refresh their metadata",
         broker.brokerId());
     onUnresponsiveBroker.accept(replacement);
+  }
+
+  private static boolean isRefusingConnections(Broker broker) {
+    try (var socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(broker.kafkaAddress().host(), broker.kafkaAddress().port()),
+          CONNECT_TIMEOUT_MS);
+      return !broker.isEvacuated() && isResetByPeer(socket);
+    } catch (ConnectException e) {
+      return true;
+    } catch (IOException e) {
+      LOGGER.debug("Broker {} is unreachable or silent", broker.brokerId(), e);
+      return false;
+    }
+  }
+
+  /** Throws SocketTimeoutException if the connection stays open for RESET_TIMEOUT_MS. */
+  private static boolean isResetByPeer(Socket socket) throws IOException {
+    socket.setSoTimeout(RESET_TIMEOUT_MS);
+    try {
+      var _ = socket.getInputStream().read();
+      return false;
+    } catch (SocketException e) {
+      return true;
+    }
   }
 }
