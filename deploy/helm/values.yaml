@@ -18,6 +18,8 @@ separateNodes: true
 
 broker:
   replicas: 3
+  # Resets a frozen broker's connections. It needs SYS_PTRACE, which the baseline and restricted Pod Security levels forbid.
+  watchdog: true
   resources:
     requests: {cpu: "2", memory: 6Gi}
     limits: {memory: 6Gi}

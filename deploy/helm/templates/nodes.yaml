@@ -91,6 +91,9 @@ spec:
             - name: TIDELOG_HOST_ID
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             {{- end }}
+            {{- if and (eq $role "broker") (not $values.watchdog) }}
+            - {name: TIDELOG_WATCHDOG_ENABLED, value: "false"}
+            {{- end }}
           envFrom:
             - secretRef: {name: {{ $.Values.secrets.environment }}}
           ports:
@@ -113,7 +116,12 @@ spec:
             {{- else }}
             runAsNonRoot: true
             allowPrivilegeEscalation: false
-            capabilities: {drop: [ALL]}
+            capabilities:
+              drop: [ALL]
+              {{- if $values.watchdog }}
+              # Makes the default seccomp profile allow pidfd_getfd. A non-root process does not receive the capability.
+              add: [SYS_PTRACE]
+              {{- end }}
             {{- end }}
           volumeMounts:
             - {name: settings, mountPath: /etc/tidelog, readOnly: true}

@@ -81,6 +81,17 @@ class HelmChartTest {
   }
 
   @Test
+  void addsCapabilityOnlyForWatchdog() throws Exception {
+    renderChart(ENDPOINT);
+    assertEquals("[\"SYS_PTRACE\"]", getPods("broker").findValue("add").toString());
+    assertNull(getPods("controller").findValue("add"));
+
+    renderChart(ENDPOINT, "broker.watchdog=false");
+    assertNull(getPods("broker").findValue("add"));
+    assertTrue(getPods("broker").findValuesAsText("name").contains("TIDELOG_WATCHDOG_ENABLED"));
+  }
+
+  @Test
   void addressesEveryPod() throws Exception {
     renderChart("standIns.enabled=true", "standIns.replicas=2", "controller.replicas=5");
 
