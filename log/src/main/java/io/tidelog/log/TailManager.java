@@ -87,7 +87,7 @@ final class TailManager {
   }
 
   /**
-   * Starts the handoffs that reconciliation queued. The backlog takes O(tails) to compute, so after
+   * Starts the handoffs that reconciliation queued. The backlog takes O(written tails) to compute, so after
    * a mere handoff it waits for the next tick.
    */
   void finishReconciliation() {
@@ -100,7 +100,7 @@ final class TailManager {
   /** Trims the WAL and starts a flush if one is due. */
   void maintainBacklog() {
     backlogShrank = false;
-    UnuploadedSegments backlog = UnuploadedSegments.of(tails.getAllTails());
+    UnuploadedSegments backlog = UnuploadedSegments.of(tails.getWrittenTails(), tails.hasOpenTail());
     holder.trimSegments(backlog.firstSegmentNumber());
     segments.releaseSegments(backlog.firstSegmentNumber());
     Broker broker = context.getView().brokers().get(wal.holderBrokerId());

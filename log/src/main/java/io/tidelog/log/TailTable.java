@@ -9,8 +9,11 @@ import io.tidelog.metadata.model.TopicView;
 import io.tidelog.wal.CorruptWalException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +21,16 @@ import org.jspecify.annotations.Nullable;
 final class TailTable {
   private final Map<Long, List<WalTail>> tailsByPartitionId = new LinkedHashMap<>();
 
+  /** Includes every tail that has runs, so that the backlog's cost does not depend on idle tails. */
+  private final Set<WalTail> writtenTails = new LinkedHashSet<>();
+
+  private final Consumer<WalTail> firstRunListener = writtenTails::add;
+
   void addTail(WalTail tail) {
+    tail.setFirstRunListener(firstRunListener);
+    if (tail.hasRuns()) {
+      writtenTails.add(tail);
+    }
     List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
     tails.add(tail);
     tailsByPartitionId.put(tail.key.partitionId(), tails);
@@ -26,6 +38,7 @@ final class TailTable {
 
   void removeTail(WalTail tail) {
     tail.release();
+    writtenTails.remove(tail);
     List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
     tails.remove(tail);
     tailsByPartitionId.compute(tail.key.partitionId(), (_, _) -> tails.isEmpty() ? null : tails);
@@ -61,6 +74,16 @@ final class TailTable {
       }
     }
     return tails;
+  }
+
+  /** Returns the tails that have runs. Later changes to the table do not affect the list. */
+  List<WalTail> getWrittenTails() {
+    writtenTails.removeIf(tail -> !tail.hasRuns());
+    return List.copyOf(writtenTails);
+  }
+
+  boolean hasOpenTail() {
+    return tailsByPartitionId.values().stream().flatMap(List::stream).anyMatch(WalTail::isLast);
   }
 
   /** Throws if a tail that the view has in this WAL is missing from this table or shorter. */

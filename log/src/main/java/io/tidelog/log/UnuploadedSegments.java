@@ -8,12 +8,10 @@ import java.util.List;
  * @param firstSegmentNumber Long.MAX_VALUE if there is none
  */
 record UnuploadedSegments(long firstSegmentNumber, long lastSegmentNumber, boolean hasOpenTail) {
-  static UnuploadedSegments of(List<WalTail> tails) {
+  static UnuploadedSegments of(List<WalTail> tails, boolean hasOpenTail) {
     long first = Long.MAX_VALUE;
     long last = 0;
-    boolean hasOpenTail = false;
     for (WalTail tail : tails) {
-      hasOpenTail |= tail.isLast();
       if (tail.hasUnuploadedBatches()) {
         first = Math.min(first, tail.getFirstSegmentNumber());
         last = Math.max(last, tail.getLastSegmentNumber());

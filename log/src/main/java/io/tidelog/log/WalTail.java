@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.Tail;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -35,6 +36,7 @@ final class WalTail {
   final BatchIndex.Chain hotBatches = new BatchIndex.Chain();
   private final SegmentRunList runs;
   private Phase phase;
+  private Consumer<WalTail> firstRunListener = _ -> {};
 
   /** For an INCOMING tail, a view version at which its attempt had begun. */
   private long attemptVersion;
@@ -149,10 +151,22 @@ final class WalTail {
     return runs.getPackedSizeBytes();
   }
 
+  /** {@code listener} runs whenever {@link #hasRuns} is about to become true. */
+  void setFirstRunListener(Consumer<WalTail> listener) {
+    firstRunListener = listener;
+  }
+
+  boolean hasRuns() {
+    return !runs.isEmpty();
+  }
+
   /** Applies the next batch, or its descriptor. */
   void applyBatch(long segmentNumber, ByteBuf buffer, int index) {
     long baseOffset = state.getEndOffset();
     state.applyBatch(buffer, index);
+    if (runs.isEmpty()) {
+      firstRunListener.accept(this);
+    }
     runs.addBatches(
         segmentNumber,
         baseOffset,
