@@ -42,7 +42,48 @@ With both changes, the slowest acknowledgement in five runs was 1.37 to 1.67 s, 
 `failover-bench cut-off` gives the broker a network namespace and drops its packets. Its figures equal a freeze's to within
 0.3 s for Java producers, as expected: both are detected by missing heartbeats and a probe that times out.
 
+## Why the redirection was not enough
+
+With all brokers in `bootstrap.servers`, producers still waited for the whole freeze, and commits always did. The kernel of a
+stopped process completes TCP handshakes, and `NetworkClient` of Kafka 4.4.0 then has three ways to get stuck. These come from
+reading its source; only their sum was measured.
+
+- After a rebootstrap, `leastLoadedNode` picks a random bootstrap address. The frozen broker accepts, the connection waits for
+  ApiVersions, and `maybeUpdate` opens no other while one is being prepared. Each healthy broker requests a rebootstrap, so the
+  client draws once per broker.
+- The refresh goes to the connection with the fewest requests in flight, which may be the frozen one. No second Metadata
+  request is sent while one is in progress, so no healthy broker is asked.
+- A rebootstrap closes only the nodes of the metadata, and the coordinator's connection has another node id.
+
+In each case the client asks no healthy broker anything that could release it. Only the connection's end does.
+
+| Option | Outcome |
+|---|---|
+| A watchdog that kills its broker once the controller has fenced it | Not built. It needs an RPC client and the cluster's secret, nothing restarts a broker of a local cluster, and a container's first process cannot be killed from inside |
+| The broker passes each socket to the watchdog with `SCM_RIGHTS` | Not built. It needs no permission, but every accept and close would involve the watchdog, whose duplicate keeps a closed connection open |
+| The watchdog takes the sockets with `pidfd_getfd` once heartbeats on a pipe stop, and resets them | Chosen. A needless reset costs a reconnection, so it need not know of the fence. The costs are 32 MB per broker, and `SYS_PTRACE` in a container |
+
+The table has the seconds of each run of `failover-bench freeze --bootstrap-all`, with 8 producers at 12 MB/s, on a machine with a
+load average of 55 to 105. The freeze lasts about 8 s.
+
+| Version | Writable | Slowest acknowledgement | Longest commit pause |
+|---|---|---|---|
+| No watchdog | 1.61, 1.84 | 7.93, 8.29 | 7.83, 8.15 |
+| Watchdog | 2.71, 1.64, 1.63, 1.47 | 3.78, 2.21, 2.36, 2.06 | 2.89, 1.64, 1.74, 1.51 |
+| Watchdog, and no redirection if the broker resets connections | 2.96, 2.07, 1.85, 1.68 | 3.54, 2.28, 2.01, 1.80 | 2.78, 2.15, 1.95, 1.72 |
+
+Beside the watchdog, the rebootstraps delayed producers by about 0.5 s. The probe now waits up to 400 ms for a reset. That delays
+the redirection only if the host accepts connections and has no running watchdog.
+
+The fault test and the older system tests stop the whole process group. Otherwise a broker that resumes after its fence would
+have no connection left on which it could acknowledge wrongly.
+
+A pause of 0.6 s had been reported to delay producers by up to 4.5 s. `failover-bench pause` did not reproduce that: the slowest
+acknowledgement of four runs took 0.63 to 0.68 s.
+
 ## What remains
 
-A Java consumer's connection to a frozen coordinator is not closed by anything that another broker can say, so its
-commits wait for the request timeout. It keeps fetching meanwhile.
+The first takeover of a new cluster took 1.0 to 1.5 s on that machine, so clients missed the 3 s in the first run of each series.
+
+If the whole host is frozen or without power, the three cases above still wait for the request timeout. That needs a component on
+the network path that resets connections, and none was measured.
