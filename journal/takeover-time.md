@@ -44,6 +44,41 @@ drains, a recovery with 2 GB of backlog took 475 ms in a new JVM and 160 to 290 
 The figures of ten runs are in [Failover](../docs/failover.md#measurements). The next steps are to send the states to the
 targets while the WAL's end is being committed, and to pass a producer table on without decoding it.
 
+## The steps of a small takeover
+
+These are four kills of a broker with 150 partitions, at 12 MB/s, on a machine with a load average of about 60. The times are in
+milliseconds, from the nodes' logs.
+
+| Step | First run | Later runs |
+|---|---|---|
+| Commit the fence | 36 | 11-20 |
+| Commit the recoverer, and deliver the update | 35 | 14-24 |
+| Fence the volume, read 19 to 25 MB and commit the end | 232 | 95-163 |
+| Transfer the states and commit the handoffs | 201 | 70-107 |
+| Everything, from the signal until the benchmark sees the last owner | 645 | 320-406 |
+
+The search for a fixed wait found none: every step is started by the previous one's completion. The remainder looked like
+one, but most of it is the kernel. In two kills of larger brokers, their sockets closed 99 and 155 ms after the signal, and the
+controller decided on the fence 16 and 24 ms after that.
+
+## 300,000 idle partitions
+
+One broker of three owned them all, in topics of 1,000. They had moved at about 5,000 a second while each transfer summed the sizes
+of all the target's tails. Each row is one run, with the flight recorder on, at a load average between 35 and 100.
+
+| Version | Partitions | First commit | Last commit | Periodic work in the samples of the two log threads |
+|---|---|---|---|---|
+| Without that sum | 300,000 | 3.8 s | 13.1 s | 25% and 30% |
+| The backlog is also computed from the written tails only | 300,000 | 3.4 s | 16.7 s | 18% and 25% |
+| The same | 100,000 | 2.3 s | 6.1 s | |
+
+The rate was 22,000 to 32,000 a second, and fell neither during a run nor much with the size. The second change shows no gain in
+elapsed time at this noise; it is kept because it removes four scans of all tails per second.
+
+Two costs still grow faster than the partitions. Five scans of all tails run each second, for statistics, producer expiry and
+abandoned attempts. And `Long.hashCode` puts the ids of these partitions into about 5,000 buckets, so the maps of `TailTable` and
+`ChangeLog` become trees.
+
 ## Smaller changes
 
 None of these was measured alone.

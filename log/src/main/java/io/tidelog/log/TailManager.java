@@ -87,8 +87,8 @@ final class TailManager {
   }
 
   /**
-   * Starts the handoffs that reconciliation queued. The backlog takes O(written tails) to compute, so after
-   * a mere handoff it waits for the next tick.
+   * Starts the handoffs that reconciliation queued. The backlog takes O(written tails) to compute,
+   * so after a mere handoff it waits for the next tick.
    */
   void finishReconciliation() {
     handoffSender.startTransfers();
@@ -100,7 +100,8 @@ final class TailManager {
   /** Trims the WAL and starts a flush if one is due. */
   void maintainBacklog() {
     backlogShrank = false;
-    UnuploadedSegments backlog = UnuploadedSegments.of(tails.getWrittenTails(), tails.hasOpenTail());
+    UnuploadedSegments backlog =
+        UnuploadedSegments.of(tails.getWrittenTails(), tails.hasOpenTail());
     holder.trimSegments(backlog.firstSegmentNumber());
     segments.releaseSegments(backlog.firstSegmentNumber());
     Broker broker = context.getView().brokers().get(wal.holderBrokerId());

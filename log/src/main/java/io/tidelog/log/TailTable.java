@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class TailTable {
   private final Map<Long, List<WalTail>> tailsByPartitionId = new LinkedHashMap<>();
 
-  /** Includes every tail that has runs, so that the backlog's cost does not depend on idle tails. */
+  /**
+   * Includes every tail that has runs, so that the backlog's cost does not depend on idle tails.
+   */
   private final Set<WalTail> writtenTails = new LinkedHashSet<>();
 
   private final Consumer<WalTail> firstRunListener = writtenTails::add;

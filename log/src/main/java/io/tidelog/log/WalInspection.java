@@ -38,7 +38,8 @@ public record WalInspection(
             result -> {
               List<WalTail> tails =
                   result.tails().stream().filter(tail -> isCurrent.test(tail.key)).toList();
-              UnuploadedSegments backlog = UnuploadedSegments.of(tails, /* hasOpenTail= */ !tails.isEmpty());
+              UnuploadedSegments backlog =
+                  UnuploadedSegments.of(tails, /* hasOpenTail= */ !tails.isEmpty());
               return new WalInspection(
                   backlog.isEmpty()
                       ? result.endPosition()

@@ -64,7 +64,8 @@ class TailTableTest {
 
   private static void appendRecord(WalTail tail) {
     MemoryRecords records =
-        MemoryRecords.withRecords(tail.state.getEndOffset(), Compression.NONE, new SimpleRecord(1, new byte[1]));
+        MemoryRecords.withRecords(
+            tail.state.getEndOffset(), Compression.NONE, new SimpleRecord(1, new byte[1]));
     tail.applyBatch(0, Unpooled.wrappedBuffer(records.buffer()), 0);
   }
 }

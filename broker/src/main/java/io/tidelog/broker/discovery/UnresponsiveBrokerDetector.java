@@ -17,9 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds failed brokers whose clients are still waiting for them. The kernel resets the connections
- * of a killed process, and refuses new ones; so does the watchdog of a frozen one. If the whole host is frozen or unreachable, its
- * clients wait for their request timeout unless the healthy brokers intervene. Guarded by the log's
- * lock.
+ * of a killed process, and refuses new ones; so does the watchdog of a frozen one. If the whole
+ * host is frozen or unreachable, its clients wait for their request timeout unless the healthy
+ * brokers intervene. Guarded by the log's lock.
  */
 public final class UnresponsiveBrokerDetector implements Log.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnresponsiveBrokerDetector.class);
