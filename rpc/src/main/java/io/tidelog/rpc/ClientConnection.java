@@ -63,7 +63,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     boolean queueFull =
         authenticated
             ? !requireNonNull(channel).isWritable()
-            : unsentBytes > RpcChannels.MAX_QUEUED_BYTES;
+            : unsentBytes > RpcChannels.MAX_CLIENT_QUEUED_BYTES;
     if (queueFull || callsById.size() >= MAX_PENDING_CALL_COUNT) {
       call.failCall(Kind.LIMIT_EXCEEDED, "the queue is full with callCount=" + callsById.size());
       return;

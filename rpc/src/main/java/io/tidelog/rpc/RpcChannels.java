@@ -9,8 +9,14 @@ import java.util.Map;
 
 /** The socket options and protocol handlers that both ends of a connection share. */
 final class RpcChannels {
-  /** The bound on the bytes that one connection queues in either direction, plus one frame. */
-  static final int MAX_QUEUED_BYTES = 64 << 20;
+  /**
+   * The bound on the bytes that a server queues for one connection in either direction, plus one
+   * frame.
+   */
+  static final int MAX_SERVER_QUEUED_BYTES = 64 << 20;
+
+  /** The same for a client. It holds a WAL's largest batch beside its unconfirmed segments. */
+  static final int MAX_CLIENT_QUEUED_BYTES = 160 << 20;
 
   /** The memory that is charged to a queued call in addition to its frame. */
   static final int CALL_OVERHEAD_BYTES = 1024;
@@ -22,7 +28,7 @@ final class RpcChannels {
 
   private RpcChannels() {}
 
-  static void configureChannel(Channel channel, Handshake handshake) {
+  static void configureChannel(Channel channel, Handshake handshake, int maxQueuedBytes) {
     channel
         .config()
         .setOptions(
@@ -35,7 +41,7 @@ final class RpcChannels {
     channel
         .config()
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 1 << 20))
-        .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES / 2, MAX_QUEUED_BYTES));
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes / 2, maxQueuedBytes));
     channel.pipeline().addLast(new FrameDecoder(Handshake.MAX_FRAME_SIZE_BYTES), handshake);
   }
 }

@@ -140,7 +140,10 @@ public final class RpcClient implements AutoCloseable {
                           .getContext()
                           .newHandler(channel.alloc(), address.host(), address.port()));
             }
-            RpcChannels.configureChannel(channel, new Handshake(Handshake.Role.CLIENT, secrets));
+            RpcChannels.configureChannel(
+                channel,
+                new Handshake(Handshake.Role.CLIENT, secrets),
+                RpcChannels.MAX_CLIENT_QUEUED_BYTES);
             channel.pipeline().addLast(connection);
           }
         };

@@ -88,7 +88,10 @@ public final class RpcServer implements AutoCloseable {
             if (tlsContext != null) {
               channel.pipeline().addLast(tlsContext.getContext().newHandler(channel.alloc()));
             }
-            RpcChannels.configureChannel(channel, new Handshake(Handshake.Role.SERVER, secrets));
+            RpcChannels.configureChannel(
+                channel,
+                new Handshake(Handshake.Role.SERVER, secrets),
+                RpcChannels.MAX_SERVER_QUEUED_BYTES);
             channel
                 .pipeline()
                 .addLast(

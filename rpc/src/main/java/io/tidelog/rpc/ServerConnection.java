@@ -112,7 +112,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   private void updateAutoRead() {
     channel
         .config()
-        .setAutoRead(unansweredBytes < RpcChannels.MAX_QUEUED_BYTES && channel.isWritable());
+        .setAutoRead(unansweredBytes < RpcChannels.MAX_SERVER_QUEUED_BYTES && channel.isWritable());
   }
 
   @Override

@@ -59,7 +59,11 @@ public final class TopicTable {
       long idHigh = reader.readLong();
       long idLow = reader.readLong();
       WireTopic topic = findById(idHigh, idLow);
-      return topic != null ? topic : new WireTopic(new byte[0], idHigh, idLow);
+      if (topic != null) {
+        return topic;
+      }
+      reader.countUnknownTopic();
+      return new WireTopic(new byte[0], idHigh, idLow);
     }
     int length = reader.readStringLength();
     int index = reader.skipBytes(length);
@@ -67,6 +71,7 @@ public final class TopicTable {
     for (int slot = hashName(buffer, index, length); ; slot++) {
       WireTopic topic = slotsByName[slot & mask];
       if (topic == null) {
+        reader.countUnknownTopic();
         return new WireTopic(ByteBufUtil.getBytes(buffer, index, length), 0, 0);
       }
       if (hasName(topic, buffer, index, length)) {

@@ -14,12 +14,16 @@ public final class WireReader {
   /** Clients send a few in a request, and each costs time but may be only two bytes long. */
   private static final int MAX_TAGGED_FIELD_COUNT = 1 << 17;
 
+  /** An unknown topic costs allocations and an uncached authorization on the network thread. */
+  private static final int MAX_UNKNOWN_TOPIC_COUNT = 2048;
+
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int startIndex;
   private int index;
   private int endIndex;
   private boolean flexible;
   private long taggedFieldCount;
+  private int unknownTopicCount;
 
   /** Starts at {@code startIndex}, with the encoding of non-flexible versions. */
   public void wrapBuffer(ByteBuf buffer, int startIndex, int sizeBytes) {
@@ -29,6 +33,15 @@ public final class WireReader {
     endIndex = startIndex + sizeBytes;
     flexible = false;
     taggedFieldCount = 0;
+    unknownTopicCount = 0;
+  }
+
+  /** Counts a topic that this broker does not know against the request's limit. */
+  public void countUnknownTopic() {
+    if (++unknownTopicCount > MAX_UNKNOWN_TOPIC_COUNT) {
+      throw new MalformedRequestException(
+          "The request names more than " + MAX_UNKNOWN_TOPIC_COUNT + " unknown topics");
+    }
   }
 
   /** Selects compact lengths and tagged fields for the following reads. */

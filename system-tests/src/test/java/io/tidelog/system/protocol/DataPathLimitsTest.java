@@ -139,6 +139,27 @@ class DataPathLimitsTest {
   }
 
   @Test
+  void closesAConnectionThatNamesThousandsOfUnknownTopics() {
+    FetchRequestData request =
+        new FetchRequestData()
+            .setSessionEpoch(-1)
+            .setTopics(
+                IntStream.range(0, 2049)
+                    .mapToObj(
+                        index ->
+                            Batches.createFetchRequest("absent-" + index, 0, 1).topics().getFirst())
+                    .toList());
+
+    assertThrows(
+        UncheckedIOException.class, () -> openConnection().callBroker(request, FETCH_VERSION));
+
+    request.setTopics(request.topics().subList(0, 2048));
+    assertEquals(
+        2048,
+        openConnection().<FetchResponseData>callBroker(request, FETCH_VERSION).responses().size());
+  }
+
+  @Test
   void refusesFetchSessionsBeyondOneTenantsShare() {
     createTopic("wide", 10_000, Map.of());
     FetchRequestData request = Batches.createFetchRequest("wide", 0, 10_000).setSessionEpoch(0);
