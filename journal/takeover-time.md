@@ -41,7 +41,7 @@ drains, a recovery with 2 GB of backlog took 475 ms in a new JVM and 160 to 290 
 | | Report leaderless partitions without an epoch, which resets the client's backoff | Chosen, for Java clients and 5 s. It costs up to ten Metadata requests a second from each client that waits |
 | A recovery made about 18 reads in sequence, each through the busy network thread | Three state segments ahead, and both data segments at once | Kept. Two runs each: 825 and 683 ms before, 691 and 571 ms after, for 7 to 11 MB more |
 
-The figures of ten runs are in [Failover](../docs/failover.md#measurements). The next steps are to send the states to the
+The figures of ten runs are [below](#runs-for-release-010). The next steps are to send the states to the
 targets while the WAL's end is being committed, and to pass a producer table on without decoding it.
 
 ## The steps of a small takeover
@@ -96,3 +96,65 @@ None of these was measured alone.
   broker that later recovered that WAL trusted the stale tail and halted. Before the fix, this stopped 10 of 12 brokers in
   turn. Broadcasting each upload would cost 120 updates per flush, so a broker without a role now gets no tails at all.
 - The balancer waited for all attempts to end, including those of a WAL whose volume was lost, so no broker could drain.
+
+## Runs for release 0.1.0
+
+`tidelog failover-bench EVENT --dir DIR` repeats an event ten times on a new local cluster, with three controllers and the
+services' default delays. The load is the [generator's](../docs/load-generator.md) fleet shape with default client timeouts and
+three consumer groups that commit every 100 ms. Each partition has 1,000 further producer ids with one batch each. The
+failing broker owns 500 partitions and coordinates every group. Each acknowledged record was verified, and no send failed.
+
+All processes shared one virtual machine with 32 AMD EPYC cores and one disk, of which the clients took about 20 cores.
+Builds at idle priority ran beside some series. The code was that of commits `ae91134` to `32b087d`, after `tidelog optimize`.
+
+*Writable* is the time until the controller has committed the last new owner. *Producer* is the slowest acknowledgement
+of any record, and *consumer* and *commits* are the longest pauses in any partition's deliveries and any group's commits.
+Each figure is the median and the worst of ten runs, in seconds; bold ones miss the target. The first run, on JVMs that
+are 30 s old, is usually the worst.
+
+### A broker fails
+
+That release had no watchdog.
+
+| Event | Target | Writable | Producer | Consumer | Commits |
+|---|---|---|---|---|---|
+| `kill` | Writable in 1 s, clients in 2 s | 0.38, 0.83 | 0.57, 1.72 | 0.63, **2.21** | 0.41, 0.88 |
+| `kill` with 2.2 GB of backlog beside 20 drains | The same | 0.74, **1.54** | 1.88, **6.29** | **2.11**, **8.27** | 0.89, 1.79 |
+| The same with `--object-store-down` | The same | **1.09**, **1.41** | 1.62, **2.29** | 1.94, **2.48** | 1.14, 1.48 |
+| `freeze`, Java 4.4 | Clients in 3 s | 1.69, 2.13 | 2.03, **3.59** | 2.27, **4.05** | **Until it resumes** |
+| `cut-off`, Java 4.4 | The same | 1.65, 2.07 | 1.97, **3.29** | 2.18, **3.45** | **Until it is reachable** |
+| `freeze`, librdkafka 2.14.1 | The same | 1.75, 2.22 | 2.44, **3.72** | **4.24**, **5.41** | 1.81, 2.29 |
+| `cut-off`, librdkafka 2.14.1 | The same | 1.80, 2.24 | 2.82, **3.75** | **4.59**, **5.39** | 1.86, 2.41 |
+| `stall` | Writable in 3 s | 1.53, 1.81 | 2.01, 3.65 | 1.97, 3.40 | 1.58, 2.72 |
+
+```sh
+tidelog failover-bench EVENT --dir DIR -- --rate 100 --warmup 6    # 4 brokers and 1,332 partitions
+tidelog failover-bench EVENT --dir DIR -- --rate 66 --producers 96 --warmup 6 --client librdkafka --librdkafka FILE
+tidelog failover-bench kill --dir DIR --draining 20 --backlog-mb 2000 --set cache.hot.bytes=268435456 \
+  -- --partitions 2900 --rate 75 --producers 8 --warmup 8
+```
+
+- **Beside the drains,** 24 brokers share the 75 MB/s, and the three that remain end at 25 MB/s each. The draining brokers
+  run without the optimizing compiler. In the run with 6.29 and 8.27 s, latency had been 1 to 3 s for six seconds before the
+  kill, for an unknown reason; the next worst are 4.00 and 4.70 s. Most of a takeover is the recoverer reading and decoding
+  35 to 50 MB of state while it receives the drains' partitions. The whole backlog was read back in 11 to 30 s.
+- **Java clients** met the 3 s after a freeze or cut-off in nine of ten runs. Their commits wait for a frozen coordinator,
+  as [described above](../docs/failover.md#clients-of-a-frozen-broker).
+- **librdkafka** sends one request per partition, so its rate gives the failing broker 25 MB/s. Its consumers were up to 2 s
+  behind before the event. At `--rate 100` with 32 producers it is overloaded without any event, and the slowest
+  acknowledgement in a run with a freeze was 8 to 10 s.
+
+### The controller leader fails
+
+| Event, at `--rate 100` | Next committed move (target 2 s) | Longest write pause | The same in the second before |
+|---|---|---|---|
+| `kill-controller` | 0.89, 1.22 | 0.11, 0.46 | 0.07, 0.13 |
+| `freeze-controller` | 0.66, 1.13 | 0.11, 0.26 | 0.06, 0.11 |
+
+The first pause covers ten times as many seconds as the second, and includes that move.
+
+### A partition moves
+
+`move --object-store-down --brokers 3 -- --rate 75 --warmup 6` moved a busy partition 200 times, once a second. The longest
+write pause of any partition in each of those seconds had a median of 39 ms, a p99 of **155 ms** (target 100) and a maximum of
+256 ms (target 500). Five moves exceeded 100 ms, among them the cluster's first three. Seconds without a move reached 40 ms.
