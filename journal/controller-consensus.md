@@ -1,6 +1,6 @@
 # Controller consensus: Ratis over our RPC, behind a recovery gate
 
-This entry was written from the code and the research notes; the session that made the first choices left no entry.
+This entry was written from the code and from notes, after the first choices had been made.
 
 ## Problem
 

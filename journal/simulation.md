@@ -96,3 +96,35 @@ recoverer's reservation is gone, nothing distinguishes the old writer's confirmi
 The gate's model with 3 terms and an extra restart passed 7 GB without finishing, and so did ownership with 2 WALs,
 3 attempts and 3 appends at 16 GB. Each is now checked in two smaller configurations. The ownership model had not found
 the lost write above because it treated a fence as permanent: a model checks only the environment that its author imagined.
+
+## A run for release 0.1.0
+
+`simulation/run 0 100000 8` on commit 8d23409 found **no violation in 100,000 seeds**, with 1.56 billion events,
+1.7 million faults and 44 million appended batches. It took 11 minutes on 8 cores.
+
+| Path | Seeds | Occurrences |
+|---|---:|---:|
+| Takeover | 78,282 | 267,396 |
+| Takeover by a later recoverer, at the committed end | 40,360 | 179,881 |
+| A running writer is fenced | 23,275 | 31,682 |
+| A write stalls | 46,931 | 218,056 |
+| A write fails, and the WAL is retired | 43,680 | 170,339 |
+| An append finds the WAL full | 29,825 | 5,382,497 |
+| Snapshot rotation | 76,073 | 2,023,456 |
+| Handoff submitted | 94,464 | 835,534 |
+| Handoff abandoned by the source | 35,933 | 113,172 |
+| Handoff aborted while frozen | 20,748 | 47,179 |
+| Handoff refused by the target | 4,891 | 10,199 |
+| Transferred state discarded | 28,761 | 150,948 |
+| Handoff commit of a replaced holder | 3,348 | 4,189 |
+| Flush commit of a replaced holder | 30,591 | 55,533 |
+| Read from a tail outside the hot cache | 76,666 | 1,312,305 |
+| Segment reread from a volume | 83,991 | 3,063,677 |
+| Retry answered as a duplicate | 32,849 | 203,625 |
+| Append of a replaced producer epoch | 10 | 17 |
+| Compaction | 81,392 | 456,050 |
+| Two index jobs conflict | 13,413 | 17,718 |
+| Objects deleted | 85,471 | 312,808 |
+| Drain completed | 23,491 | 38,842 |
+
+No seed evicted producers, reported a corrupt WAL or retried a batch older than its producer's last five.

@@ -25,3 +25,40 @@ transaction completed, and the producer then aborted batches that were still inc
 `nextRequest(accumulator.hasIncomplete())`. If it is descheduled between the two calls while the application sends and
 commits, EndTxn overtakes the records. Before KIP-890, AddPartitionsToTxn came first and hid that. Accepting such a commit
 would report success for records that are not in it, so we refuse it, and our clients call `flush()` first.
+
+## Runs for release 0.1.0
+
+`./tidelog bench control --bootstrap HOST:PORT --server-pids PID,...` runs against any Kafka cluster and verifies its
+results. CPU is that of the brokers and controllers, without Tidelog's volume and object services. Kafka 4.4.0 does not
+sync to disk.
+
+**Commits.** Three brokers on an idle 32-core AMD EPYC machine, with default settings; Kafka with three replicas, tuned
+socket buffers and `add.partitions.to.txn.retry.backoff.ms=1`. Open loop, 64 Java clients, ranges of three alternating
+runs at commit `7d7bb80`, which precedes the brokers' network pacing and ZGC.
+
+| Measure | Kafka | Tidelog |
+|---|---|---|
+| Transaction of four 1 KiB records, 500/s: p50 | 7.5-8.0 ms | 13.1-13.4 ms |
+| p99 | 19-23 ms | 32-33 ms |
+| CPU per transaction | 12.4-13.6 ms | 2.1-2.3 ms |
+| One producer, back to back | 75-88/s | 66-73/s |
+| Commit of 24 offsets, 5,000/s: p50 | 1.7-1.8 ms | 5.0-5.1 ms |
+| p99 | 5.0-5.6 ms | 13-14 ms |
+| CPU per commit | 1.2 ms | 0.30-0.33 ms |
+
+Commits are cheaper than Kafka's, but slower. Each waits for two volume writes, which are `wal.commit.interval.us` apart
+under load, and a transaction waits three times.
+
+**1,500 topics with 40,000 partitions** (`--scenario topics`). One run with three brokers and one with six, Kafka with one
+replica, on a 32-core machine that other work oversubscribed: only large ratios mean anything. Cells are elapsed time,
+with CPU time in parentheses. Kafka's runs were stopped after 200 s, and its three brokers reached the limit of 20,000
+open files each.
+
+| Step | Kafka, 3 | Tidelog, 3 | Kafka, 6 | Tidelog, 6 |
+|---|---|---|---|---|
+| Create, until every partition answers ListOffsets | over 87 s (331 s) | 10.5 s (20 s) | 65 s (507 s) | 8.9 s (30 s) |
+| Full Metadata on 1,000 connections at once, slowest of three rounds | 5.9 s (65 s) | 0.5 s (1.9 s) | 12.6 s (101 s) | 0.5 s (2.0 s) |
+| Classic rebalance: 10 members join | 2.5 s (12 s) | 2.5 s (1.5 s) | Not finished | 2.1 s (3.1 s) |
+| One member leaves | 1.8 s (8.7 s) | 2.3 s (0.7 s) | | 3.2 s (1.8 s) |
+| KIP-848 rebalance, 200 ms heartbeats: 10 members join | Not finished | | | 7.0 s (6.0 s) |
+| One member leaves | | | | 1.8 s (1.2 s) |
