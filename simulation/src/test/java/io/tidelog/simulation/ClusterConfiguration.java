@@ -57,7 +57,8 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
     drawSetting(random, aged, "producer.id.expiration.ms", 8_000);
     drawSetting(random, aged, "producer.state.max.bytes", 2 * KIB, 4 * KIB, 16 * KIB);
     drawSetting(random, aged, "transactional.id.expiration.ms", 4_000, 60_000);
-    return new ClusterConfiguration(brokerCount, walCapacityBytes, aged);
+    // The smallest state ring cannot hold the 50 additional partitions of __transaction_state.
+return new ClusterConfiguration(brokerCount, Math.max(walCapacityBytes, 1024 * KIB), aged);
   }
 
   boolean isAged() {
