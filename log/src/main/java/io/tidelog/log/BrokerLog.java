@@ -45,7 +45,7 @@ public final class BrokerLog implements Log {
 
   private final Map<Long, HeldWal> heldWalsByHolderEpoch = new TreeMap<>();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
-  private final Tickets tickets = new Tickets();
+  private final CommitTracker commitTracker = new CommitTracker();
 
   private final LogContext context;
   private final Scheduler scheduler;
@@ -196,7 +196,7 @@ public final class BrokerLog implements Log {
   @Override
   public CompletableFuture<Boolean> confirmOwnership() {
     var result = new CompletableFuture<Boolean>();
-    scheduler.execute(() -> tickets.awaitTicket(requestTicket(), result::complete));
+    scheduler.execute(() -> commitTracker.awaitCommit(requestCommit(), result::complete));
     return result;
   }
 
@@ -226,20 +226,22 @@ public final class BrokerLog implements Log {
   }
 
   @Override
-  public long requestTicket() {
+  public long requestCommit() {
     WalAppender appender = findAppender();
-    return appender == null ? tickets.getResolvedTicket() : appender.getCommitter().requestTicket();
+    return appender == null
+        ? commitTracker.getResolvedCommitSequence()
+        : appender.getCommitter().requestCommit();
   }
 
   @Override
-  public TicketStatus getTicketStatus(long ticket) {
-    return tickets.getStatus(ticket);
+  public CommitStatus getCommitStatus(long commitSequence) {
+    return commitTracker.getStatus(commitSequence);
   }
 
   @Override
-  public CompletableFuture<Boolean> awaitTicket(long ticket) {
+  public CompletableFuture<Boolean> awaitCommit(long commitSequence) {
     var result = new CompletableFuture<Boolean>();
-    tickets.awaitTicket(ticket, result::complete);
+    commitTracker.awaitCommit(commitSequence, result::complete);
     return result;
   }
 
@@ -295,7 +297,7 @@ public final class BrokerLog implements Log {
     if (wal.phase() == Wal.Phase.REVOKED) {
       held = new RecoveredWal(context, wal);
     } else {
-      writerWal = new WriterWal(context, wal, tickets);
+      writerWal = new WriterWal(context, wal, commitTracker);
       maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 6;
       held = writerWal;
     }
@@ -307,7 +309,7 @@ public final class BrokerLog implements Log {
   private List<HeldWal> activateWals() {
     List<HeldWal> activated = new ArrayList<>();
     for (HeldWal held : heldWalsByHolderEpoch.values()) {
-      if (held.becomeReady()) {
+      if (held.tryActivateWal()) {
         activated.add(held);
       }
     }
@@ -382,10 +384,10 @@ public final class BrokerLog implements Log {
       context.countEvent(LogEvent.WAL_FENCED);
       listeners.forEach(Listener::onFenced);
     }
-    if (effects.takeEffect(LogEffects.Kind.TICKETS_RESOLVED)) {
-      listeners.forEach(listener -> listener.onTicketsResolved(effects.advancedPartitions));
+    if (effects.takeEffect(LogEffects.Kind.COMMITS_RESOLVED)) {
+      listeners.forEach(listener -> listener.onCommitsResolved(effects.advancedPartitions));
       effects.advancedPartitions.clear();
-      tickets.notifyWaiters();
+      commitTracker.notifyWaiters();
     }
     if (effects.takeEffect(LogEffects.Kind.CAPACITY_AVAILABLE)) {
       listeners.forEach(Listener::onCapacityAvailable);

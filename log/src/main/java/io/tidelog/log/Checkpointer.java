@@ -118,7 +118,7 @@ final class Checkpointer {
   }
 
   /** Returns whether appends must wait, so that the ring keeps room for a rotation to finish. */
-  boolean isBacklogged() {
+  boolean isStateRingNearlyFull() {
     return queuedDescriptorBytes > Math.min(MAX_QUEUED_DESCRIPTOR_BYTES, ringSizeBytes / 16)
         || writer.getUsedBytes() > ringSizeBytes * 5 / 8;
   }

@@ -18,7 +18,7 @@ sealed interface HeldWal permits WriterWal, RecoveredWal {
   void openWal();
 
   /** Becomes ready if the volume and the view allow it, and returns whether it did so now. */
-  boolean becomeReady();
+  boolean tryActivateWal();
 
   /** Returns whether the tails follow the view. */
   boolean isReady();

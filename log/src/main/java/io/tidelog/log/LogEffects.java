@@ -18,7 +18,7 @@ final class LogEffects {
     WAL_OPENED,
     /** The broker's own WAL has another holder. */
     WAL_FENCED,
-    TICKETS_RESOLVED,
+    COMMITS_RESOLVED,
     /** An append that found the WAL full may succeed. */
     CAPACITY_AVAILABLE
   }

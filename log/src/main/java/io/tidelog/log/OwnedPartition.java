@@ -54,8 +54,8 @@ final class OwnedPartition implements LeaderPartition {
   private volatile long highWatermark;
   private volatile long lastStableOffset;
 
-  /** The ticket of the last append. */
-  private long lastTicket;
+  /** The commit of the last append. */
+  private long lastCommitSequence;
 
   // The traffic since takeLoad.
   private long appendedBytes;
@@ -96,12 +96,12 @@ final class OwnedPartition implements LeaderPartition {
     return state.getEndOffset();
   }
 
-  /** Counts an append, and returns whether it is the first with {@code ticket}. */
-  boolean recordAppend(int sizeBytes, long ticket) {
+  /** Counts an append, and returns whether it is the first with {@code commitSequence}. */
+  boolean recordAppend(int sizeBytes, long commitSequence) {
     appendedBytes += sizeBytes;
     appendedBatchCount++;
-    boolean first = lastTicket != ticket;
-    lastTicket = ticket;
+    boolean first = lastCommitSequence != commitSequence;
+    lastCommitSequence = commitSequence;
     return first;
   }
 
@@ -219,7 +219,7 @@ final class OwnedPartition implements LeaderPartition {
 
   @Override
   public long prefetchState(long producerId) {
-    return lastTicket
+    return lastCommitSequence
         + tail.hotBatches.getLastEntryId()
         + tail.getRunListSizeBytes()
         + state.prefetchProducer(producerId);

@@ -64,7 +64,7 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
   }
 
   @Override
-  public boolean becomeReady() {
+  public boolean tryActivateWal() {
     if (tailManager != null || isClosed() || context.getView().version() < readyVersion) {
       return false;
     }

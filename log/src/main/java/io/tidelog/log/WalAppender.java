@@ -29,7 +29,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   private final WalVolume volume;
   private final Ring ring;
   private final TailTable tails;
-  private final Tickets tickets;
+  private final CommitTracker commitTracker;
   private final int maxBatchSizeBytes;
   private final GroupCommitter<CommitContents> committer;
   private final Checkpointer checkpointer;
@@ -47,18 +47,22 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
    */
   private boolean runListsFull;
 
-  WalAppender(LogContext context, TailTable tails, WalVolume volume, Tickets tickets) {
+  WalAppender(LogContext context, TailTable tails, WalVolume volume, CommitTracker commitTracker) {
     this.context = context;
     this.volume = volume;
     this.ring = volume.getLayout().dataRing();
     this.tails = tails;
-    this.tickets = tickets;
+    this.commitTracker = commitTracker;
     maxBatchSizeBytes = getMaxBatchSizeBytes(ring);
     long intervalNs =
         TimeUnit.MICROSECONDS.toNanos(context.getSetting(LogSettings.COMMIT_INTERVAL_US));
     committer =
         new GroupCommitter<>(
-            volume, context.scheduler, intervalNs, tickets.getResolvedTicket() + 1, this);
+            volume,
+            context.scheduler,
+            intervalNs,
+            commitTracker.getResolvedCommitSequence() + 1,
+            this);
     checkpointer = new Checkpointer(context, tails, volume, committer, this::releaseCapacity);
     producerBudget =
         new ProducerBudget(
@@ -94,7 +98,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
       if (result.getStatus() == AppendResult.Status.PRODUCER_STATE_FULL) {
         context.countEvent(LogEvent.PRODUCER_STATE_FULL);
       }
-      result.setOutcome(result.getStatus(), result.getBaseOffset(), committer.requestTicket());
+      result.setOutcome(result.getStatus(), result.getBaseOffset(), committer.requestCommit());
       return;
     }
     int entrySizeBytes = DataEntries.HEADER_SIZE_BYTES + sizeBytes;
@@ -121,11 +125,11 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
         BatchIndex.toLocation(target.id, batchIndex),
         sizeBytes);
     checkpointer.describeBatch(tail, buffer, batchIndex, sizeBytes);
-    long ticket = committer.getOpenTicket();
-    if (partition.recordAppend(sizeBytes, ticket)) {
+    long commitSequence = committer.getOpenCommitSequence();
+    if (partition.recordAppend(sizeBytes, commitSequence)) {
       appendedPartitions.add(partition);
     }
-    result.setOutcome(AppendResult.Status.APPENDED, baseOffset, ticket);
+    result.setOutcome(AppendResult.Status.APPENDED, baseOffset, commitSequence);
   }
 
   GroupCommitter<CommitContents> getCommitter() {
@@ -199,14 +203,14 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
         context.effects.advancedPartitions.add(commit.partitions()[index]);
       }
     }
-    tickets.confirmTickets(committer.getConfirmedTicket());
-    context.effects.addEffect(LogEffects.Kind.TICKETS_RESOLVED);
+    commitTracker.confirmCommits(committer.getConfirmedCommitSequence());
+    context.effects.addEffect(LogEffects.Kind.COMMITS_RESOLVED);
     checkpointer.onDataConfirmed();
     releaseCapacity();
   }
 
   private boolean hasCapacity(int entrySizeBytes, boolean fromCoordinator) {
-    return !checkpointer.isBacklogged()
+    return !checkpointer.isStateRingNearlyFull()
         && (fromCoordinator || !(runListsFull || hotCache.isExhausted()))
         && committer.canAllocate(
             entrySizeBytes, fromCoordinator ? 0 : ring.segmentCount() / RESERVE_DIVISOR);

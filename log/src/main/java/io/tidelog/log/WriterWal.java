@@ -31,7 +31,7 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
 
   private final LogContext context;
   private final Wal wal;
-  private final Tickets tickets;
+  private final CommitTracker commitTracker;
 
   private final TailTable tails = new TailTable();
   private final WalOpener opener;
@@ -45,10 +45,10 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   private boolean retired;
   private long tickCount;
 
-  WriterWal(LogContext context, Wal wal, Tickets tickets) {
+  WriterWal(LogContext context, Wal wal, CommitTracker commitTracker) {
     this.context = context;
     this.wal = wal;
-    this.tickets = tickets;
+    this.commitTracker = commitTracker;
 
     opener = new WalOpener(context, wal, this);
     handoffReceiver = new HandoffReceiver(context, tails);
@@ -80,7 +80,7 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   }
 
   @Override
-  public boolean becomeReady() {
+  public boolean tryActivateWal() {
     if (appender == null || tailManager != null || isClosed()) {
       return false;
     }
@@ -143,7 +143,7 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
                   + wal.capacityBytes()));
     } else if (newSecond) {
       // The fence read lets an idle broker notice that it has been fenced.
-      getAppender().getCommitter().requestTicket();
+      getAppender().getCommitter().requestCommit();
       checkpointer.measureState();
       checkpointer.startRotationIfDue();
       List<WalTail> allTails = tails.getAllTails();
@@ -192,7 +192,7 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
     }
     var layout = WalLayout.of(wal);
     var walVolume = new WalVolume(volume, layout, context.scheduler, this::failWrites);
-    appender = new WalAppender(context, tails, walVolume, tickets);
+    appender = new WalAppender(context, tails, walVolume, commitTracker);
     GroupCommitter<?> committer = appender.getCommitter();
     segmentLoader =
         new SegmentLoader(
@@ -222,8 +222,8 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   @Override
   public void runAfterAppends(Runnable task) {
     if (writable) {
-      tickets.awaitTicket(
-          getAppender().getCommitter().requestTicket(), _ -> context.scheduler.execute(task));
+      commitTracker.awaitCommit(
+          getAppender().getCommitter().requestCommit(), _ -> context.scheduler.execute(task));
     } else {
       context.scheduler.execute(task);
     }
@@ -286,12 +286,12 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
     }
     writable = false;
     getAppender().getVolume().stopWrites();
-    tickets.failTickets(getAppender().getCommitter().getOpenTicket());
+    commitTracker.failCommits(getAppender().getCommitter().getOpenCommitSequence());
     List<WalTail> allTails = tails.getAllTails();
     allTails.forEach(tail -> tail.state.truncateUnconfirmed());
     handoffReceiver.refusePendingTransfers();
     allTails.forEach(context.effects::addChangedTail);
-    context.effects.addEffect(LogEffects.Kind.TICKETS_RESOLVED);
+    context.effects.addEffect(LogEffects.Kind.COMMITS_RESOLVED);
     if (fenced) {
       context.effects.addEffect(LogEffects.Kind.WAL_FENCED);
     }

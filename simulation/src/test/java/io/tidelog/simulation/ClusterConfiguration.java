@@ -58,7 +58,7 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
     drawSetting(random, aged, "producer.state.max.bytes", 2 * KIB, 4 * KIB, 16 * KIB);
     drawSetting(random, aged, "transactional.id.expiration.ms", 4_000, 60_000);
     // The smallest state ring cannot hold the 50 additional partitions of __transaction_state.
-return new ClusterConfiguration(brokerCount, Math.max(walCapacityBytes, 1024 * KIB), aged);
+    return new ClusterConfiguration(brokerCount, Math.max(walCapacityBytes, 1024 * KIB), aged);
   }
 
   boolean isAged() {

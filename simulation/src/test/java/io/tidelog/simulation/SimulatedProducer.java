@@ -34,7 +34,7 @@ final class SimulatedProducer {
     TRANSACTIONAL
   }
 
-  /** The answer to an append, given once its ticket is confirmed. */
+  /** The answer to an append, given once its commit is confirmed. */
   private record Response(AppendResult.Status status, long baseOffset) {}
 
   private static final class Batch {
@@ -223,7 +223,7 @@ final class SimulatedProducer {
     var response = new Response(result.getStatus(), result.getBaseOffset());
     return broker
         .getLog()
-        .awaitTicket(result.getTicket())
+        .awaitCommit(result.getCommitSequence())
         .thenApply(confirmed -> Optional.of(response).filter(_ -> confirmed));
   }
 

@@ -114,7 +114,7 @@ final class SimulatedReader {
     broker
         .getProcess()
         .onCompletion(
-            broker.getLog().awaitTicket(broker.getLog().requestTicket()),
+            broker.getLog().awaitCommit(broker.getLog().requestCommit()),
             confirmed -> {
               cluster
                   .getTrace()

@@ -125,7 +125,7 @@ class TakeoverTest {
       assertFalse(
           cluster
               .getScheduler()
-              .awaitResult(writer.getLog().awaitTicket(writer.getLog().requestTicket())),
+              .awaitResult(writer.getLog().awaitCommit(writer.getLog().requestCommit())),
           "delayMs=" + delayMs);
     }
   }

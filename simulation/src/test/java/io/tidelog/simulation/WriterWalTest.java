@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** How a broker gets and loses the WALs that it writes. */
 class WriterWalTest {
   @Test
-  void failsTheTicketsAndReplacesTheLastWalWhenItsVolumeStaysStalled() {
+  void failsTheCommitsAndReplacesTheLastWalWhenItsVolumeStaysStalled() {
     var scenario = new Scenario(1, 1);
     SimulatedCluster cluster = scenario.cluster;
     SimulatedProducer producer = scenario.createProducer(100);
@@ -29,7 +29,7 @@ class WriterWalTest {
     cluster.getVolumes().getFaults().setProbability(VolumeFault.STALL, wal.volumeId(), 1);
     producer.produceBatch(1_000);
     BrokerLog log = cluster.getBroker(0).getLog();
-    CompletableFuture<Boolean> confirmed = log.awaitTicket(log.requestTicket());
+    CompletableFuture<Boolean> confirmed = log.awaitCommit(log.requestCommit());
 
     cluster.getScheduler().runFor(20_000);
     assertFalse(confirmed.isDone());

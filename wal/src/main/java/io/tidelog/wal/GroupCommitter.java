@@ -36,13 +36,13 @@ public final class GroupCommitter<T> {
   }
 
   private static final class Commit<T> {
-    final long ticket;
+    final long commitSequence;
     final T attachment;
     long endPosition;
     boolean written;
 
-    Commit(long ticket, T attachment) {
-      this.ticket = ticket;
+    Commit(long commitSequence, T attachment) {
+      this.commitSequence = commitSequence;
       this.attachment = attachment;
     }
   }
@@ -76,10 +76,10 @@ public final class GroupCommitter<T> {
 
   private boolean markerScheduled;
 
-  private long openTicket;
-  private long durableTicket;
-  private long confirmedTicket;
-  private boolean ticketRequested;
+  private long openCommitSequence;
+  private long durableCommitSequence;
+  private long confirmedCommitSequence;
+  private boolean commitRequested;
 
   private boolean submitScheduled;
   private long nextTokenTimeNs;
@@ -88,16 +88,16 @@ public final class GroupCommitter<T> {
       WalVolume volume,
       Scheduler scheduler,
       long intervalNs,
-      long firstTicket,
+      long firstCommitSequence,
       Listener<T> listener) {
     this.volume = volume;
     this.ring = volume.getLayout().dataRing();
     this.scheduler = scheduler;
     this.intervalNs = intervalNs;
     this.listener = listener;
-    openTicket = firstTicket;
-    durableTicket = firstTicket - 1;
-    confirmedTicket = firstTicket - 1;
+    openCommitSequence = firstCommitSequence;
+    durableCommitSequence = firstCommitSequence - 1;
+    confirmedCommitSequence = firstCommitSequence - 1;
     nextTokenTimeNs = scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs;
   }
 
@@ -158,21 +158,21 @@ public final class GroupCommitter<T> {
         && number - ring.getSegmentNumber(confirmedPosition) <= MAX_UNCONFIRMED_SEGMENT_COUNT;
   }
 
-  /** Returns the ticket of the commit that is not yet submitted. */
-  public long getOpenTicket() {
-    return openTicket;
+  /** Returns the sequence of the commit that is not yet submitted. */
+  public long getOpenCommitSequence() {
+    return openCommitSequence;
   }
 
-  /** Returns the open ticket, and has it submitted even if it gets no data. */
+  /** Returns the open commit's sequence, and has it submitted even if it gets no data. */
   @CanIgnoreReturnValue
-  public long requestTicket() {
-    ticketRequested = true;
+  public long requestCommit() {
+    commitRequested = true;
     scheduleCommit();
-    return openTicket;
+    return openCommitSequence;
   }
 
-  public long getConfirmedTicket() {
-    return confirmedTicket;
+  public long getConfirmedCommitSequence() {
+    return confirmedCommitSequence;
   }
 
   /** Returns the position of the open commit's frame. */
@@ -208,7 +208,7 @@ public final class GroupCommitter<T> {
   }
 
   private boolean needsCommit() {
-    return (payloadSizeBytes > 0 || ticketRequested)
+    return (payloadSizeBytes > 0 || commitRequested)
         && unconfirmedCommits.size() < MAX_UNCONFIRMED_COMMIT_COUNT
         && !volume.isStopped();
   }
@@ -234,9 +234,9 @@ public final class GroupCommitter<T> {
   }
 
   private void submitCommit(boolean endsSegment) {
-    var commit = new Commit<>(openTicket++, listener.onCommitSubmitted());
+    var commit = new Commit<>(openCommitSequence++, listener.onCommitSubmitted());
     unconfirmedCommits.add(commit);
-    ticketRequested = false;
+    commitRequested = false;
     if (endsSegment || payloadSizeBytes > 0) {
       ByteBuf frame =
           segment.retainedSlice(getFrameIndex(), Frames.getFrameSizeBytes(payloadSizeBytes));
@@ -259,23 +259,23 @@ public final class GroupCommitter<T> {
 
   private void completeWrite(Commit<T> completed) {
     completed.written = true;
-    long previousDurableTicket = durableTicket;
+    long previousDurableCommitSequence = durableCommitSequence;
     for (Commit<T> commit : unconfirmedCommits) {
       if (!commit.written) {
         break;
       }
-      durableTicket = commit.ticket;
+      durableCommitSequence = commit.commitSequence;
     }
-    long ticket = durableTicket;
-    if (ticket > previousDurableTicket) {
-      volume.confirmWrites(() -> confirmCommits(ticket));
+    long commitSequence = durableCommitSequence;
+    if (commitSequence > previousDurableCommitSequence) {
+      volume.confirmWrites(() -> confirmCommits(commitSequence));
     }
   }
 
-  private void confirmCommits(long lastTicket) {
-    while (confirmedTicket < lastTicket) {
+  private void confirmCommits(long lastCommitSequence) {
+    while (confirmedCommitSequence < lastCommitSequence) {
       Commit<T> commit = unconfirmedCommits.removeFirst();
-      confirmedTicket = commit.ticket;
+      confirmedCommitSequence = commit.commitSequence;
       confirmedPosition = commit.endPosition;
       confirmedAttachments.add(commit.attachment);
     }

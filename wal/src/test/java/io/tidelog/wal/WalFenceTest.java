@@ -47,20 +47,20 @@ class WalFenceTest {
     submitEntry();
 
     runSteps(writerHost::completeLastWrite, writerHost::completeReads, writerHost::completeWrites);
-    assertEquals(0, committer.getConfirmedTicket());
+    assertEquals(0, committer.getConfirmedCommitSequence());
 
     runSteps(writerHost::completeReads);
-    assertEquals(2, committer.getConfirmedTicket());
+    assertEquals(2, committer.getConfirmedCommitSequence());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void confirmsNothingAfterTheFence(boolean hasData) {
-    runSteps(hasData ? this::submitEntry : committer::requestTicket, writerHost::completeWrites);
+    runSteps(hasData ? this::submitEntry : committer::requestCommit, writerHost::completeWrites);
     writeFence(layout.fence());
     runSteps(writerHost::completeReads);
 
-    assertEquals(0, committer.getConfirmedTicket());
+    assertEquals(0, committer.getConfirmedCommitSequence());
     assertTrue(VolumeException.hasKind(failures.getFirst(), Kind.RESERVATION_CONFLICT));
   }
 
@@ -68,11 +68,11 @@ class WalFenceTest {
   void repeatsAFailedReadWithoutConfirming() {
     runSteps(this::submitEntry, writerHost::completeWrites, writerHost::failReads);
     scheduler.runFor(100);
-    assertEquals(0, committer.getConfirmedTicket());
+    assertEquals(0, committer.getConfirmedCommitSequence());
     assertEquals(1, volume.advanceTick());
 
     runSteps(writerHost::completeReads);
-    assertEquals(1, committer.getConfirmedTicket());
+    assertEquals(1, committer.getConfirmedCommitSequence());
     assertEquals(0, volume.advanceTick());
   }
 

@@ -154,7 +154,7 @@ public final class LogAccess implements Log.Listener {
    */
   public <T> CompletableFuture<T> confirmAnswer(LeaderPartition partition, T answer) {
     return callOnLogThread(
-        () -> isActive(partition) ? confirmTicket(requestTicket(), answer) : failAsNotLeader());
+        () -> isActive(partition) ? confirmCommit(requestCommit(), answer) : failAsNotLeader());
   }
 
   /**
@@ -173,9 +173,12 @@ public final class LogAccess implements Log.Listener {
             });
   }
 
-  /** Completes with {@code answer} once {@code ticket} is confirmed. Requires the log's thread. */
-  public <T> CompletableFuture<T> confirmTicket(long ticket, T answer) {
-    return log.awaitTicket(ticket)
+  /**
+   * Completes with {@code answer} once {@code commitSequence} is confirmed. Requires the log's
+   * thread.
+   */
+  public <T> CompletableFuture<T> confirmCommit(long commitSequence, T answer) {
+    return log.awaitCommit(commitSequence)
         .thenCompose(
             confirmed -> confirmed ? CompletableFuture.completedFuture(answer) : failAsNotLeader());
   }
@@ -296,9 +299,9 @@ public final class LogAccess implements Log.Listener {
     return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
   }
 
-  private long requestTicket() {
-    var ticket = new MutableLong();
-    scheduler.runOrHalt(() -> ticket.set(log.requestTicket()));
-    return ticket.get();
+  private long requestCommit() {
+    var commitSequence = new MutableLong();
+    scheduler.runOrHalt(() -> commitSequence.set(log.requestCommit()));
+    return commitSequence.get();
   }
 }

@@ -55,7 +55,7 @@ public final class FetchService implements Log.Listener {
   }
 
   @Override
-  public void onTicketsResolved(List<? extends LeaderPartition> advanced) {
+  public void onCommitsResolved(List<? extends LeaderPartition> advanced) {
     onPartitionsChanged(advanced);
   }
 

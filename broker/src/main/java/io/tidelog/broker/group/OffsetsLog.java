@@ -305,10 +305,10 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     walFull = false;
     verifications.remove(guard);
     Marker.throwIfRefused(result);
-    // If the ticket fails, the partition closes and the runtime fails its writes.
+    // If the commit fails, the partition closes and the runtime fails its writes.
     var _ =
         logAccess
-            .confirmTicket(result.getTicket(), result)
+            .confirmCommit(result.getCommitSequence(), result)
             .thenRun(() -> reportHighWatermark(topicPartition, partition));
     return CompletableFuture.completedFuture(
         result.getBaseOffset() + requireNonNull(batch.countOrNull()));
@@ -354,7 +354,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   }
 
   /**
-   * Reports the partition's value instead of a batch's end offset: the batches of one ticket
+   * Reports the partition's value instead of a batch's end offset: the batches of one commit
    * complete in any order, and the runtime keeps only the last report.
    */
   private void reportHighWatermark(TopicPartition topicPartition, LeaderPartition partition) {

@@ -393,7 +393,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     int requiredBytes = getRequiredBytes(source);
     boolean incomplete = source.readableBytes() < requiredBytes;
-    boolean readable = input.keepRemainder(source, requiredBytes);
+    boolean readable = input.bufferUnreadBytes(source, requiredBytes);
     if (incomplete && !readable) {
       wakeUpAt(getTimeNs() + MEMORY_RETRY_NS);
     }

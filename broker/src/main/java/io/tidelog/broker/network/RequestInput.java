@@ -77,7 +77,7 @@ final class RequestInput {
    * @param requiredBytes how many bytes the next request needs in total, as far as is known
    * @return whether there is room to read more of an incomplete request
    */
-  boolean keepRemainder(ByteBuf source, int requiredBytes) {
+  boolean bufferUnreadBytes(ByteBuf source, int requiredBytes) {
     int remainingBytes = source.readableBytes();
     if (remainingBytes == 0) {
       releaseBacklog();

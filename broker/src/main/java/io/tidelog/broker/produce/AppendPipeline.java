@@ -15,7 +15,7 @@ import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Appends validated requests and resolves them once their tickets are. A request that must wait for
+ * Appends validated requests and resolves them once their commits are. A request that must wait for
  * a handoff, for WAL space or for its transaction coordinator blocks the later requests of its
  * connection, so that each partition's batches are appended in order. Confined to the log's thread,
  * where any exception halts the process.
@@ -31,7 +31,7 @@ final class AppendPipeline implements Log.Listener {
   /** The connections that have blocked operations, in the order of their turns. */
   private final ArrayDeque<ProduceProcessor> blockedProcessors = new ArrayDeque<>();
 
-  /** The appended operations whose last ticket is pending, oldest first. */
+  /** The appended operations whose last commit is pending, oldest first. */
   private final ArrayDeque<ProduceOperation> confirmingOperations = new ArrayDeque<>();
 
   private final List<ProduceLoop> loopsWithResults = new ArrayList<>();
@@ -55,7 +55,7 @@ final class AppendPipeline implements Log.Listener {
   }
 
   @Override
-  public void onTicketsResolved(List<? extends LeaderPartition> advanced) {
+  public void onCommitsResolved(List<? extends LeaderPartition> advanced) {
     long nowNs = scheduler.getTimeNs();
     while (!confirmingOperations.isEmpty() && !isPending(confirmingOperations.getFirst())) {
       resolveOperation(confirmingOperations.removeFirst(), nowNs);
@@ -123,7 +123,7 @@ final class AppendPipeline implements Log.Listener {
       return false;
     }
     operation.releaseBytes();
-    if (operation.request.acks == 0 || operation.lastTicket == ProduceEntry.NO_TICKET) {
+    if (operation.request.acks == 0 || operation.lastCommitSequence == ProduceEntry.NO_COMMIT) {
       returnOperation(operation);
     } else if (isPending(operation)) {
       confirmingOperations.add(operation);
@@ -133,18 +133,18 @@ final class AppendPipeline implements Log.Listener {
     return true;
   }
 
-  /** Reads the outcome of each ticket; a pending one has timed out. */
+  /** Reads the outcome of each commit; a pending one has timed out. */
   private void resolveOperation(ProduceOperation operation, long nowNs) {
     ProduceRequest request = operation.request;
-    long ticket = ProduceEntry.NO_TICKET;
+    long commitSequence = ProduceEntry.NO_COMMIT;
     boolean confirmed = true;
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
-      if (entry.ticket != ticket) {
-        ticket = entry.ticket;
+      if (entry.commitSequence != commitSequence) {
+        commitSequence = entry.commitSequence;
         confirmed =
-            ticket == ProduceEntry.NO_TICKET
-                || log.getTicketStatus(ticket) == Log.TicketStatus.CONFIRMED;
+            commitSequence == ProduceEntry.NO_COMMIT
+                || log.getCommitStatus(commitSequence) == Log.CommitStatus.CONFIRMED;
       }
       if (!confirmed) {
         // The batch may survive. Clients would take NOT_LEADER_OR_FOLLOWER to mean that it did not.
@@ -189,6 +189,6 @@ final class AppendPipeline implements Log.Listener {
   }
 
   private boolean isPending(ProduceOperation operation) {
-    return log.getTicketStatus(operation.lastTicket) == Log.TicketStatus.PENDING;
+    return log.getCommitStatus(operation.lastCommitSequence) == Log.CommitStatus.PENDING;
   }
 }

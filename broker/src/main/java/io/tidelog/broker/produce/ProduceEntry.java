@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition of a Produce request and its outcome. Reused with its {@link ProduceOperation}. */
 final class ProduceEntry {
-  static final long NO_TICKET = Long.MIN_VALUE;
+  static final long NO_COMMIT = Long.MIN_VALUE;
 
   WireTopic topic;
   int partitionIndex;
@@ -46,7 +46,7 @@ final class ProduceEntry {
 
   Errors error = Errors.NONE;
   @Nullable BatchRejectedException rejection;
-  long ticket;
+  long commitSequence;
   long baseOffset;
   long logAppendTimeMs;
   long logStartOffset;
@@ -70,7 +70,7 @@ final class ProduceEntry {
     verifiedLeaderEpoch = RetryTracker.NO_LEADER_EPOCH;
     error = Errors.NONE;
     rejection = null;
-    ticket = NO_TICKET;
+    commitSequence = NO_COMMIT;
     baseOffset = -1;
     logAppendTimeMs = -1;
     logStartOffset = -1;

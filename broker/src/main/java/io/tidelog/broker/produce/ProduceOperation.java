@@ -41,8 +41,8 @@ final class ProduceOperation implements PendingResponse {
   /** When the client is within its quota again. */
   long earliestAppendNs;
 
-  /** The highest ticket of the entries. */
-  long lastTicket;
+  /** The highest commit sequence of the entries. */
+  long lastCommitSequence;
 
   private ProduceProcessor processor;
   private Phase phase = Phase.RESOLVED;
@@ -63,7 +63,7 @@ final class ProduceOperation implements PendingResponse {
     processor = newProcessor;
     startNs = nowNs;
     deadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MS, request.timeoutMs));
-    lastTicket = ProduceEntry.NO_TICKET;
+    lastCommitSequence = ProduceEntry.NO_COMMIT;
     buffer = reader.getBuffer().retain();
     startIndex = reader.getStartIndex();
     sizeBytes = reader.getSizeBytes();

@@ -157,9 +157,9 @@ final class RequestAppender {
     } else {
       entry.setError(result.getStatus().getError());
     }
-    entry.ticket = result.getTicket();
+    entry.commitSequence = result.getCommitSequence();
     entry.logStartOffset = partition.getLogStartOffset();
-    operation.lastTicket = entry.ticket;
+    operation.lastCommitSequence = entry.commitSequence;
     return true;
   }
 

@@ -122,7 +122,7 @@ final class MarkerWriter {
     AppendResult result =
         logAccess.appendBatch(partition, marker.buildBatch(wallClockMs.getAsLong()));
     Marker.throwIfRefused(result);
-    return logAccess.confirmTicket(result.getTicket(), marker).thenAccept(_ -> {});
+    return logAccess.confirmCommit(result.getCommitSequence(), marker).thenAccept(_ -> {});
   }
 
   private boolean isOffsetsPartition(long partitionId) {

@@ -201,9 +201,9 @@ final class TransactionShard implements ShardTable.Shard {
   private CompletableFuture<TransactionRecord> storeRecord(
       String transactionalId, TransactionRecord record) {
     CompletableFuture<TransactionRecord> durability =
-        logAccess.confirmTicket(table.storeRecord(transactionalId, record), record);
+        logAccess.confirmCommit(table.storeRecord(transactionalId, record), record);
     if (!record.state().isIdle()) {
-      // A failed ticket closes the partition, and its next owner continues from the confirmed
+      // A failed commit closes the partition, and its next owner continues from the confirmed
       // state.
       scheduler.onCompletion(
           durability,
@@ -224,7 +224,7 @@ final class TransactionShard implements ShardTable.Shard {
   /** Starts the timeout of an ongoing transaction, or the markers of a prepared one. */
   private void advanceTransaction(
       String transactionalId, TransactionRecord confirmed, long remainingMs) {
-    // The records of one ticket are confirmed in any order, and only the latest may start anything.
+    // The records of one commit are confirmed in any order, and only the latest may start anything.
     if (isClosed()
         || confirmed.state().isIdle()
         || !confirmed.equals(table.findRecord(transactionalId))) {

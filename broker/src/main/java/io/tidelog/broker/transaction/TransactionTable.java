@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one partition of {@code __transaction_state}, by transactional id. A change
- * applies at once and is durable when its ticket is confirmed. Confined to the log's scheduler.
+ * applies at once and is durable when its commit is confirmed. Confined to the log's scheduler.
  */
 final class TransactionTable {
   private static final int MAX_TOMBSTONE_BATCH_BYTES = 64 << 10;
@@ -66,11 +66,14 @@ final class TransactionTable {
     return sizeBytes;
   }
 
-  /** Stores a record and returns its ticket, or throws as {@link LogAccess#appendBatch} does. */
+  /**
+   * Stores a record and returns its commit sequence, or throws as {@link LogAccess#appendBatch}
+   * does.
+   */
   long storeRecord(String transactionalId, TransactionRecord record) {
-    long ticket = appendBatch(List.of(buildRecord(transactionalId, record.encodeValue())));
+    long commitSequence = appendBatch(List.of(buildRecord(transactionalId, record.encodeValue())));
     applyRecord(transactionalId, record);
-    return ticket;
+    return commitSequence;
   }
 
   /**
@@ -132,7 +135,7 @@ final class TransactionTable {
             partition,
             MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new)));
     Marker.throwIfRefused(result);
-    return result.getTicket();
+    return result.getCommitSequence();
   }
 
   private static long estimateSizeBytes(String transactionalId, TransactionRecord record) {

@@ -20,7 +20,7 @@ class RequestInputTest {
     long copiedBytes = 0;
     for (int sizeBytes = 0; sizeBytes < TOTAL_SIZE_BYTES; sizeBytes += TLS_RECORD_SIZE_BYTES) {
       int previousCapacity = input.getBacklog().capacity();
-      boolean _ = input.keepRemainder(input.addReceived(record.duplicate()), 100);
+      boolean _ = input.bufferUnreadBytes(input.addReceived(record.duplicate()), 100);
       copiedBytes += input.getBacklog().capacity() == previousCapacity ? 0 : sizeBytes;
     }
 

@@ -13,21 +13,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A log with one ACTIVE partition, whose tickets the test confirms. Stores no records. */
+/** A log with one ACTIVE partition, whose commits the test confirms. Stores no records. */
 final class FakeLog implements Log {
-  private final List<CompletableFuture<Boolean>> ticketWaiters = new ArrayList<>();
+  private final List<CompletableFuture<Boolean>> commitWaiters = new ArrayList<>();
   private final LeaderPartition partition;
-  private long pendingTicket;
+  private long pendingCommitSequence;
 
   FakeLog(List<KeyedRecord> loadedRecords) {
     partition = createPartition(loadedRecords);
   }
 
-  /** Confirms the pending ticket. The real log does not define the order of its waiters. */
-  void confirmTicket(boolean reverseOrder) {
-    List<CompletableFuture<Boolean>> waiters = List.copyOf(ticketWaiters);
-    ticketWaiters.clear();
-    pendingTicket++;
+  /** Confirms the pending commit. The real log does not define the order of its waiters. */
+  void confirmCommit(boolean reverseOrder) {
+    List<CompletableFuture<Boolean>> waiters = List.copyOf(commitWaiters);
+    commitWaiters.clear();
+    pendingCommitSequence++;
     (reverseOrder ? waiters.reversed() : waiters).forEach(waiter -> waiter.complete(true));
   }
 
@@ -48,7 +48,7 @@ final class FakeLog implements Log {
 
   @Override
   public CompletableFuture<Boolean> confirmOwnership() {
-    return awaitTicket(requestTicket());
+    return awaitCommit(requestCommit());
   }
 
   @Override
@@ -75,22 +75,22 @@ final class FakeLog implements Log {
   }
 
   @Override
-  public long requestTicket() {
-    return pendingTicket;
+  public long requestCommit() {
+    return pendingCommitSequence;
   }
 
   @Override
-  public TicketStatus getTicketStatus(long ticket) {
-    return ticket < pendingTicket ? TicketStatus.CONFIRMED : TicketStatus.PENDING;
+  public CommitStatus getCommitStatus(long commitSequence) {
+    return commitSequence < pendingCommitSequence ? CommitStatus.CONFIRMED : CommitStatus.PENDING;
   }
 
   @Override
-  public CompletableFuture<Boolean> awaitTicket(long ticket) {
-    if (ticket < pendingTicket) {
+  public CompletableFuture<Boolean> awaitCommit(long commitSequence) {
+    if (commitSequence < pendingCommitSequence) {
       return CompletableFuture.completedFuture(true);
     }
-    ticketWaiters.add(new CompletableFuture<>());
-    return ticketWaiters.getLast();
+    commitWaiters.add(new CompletableFuture<>());
+    return commitWaiters.getLast();
   }
 
   /** Implements only the methods that a transaction coordinator calls. */
@@ -106,7 +106,7 @@ final class FakeLog implements Log {
                   case "getKeyedRecords" -> loadedRecords;
                   case "appendBatch" -> {
                     ((AppendResult) arguments[3])
-                        .setOutcome(AppendResult.Status.APPENDED, 0, pendingTicket);
+                        .setOutcome(AppendResult.Status.APPENDED, 0, pendingCommitSequence);
                     yield null;
                   }
                   default -> throw new UnsupportedOperationException(method.getName());

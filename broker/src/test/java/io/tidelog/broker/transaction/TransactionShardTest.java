@@ -46,16 +46,16 @@ class TransactionShardTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void leavesNoTimerOfTransactionThatBeginsAndEndsInOneTicket(boolean reverseOrder) {
+  void leavesNoTimerOfTransactionThatBeginsAndEndsInOneCommit(boolean reverseOrder) {
     loadShard(empty);
     beginTransaction();
     applyTransition(current -> rules.endWithSameEpoch(current, PRODUCER, true));
-    log.confirmTicket(reverseOrder);
+    log.confirmCommit(reverseOrder);
     tasks.runFor(TIMEOUT_MS / 2);
     assertEquals(State.COMPLETE_COMMIT, getState());
 
     beginTransaction();
-    log.confirmTicket(reverseOrder);
+    log.confirmCommit(reverseOrder);
 
     assertAbortedAfter(TIMEOUT_MS);
   }
@@ -65,7 +65,7 @@ class TransactionShardTest {
     loadShard(empty);
     beginTransaction();
     wallClockOffsetMs = 3_600_000;
-    log.confirmTicket(false);
+    log.confirmCommit(false);
 
     assertAbortedAfter(TIMEOUT_MS);
   }
@@ -74,12 +74,12 @@ class TransactionShardTest {
   void keepsTheDeadlineWhenPartitionIsAdded() {
     loadShard(empty);
     beginTransaction();
-    log.confirmTicket(false);
+    log.confirmCommit(false);
     tasks.runFor(400);
 
     applyTransition(
         current -> rules.addPartitions(current, PRODUCER, List.of(PartitionIds.of(1, 1))));
-    log.confirmTicket(false);
+    log.confirmCommit(false);
 
     assertAbortedAfter(TIMEOUT_MS - 400);
   }

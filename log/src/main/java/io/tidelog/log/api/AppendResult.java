@@ -43,12 +43,12 @@ public final class AppendResult {
 
   private Status status = Status.WAL_FULL;
   private long baseOffset;
-  private long ticket;
+  private long commitSequence;
 
-  public void setOutcome(Status status, long baseOffset, long ticket) {
+  public void setOutcome(Status status, long baseOffset, long commitSequence) {
     this.status = status;
     this.baseOffset = baseOffset;
-    this.ticket = ticket;
+    this.commitSequence = commitSequence;
   }
 
   public Status getStatus() {
@@ -60,8 +60,8 @@ public final class AppendResult {
     return baseOffset;
   }
 
-  /** Returns the ticket to await before reporting any status other than WAL_FULL. */
-  public long getTicket() {
-    return ticket;
+  /** Returns the commit to await before reporting any status other than WAL_FULL. */
+  public long getCommitSequence() {
+    return commitSequence;
   }
 }

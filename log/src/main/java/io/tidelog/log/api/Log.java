@@ -15,23 +15,23 @@ import org.jspecify.annotations.Nullable;
  * are marked as thread-safe. Listeners run, and futures complete, on that thread, so they must not
  * block.
  *
- * <p>A <em>ticket</em> names a point in the WAL. Tickets never decrease and resolve in order. No
- * append, duplicate, sequence error, out-of-range error or end offset may be reported to a client
- * before its ticket is confirmed.
+ * <p>A <em>commit sequence</em> numbers a group commit. Sequences never decrease and resolve in
+ * order. No append, duplicate, sequence error, out-of-range error or end offset may be reported to
+ * a client before its commit is confirmed.
  */
 public interface Log {
-  /** The state of a ticket. */
-  enum TicketStatus {
+  /** The state of a commit. */
+  enum CommitStatus {
     PENDING,
     CONFIRMED,
-    /** The WAL was retired or fenced first. An append with this ticket may or may not survive. */
+    /** The WAL was retired or fenced first. An append with this commit may or may not survive. */
     FAILED
   }
 
   /** Receives events on the log's thread, never from within a call to this interface. */
   interface Listener {
-    /** Tickets have resolved. {@code advanced} has new high watermarks; do not keep the list. */
-    default void onTicketsResolved(List<? extends LeaderPartition> advanced) {}
+    /** Commits have resolved. {@code advanced} has new high watermarks; do not keep the list. */
+    default void onCommitsResolved(List<? extends LeaderPartition> advanced) {}
 
     /** These partitions appeared, or changed their status or their logStartOffset. */
     default void onPartitionsChanged(List<? extends LeaderPartition> partitions) {}
@@ -56,7 +56,7 @@ public interface Log {
   @Nullable ReadablePartition findReadablePartition(long partitionId);
 
   /**
-   * Awaits a new ticket. If it is confirmed, a partition that was ACTIVE before this call and is
+   * Awaits a new commit. If it is confirmed, a partition that was ACTIVE before this call and is
    * ACTIVE afterwards had no other owner before this call. Thread-safe.
    */
   CompletableFuture<Boolean> confirmOwnership();
@@ -77,14 +77,14 @@ public interface Log {
   @Nullable LeaderPartition findPartition(long partitionId);
 
   /**
-   * Returns a ticket that covers every earlier append and whose confirmation proves that each
+   * Returns a commit that covers every earlier append and whose confirmation proves that each
    * partition that is ACTIVE now had no other owner now. Read the answer first, then call this, and
-   * send the answer once the ticket is confirmed. Costs no extra write under load.
+   * send the answer once the commit is confirmed. Costs no extra write under load.
    */
-  long requestTicket();
+  long requestCommit();
 
-  TicketStatus getTicketStatus(long ticket);
+  CommitStatus getCommitStatus(long commitSequence);
 
-  /** Completes with whether {@code ticket} was confirmed. For paths that may allocate. */
-  CompletableFuture<Boolean> awaitTicket(long ticket);
+  /** Completes with whether {@code commitSequence} was confirmed. For paths that may allocate. */
+  CompletableFuture<Boolean> awaitCommit(long commitSequence);
 }
