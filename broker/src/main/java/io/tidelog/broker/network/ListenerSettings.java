@@ -103,7 +103,7 @@ public final class ListenerSettings {
   public static final Setting<Integer> PACING_MAX_MS =
       Setting.ofInt(
           "network.pacing.max.ms",
-          6,
+          5,
           0,
           100,
           "The interval at which a busy broker reads its clients. It adds up to one interval to an acknowledgement and three more to a delivery. Longer saves CPU; 0 disables pacing.");
