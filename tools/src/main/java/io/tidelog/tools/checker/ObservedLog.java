@@ -71,20 +71,26 @@ record ObservedLog(
 
   /**
    * Locates the deleted records that were acknowledged without an offset and never read. Each gets
-   * the first unobserved offset below {@code startOffset} after its producer's previous record. If
-   * there is none, the record counts as lost.
+   * the first unobserved offset below {@code startOffset} after its producer's previous record and
+   * all earlier acknowledgements. If there is none, the record counts as lost.
    */
   private static void inferDeletedOffsets(
       List<Send> sends,
       long startOffset,
       Map<Long, Long> deletedValues,
       Map<Long, Long> offsetsByValue) {
+    var acknowledgedOffsets = new RunningMaximum();
+    sends.forEach(send -> acknowledgedOffsets.addObservation(send.endNs(), send.offset()));
     var lastOffsetsByProducer = new HashMap<String, Long>();
     for (Send send : sends) {
       if (send.outcome() == Outcome.SUCCEEDED
           && send.offset() < 0
           && !offsetsByValue.containsKey(send.valueId())) {
-        LongStream.range(lastOffsetsByProducer.getOrDefault(send.producer(), -1L) + 1, startOffset)
+        long precedingOffset =
+            Math.max(
+                lastOffsetsByProducer.getOrDefault(send.producer(), -1L),
+                acknowledgedOffsets.getMaximumBefore(send.startNs()));
+        LongStream.range(precedingOffset + 1, startOffset)
             .filter(offset -> !deletedValues.containsKey(offset))
             .findFirst()
             .ifPresent(

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
@@ -178,7 +179,11 @@ final class AdminOperations implements AutoCloseable {
 
   /** Returns whether the coordinators are known to have all the ids. */
   boolean createTransactionalIds(List<String> ids) throws InterruptedException {
-    return awaitSuccess(admin.fenceProducers(ids).all());
+    return awaitSuccess(
+        admin
+            .fenceProducers(
+                ids, new FenceProducersOptions().timeoutMs(ClientFactory.REQUEST_TIMEOUT_MS))
+            .all());
   }
 
   /** Returns whether its coordinator reports that it does not have the id. */

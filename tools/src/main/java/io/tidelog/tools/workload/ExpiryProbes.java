@@ -1,7 +1,6 @@
 package io.tidelog.tools.workload;
 
 import io.tidelog.tools.workload.AgedWorkload.Limit;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,24 +10,17 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 
 /** Leaves idle offsets and transactional ids behind, and reports when they and producers expire. */
 final class ExpiryProbes {
-  /**
-   * With {@link #LARGE_ID_LENGTH}, exceeds transaction.state.max.bytes of every state partition.
-   */
-  private static final int LARGE_ID_COUNT = 200;
+  /** With {@link #LARGE_ID_LENGTH}, exceeds transaction.state.max.bytes of one state partition. */
+  private static final int LARGE_ID_COUNT = 4;
 
   private static final int PROBED_PARTITION_COUNT = 4;
   private static final int LARGE_ID_LENGTH = 3000;
 
-  /**
-   * Large ids are created during one of {@link #SLOTS_PER_PERIOD} slots. In the others, ids expire.
-   */
-  private static final Duration SLOT_DURATION = Duration.ofSeconds(40);
-
-  private static final int SLOTS_PER_PERIOD = 5;
-  private static final int LARGE_ID_SLOT = 2;
+  private static final int STATE_PARTITION_COUNT = 50;
 
   private final WorkloadContext context;
   private final AdminOperations admin;
@@ -79,17 +71,14 @@ final class ExpiryProbes {
     if (admin.createTransactionalIds(List.of(newId))) {
       creationTimesNsByTransactionalId.put(newId, startNs);
     }
-    if (startNs / SLOT_DURATION.toNanos() % SLOTS_PER_PERIOD == LARGE_ID_SLOT) {
-      // The coordinators refuse the ids for which they cannot evict enough.
-      var _ =
-          admin.createTransactionalIds(
-              IntStream.range(0, LARGE_ID_COUNT)
-                  .mapToObj(index -> newId + "x".repeat(LARGE_ID_LENGTH) + index)
-                  .toList());
-    }
     for (var entries = creationTimesNsByTransactionalId.entrySet().iterator();
         entries.hasNext(); ) {
       Map.Entry<String, Long> entry = entries.next();
+      // Half of the ids are evicted once their retry window has passed. The others expire.
+      if (entry.getKey().hashCode() % 2 == 0
+          && context.getTimeNs() - entry.getValue() > context.getClients().maxOutage().toNanos()) {
+        fillStatePartition(entry.getKey());
+      }
       if (admin.isTransactionalIdAbsent(entry.getKey())) {
         boolean expired =
             context.getTimeNs() - entry.getValue()
@@ -100,5 +89,22 @@ final class ExpiryProbes {
         entries.remove();
       }
     }
+  }
+
+  /** Creates large ids in the partition of __transaction_state that has {@code idleId}. */
+  private void fillStatePartition(String idleId) throws InterruptedException {
+    String prefix = idleId + "x".repeat(LARGE_ID_LENGTH);
+    // The coordinator refuses the last id, after it has evicted what it can.
+    var _ =
+        admin.createTransactionalIds(
+            IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> prefix + index)
+                .filter(id -> getStatePartition(id) == getStatePartition(idleId))
+                .limit(LARGE_ID_COUNT)
+                .toList());
+  }
+
+  private static int getStatePartition(String transactionalId) {
+    return Utils.abs(transactionalId.hashCode()) % STATE_PARTITION_COUNT;
   }
 }
