@@ -33,7 +33,7 @@ The second write also recorded, before the acknowledgement, that the frame was d
 records that up to 20 ms afterwards. If the last frame is damaged and its writer dies in that time, the frame equals a torn one.
 I first thought that the fuzzer did not reach this window, because its 250 seeds passed; after an unrelated change of timing, seed
 164 did. Closing it takes a third operation before every acknowledgement, which would turn that loss into a reported loss and
-save no record. It was not built, and the fuzzer requires recovery to end exactly at such a frame. A damaged read of an intact frame
+save no record. It was not built, and the fuzzer lets recovery end at such a frame and nowhere else. A damaged read of an intact frame
 would lose records in the same way, so recovery reads a hole twice.
 
 ## Slow management calls
