@@ -43,6 +43,8 @@ class UpgradeTest {
           Map.entry("kafka.sasl.mechanisms", "SCRAM-SHA-256"),
           Map.entry("offsets.retention.minutes", "2147483647"),
           Map.entry("wal.capacity.bytes", "67108864"),
+          Map.entry("cache.hot.bytes", "67108864"),
+          Map.entry("object.service.latency.ms", "0"),
           Map.entry("controller.snapshot.interval.entries", "32"),
           Map.entry("controller.backup.interval.ms", "1000"),
           Map.entry("flush.interval.ms", "200"),
@@ -94,9 +96,20 @@ class UpgradeTest {
 
   /** Leaves every kind of state both in objects and in WALs, and returns its description. */
   private String runReleaseWorkload() {
-    List<Object> options = new ArrayList<>(List.of("--detach", "--brokers", BROKER_COUNT));
+    // An earlier release may not know every key of TestCluster.FAST_SETTINGS.
+    List<Object> options =
+        new ArrayList<>(
+            List.of(
+                "up",
+                "--dir",
+                cluster.getDirectory(),
+                "--port",
+                cluster.getBasePort(),
+                "--detach",
+                "--brokers",
+                BROKER_COUNT));
     SETTINGS.forEach((key, value) -> options.addAll(List.of("--set", key + "=" + value)));
-    runRelease(cluster.createUpArguments(options.toArray()));
+    runRelease(options.toArray());
     try (var workload = new UpgradeWorkload(cluster.getBootstrap())) {
       workload.createResources();
       workload.writePhase("objects");
