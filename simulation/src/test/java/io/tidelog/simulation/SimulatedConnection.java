@@ -75,7 +75,13 @@ final class SimulatedConnection {
     client.onCompletion(response, _ -> completeCalls(), _ -> completeCalls());
   }
 
+  /** Fails every pending request, as a client does before it connects again. */
   void close() {
+    closeChannel();
+    completeCalls();
+  }
+
+  private void closeChannel() {
     closed = true;
     broker.getProcess().scheduleMs(CLOSE_DELAY_MS, () -> getChannel().finishAndReleaseAll());
   }
@@ -84,7 +90,7 @@ final class SimulatedConnection {
     while (!calls.isEmpty() && (closed || calls.getFirst().response().isDone())) {
       Call call = calls.removeFirst();
       if (!closed && call.response().isCompletedExceptionally()) {
-        close();
+        closeChannel();
       }
       call.callback()
           .accept(
