@@ -48,3 +48,5 @@ parser, which sizes the collections first.
   sends just before it disconnects, so small requests still run.
 - Full Metadata responses share one buffer, so they first bypassed the queue for large responses. They cost no memory, but
   each is still a copy of 1 MB into a socket.
+- The faster CreateTopics parser removed a protection. The authorizer duplicated a denied request, which grew the same
+  collections in cubic time. One of 10,522 requests in a 30-minute run of the fuzzer stalled a thread that way.

@@ -29,6 +29,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -157,6 +161,22 @@ class TenantIsolationTest {
               new ListGroupsRequestData().setStatesFilter(Collections.nCopies(250_000, "Stable")),
               5);
       assertEquals(Errors.INVALID_REQUEST.code(), response.errorCode());
+    }
+  }
+
+  @Test
+  void deniesTopicWhoseAssignmentsRepeatOnePartition() {
+    var topic = new CreatableTopic().setName("denied");
+    topic.assignments().clear(10_000);
+    for (int count = 0; count < 6000; count++) {
+      topic.assignments().add(new CreatableReplicaAssignment());
+    }
+    var request = new CreateTopicsRequestData();
+    request.topics().add(topic);
+    try (WireClient client = SECURE.connectAs(0, "tenant")) {
+      CreateTopicsResponseData response = client.callBroker(request, 7);
+      assertEquals(
+          Errors.TOPIC_AUTHORIZATION_FAILED.code(), response.topics().find("denied").errorCode());
     }
   }
 

@@ -12,6 +12,7 @@ import io.tidelog.broker.network.RequestCodec;
 import io.tidelog.broker.security.AccessControl;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 import org.apache.kafka.security.authorizer.AclEntry;
 import org.jspecify.annotations.Nullable;
 
@@ -153,7 +155,7 @@ record AuthorizedRequest(
           for (ApiMessage refusal : refusals.subList(anyAllowed ? 0 : 1, refusals.size())) {
             getResults
                 .apply(responseType.cast(refusal))
-                .forEach(result -> getResults.apply(response).add(copyElement(result)));
+                .forEach(result -> getResults.apply(response).add(copyMessage(result)));
           }
         });
   }
@@ -175,24 +177,33 @@ record AuthorizedRequest(
       Function<Q, Collection<I>> getItems,
       List<Errors> errors,
       Errors selected) {
-    Q copy = copyElement(getData(requestType));
-    // Removing an element from one of Kafka's keyed collections can take quadratic time.
+    // Duplicating one of Kafka's keyed collections, or removing from one, can take cubic time.
+    Q copy = requestType.cast(reparseRequest(getData(requestType)).data());
     Collection<I> items = getItems.apply(copy);
+    List<I> allItems = new ArrayList<>(items);
     items.clear();
     Iterator<Errors> itemErrors = errors.iterator();
-    for (I item : getItems.apply(getData(requestType))) {
+    for (I item : allItems) {
       if (itemErrors.next() == selected) {
-        items.add(copyElement(item));
+        if (item instanceof ImplicitLinkedHashCollection.Element element) {
+          element.setPrev(ImplicitLinkedHashCollection.INVALID_INDEX);
+          element.setNext(ImplicitLinkedHashCollection.INVALID_INDEX);
+        }
+        items.add(item);
       }
     }
     KeyCollisionLimit.verifyRequest(copy);
+    return reparseRequest(copy);
+  }
+
+  private AbstractRequest reparseRequest(ApiMessage data) {
     short version = request.getVersion();
     return RequestCodec.parseBody(
-        request.body().apiKey(), version, MessageUtil.toByteBufferAccessor(copy, version));
+        request.body().apiKey(), version, MessageUtil.toByteBufferAccessor(data, version));
   }
 
   @SuppressWarnings("unchecked") // A generated message duplicates as its own class.
-  private static <E> E copyElement(E element) {
-    return element instanceof Message message ? (E) message.duplicate() : element;
+  private static <M extends Message> M copyMessage(M message) {
+    return (M) message.duplicate();
   }
 }
