@@ -1,9 +1,15 @@
 package io.tidelog.system.storage;
 
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.ClusterDefinition;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.cli.local.LocalNode;
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -39,7 +45,17 @@ class GuestTakeoverSuite {
               settings.put(node + "/host.id", hostId);
               settings.put(node + "/volume.device.sysfs.directory", "/hosts/" + hostId);
             });
-    try (TestCluster cluster = TestCluster.startCluster(2, settings)) {
+    try (TestCluster cluster = TestCluster.reserveCluster()) {
+      LocalCluster nodes =
+          LocalCluster.createCluster(
+              cluster.getDirectory(),
+              ClusterDefinition.of(cluster.getBasePort(), 2, 1, TestCluster.FAST_SETTINGS)
+                  .withSettings(settings)
+                  .withStandIns(Role.VOLUME_SERVICE, null));
+      // Under emulation, the JVMs may need longer to start than startCluster waits.
+      nodes.getNodes().forEach(LocalNode::startProcess);
+      Polling.waitUntil("broker 1 is ready", Duration.ofMinutes(10), cluster.getBroker(1)::isReady);
+      nodes.startCluster();
       PausedBrokerCheck.verifyTakeover(cluster);
     } finally {
       printNodeLogs();
