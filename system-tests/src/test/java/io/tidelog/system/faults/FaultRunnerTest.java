@@ -13,20 +13,24 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code tidelog fault-test} briefly. Its files stay in {@code target/clusters}. */
 class FaultRunnerTest {
   private static final int TIMEOUT_MINUTES = 10;
 
-  @Test
-  void survivesOneRoundOfFaults() throws IOException, InterruptedException {
+  @ParameterizedTest
+  @ValueSource(strings = {"small", "aged"})
+  void survivesOneRoundOfFaults(String profile) throws IOException, InterruptedException {
     Programs.assumeUserNamespaces();
     Path directory =
         Files.createTempDirectory(
             Files.createDirectories(Path.of("target", "clusters")), "FaultRunnerTest-");
 
     try (CommandRun run =
-        CommandRun.startCommand(Map.of(), "fault-test", "--faults", 8, "--output", directory)) {
+        CommandRun.startCommand(
+            Map.of(), "fault-test", "--profile", profile, "--faults", 8, "--output", directory)) {
       assertTrue(run.getProcess().waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES), run::toString);
       run.assertExitCode(0);
     }
