@@ -36,7 +36,7 @@ moved throughout. Faults ran one after another:
 
 | Commit | Configuration | Faults | Acknowledged | Reads | Violations |
 |---|---|---|---|---|---|
-| `45f7dd1` | Small | 11 | 456,307 | 1,539,142 | 0 |
+| `45f7dd1` | Small | 13 | 456,307 | 1,539,142 | 0 |
 | `45f7dd1` | Large, forced migration | 18 | 634,400 | 2,103,907 | 0 |
 | `d4263f0` | Upgrade from `8e5387d` under load | 9 | 420,792 | 1,419,523 | See below |
 | `d4263f0` | Only moves, drains and restarts | 5 | 299,825 | 1,057,914 | 0; the slowest send took 1.9 s |
