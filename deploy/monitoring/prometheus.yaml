@@ -28,3 +28,9 @@ scrape_configs:
     scrape_timeout: 20s
     static_configs:
       - targets: ["127.0.0.1:9098", "127.0.0.1:9102", "127.0.0.1:9106"]
+  - job_name: tidelog-lag
+    metrics_path: /metrics/lag
+    scrape_interval: 60s
+    scrape_timeout: 20s
+    static_configs:
+      - targets: ["127.0.0.1:9098", "127.0.0.1:9102", "127.0.0.1:9106"]

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeoutException;
 /** Serves the console's page and its JSON API. Thread-safe. */
 public final class ConsoleHandler implements WebHandler {
   private static final int MAX_BODY_SIZE_BYTES = 4096;
+  private static final int MAX_LAG_SERIES_COUNT = 10_000;
   private static final Map<String, String> CONTENT_TYPE_BY_EXTENSION =
       Map.of(
           "html",
@@ -67,6 +68,10 @@ public final class ConsoleHandler implements WebHandler {
     if (path.equals("/metrics/problems")) {
       accessPolicy.requireReader(request);
       return exportProblems();
+    }
+    if (path.equals("/metrics/lag")) {
+      accessPolicy.requireReader(request);
+      return exportLags();
     }
     if (!path.startsWith("/api/")) {
       return readFile(path.equals("/") ? "index.html" : path.substring(1));
@@ -133,6 +138,20 @@ public final class ConsoleHandler implements WebHandler {
           .labelValues(kind.name(), kind.getSeverity().toString(), kind.getAction())
           .set((double) problems.stream().filter(problem -> problem.kind() == kind).count());
     }
+    return HttpEndpoint.formatMetrics(MetricSnapshots.of(gauge.collect()));
+  }
+
+  private WebResponse exportLags() throws IOException {
+    Gauge gauge =
+        Gauge.builder()
+            .name("tidelog_consumer_lag")
+            .help("The offsets of a topic that a group has yet to commit")
+            .labelNames("group", "topic")
+            .withoutExemplars()
+            .build();
+    offsetSampler
+        .listTopicLags(MAX_LAG_SERIES_COUNT)
+        .forEach(lag -> gauge.labelValues(lag.groupId(), lag.topic()).set((double) lag.lag()));
     return HttpEndpoint.formatMetrics(MetricSnapshots.of(gauge.collect()));
   }
 

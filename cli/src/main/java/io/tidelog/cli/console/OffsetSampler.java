@@ -12,10 +12,12 @@ import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicView;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,8 @@ final class OffsetSampler {
       @Nullable Long committedOffset,
       @Nullable Long endOffset,
       @Nullable Long lag) {}
+
+  record TopicLag(String groupId, String topic, long lag) {}
 
   private final ConsoleBackend backend;
   private final InstantSource clock;
@@ -102,6 +106,27 @@ final class OffsetSampler {
           404, "The group has no committed offset, or its coordinator does not answer.");
     }
     return listLagRows(offsets);
+  }
+
+  /** Returns the largest lags of a group in a topic. It omits those that are not fully known. */
+  synchronized List<TopicLag> listTopicLags(int maxCount) {
+    refreshSample();
+    List<TopicLag> lags = new ArrayList<>();
+    committedOffsets.forEach(
+        (groupId, offsets) ->
+            listLagRows(offsets).stream()
+                .collect(Collectors.groupingBy(LagRow::topic))
+                .forEach(
+                    (topic, rows) -> {
+                      Long lag = summarizeGroup(groupId, rows).lag();
+                      if (lag != null) {
+                        lags.add(new TopicLag(groupId, topic, lag));
+                      }
+                    }));
+    return lags.stream()
+        .sorted(Comparator.comparingLong(TopicLag::lag).reversed())
+        .limit(maxCount)
+        .toList();
   }
 
   private void refreshSample() {

@@ -44,7 +44,11 @@ class ConsoleApiTest {
     try (var server = new ConsoleServer(Map.of())) {
       for (String route :
           List.of(
-              "GET /api/overview", "GET /api/offsets", "GET /metrics", "GET /metrics/problems")) {
+              "GET /api/overview",
+              "GET /api/offsets",
+              "GET /metrics",
+              "GET /metrics/problems",
+              "GET /metrics/lag")) {
         assertStatus(401, sendRequest(server, route, "console.test", "", ""));
         assertStatus(200, sendRequest(server, route, "console.test", READ_TOKEN, ""));
       }

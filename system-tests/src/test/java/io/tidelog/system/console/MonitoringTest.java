@@ -15,6 +15,8 @@ import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,6 +79,19 @@ class MonitoringTest {
       }
       browser.waitForTexts(
           "#groups td", List.of(FakeFleet.MARKUP_GROUP, "300", "11", "10", "Open")::equals);
+      try (var response =
+          URI.create(cluster.getCluster().getConsoleUrl() + "metrics/lag").toURL().openStream()) {
+        String metrics = new String(response.readAllBytes(), StandardCharsets.UTF_8);
+        assertTrue(
+            metrics
+                .lines()
+                .anyMatch(
+                    line ->
+                        line.startsWith("tidelog_consumer_lag{group=")
+                            && line.endsWith(",topic=\"lagging\"} 11.0")),
+            metrics);
+      }
+
       try (var _ = topic.startLoad(Duration.ofMillis(1))) {
         browser.waitForText("#throughput-chart strong", "kB/s");
         browser.waitForText("#latency-chart strong", "ms");
@@ -138,8 +153,9 @@ class MonitoringTest {
         .results()
         .flatMap(match -> Pattern.compile("\\|").splitAsStream(match.group(1)))
         .forEach(event -> missingNames.add("tidelog_log_events_total{event=\"" + event + "\"}"));
-    // HealthTest reads this metric from its own path.
+    // Other tests read these metrics from their own paths.
     assertTrue(missingNames.remove("tidelog_cluster_problems"));
+    assertTrue(missingNames.remove("tidelog_consumer_lag"));
     assertTrue(missingNames.size() > 25, missingNames::toString);
     Polling.pollUntil(
         TestCluster.TIMEOUT,
