@@ -78,7 +78,14 @@ final class ChainReader {
                   .history()
                   .readBatches(
                       partitionId, offset, link.endOffset(), maxBytes, link.uploadedOffset())),
-          read -> completeRead(result, read, recent),
+          // Key compaction may have removed a marker within the result since the read began.
+          read ->
+              completeRead(
+                  result,
+                  read,
+                  recent.stream()
+                      .filter(aborted -> aborted.markerOffset() >= read.nextOffset())
+                      .toList()),
           result::completeExceptionally);
       return;
     }

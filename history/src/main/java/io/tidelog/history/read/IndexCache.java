@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.metadata.history.PartitionIndex;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.HistoryQuery;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -42,6 +44,7 @@ final class IndexCache {
 
   private final Scheduler scheduler;
   private final ControllerClient controller;
+  private final Supplier<ClusterView> view;
   private final long capacityBytes;
   private final LinkedHashMap<Long, Entry> entries = new LinkedHashMap<>();
 
@@ -57,6 +60,7 @@ final class IndexCache {
   IndexCache(HistoryContext context, long capacityBytes) {
     scheduler = context.scheduler();
     controller = context.controller();
+    view = context.view();
     this.capacityBytes = capacityBytes;
   }
 
@@ -67,7 +71,7 @@ final class IndexCache {
   CompletableFuture<PartitionIndex> getIndex(
       long partitionId, Predicate<PartitionIndex> sufficient) {
     Entry entry = entries.get(partitionId);
-    if (entry == null || !sufficient.test(entry.index())) {
+    if (entry == null || predatesLeader(entry.index()) || !sufficient.test(entry.index())) {
       return loadIndex(partitionId);
     }
     long timeNs = scheduler.getTimeNs();
@@ -105,6 +109,15 @@ final class IndexCache {
       scheduler.execute(this::sendQuery);
     }
     return queuedLoads.computeIfAbsent(partitionId, _ -> new CompletableFuture<>());
+  }
+
+  /** Another owner may have served a later compaction, whose removed keys must not return. */
+  private boolean predatesLeader(PartitionIndex index) {
+    Partition partition = view.get().findPartition(index.history().partitionId());
+    return partition != null
+        && !partition.tails().isEmpty()
+        && !index.tails().isEmpty()
+        && index.tails().getLast().leaderEpoch() < partition.tails().getLast().leaderEpoch();
   }
 
   private void sendQuery() {
