@@ -30,6 +30,9 @@ lightly loaded broker has no hand-over at all.
 **The new core is not cheaper than the old one.** It removed the failures and the limit of 1.7 cores, and lowered p99 on gateway
 from 36 to 15 ms and on fanout from 78 to between 31 and 48 ms.
 
+In three later alternating runs each, the prototype needed 6.3 to 6.7 s/GB on fleet, 25 to 27 on gateway and 57 to 58 on fanout.
+The product needed 2.3 to 2.6, 1.5 to 2.0 and 1.2 to 1.4 times that.
+
 ## What remains against the prototype
 
 Fleet at 75 MB/s on one broker, with random payloads and a profiler: 15.3 s/GB against 6.2.

@@ -20,7 +20,9 @@ class BacklogTakeoverTest {
   private static final int PARTITION_COUNT = 50;
   private static final int RECORD_SIZE_BYTES = 250_000;
 
-  /** Recovery reads the last segment, the next one, and once more the block at which the log ends. */
+  /**
+   * Recovery reads the last segment, the next one, and once more the block at which the log ends.
+   */
   private static final long MAX_DATA_READ_BYTES = 2 * (8 << 20) + 4096;
 
   @Test

@@ -1,0 +1,29 @@
+# Long runs after the new core, and what they left open
+
+| Run | Commit | Result |
+|---|---|---|
+| Fault test, default; seeds 42 and 46 | `c634483`, `1f12250` | No violation |
+| Reservations not enforced, seed 44; load profile, seed 45 | `1f12250` | No violation |
+| Faults of 120 s, seed 43 | `c634483` | No violation |
+| Aged, seed 41 | `c634483` | Four `WRONG_COMPACTION`, and a budget that the workload did not reach |
+| Aged, seed 47 | `cc1adf0` | No violation |
+| Simulation, seeds 10,000 to 29,999 | `1f12250` | Seeds 23580 and 25308 failed |
+| Simulation, 65,000 other seeds | `b411174` | No violation |
+| Extreme requests for 30 minutes | `32c5bc9` | Over 300 of 12,083 requests delayed the second client by more than 100 ms, and one by 873 ms |
+
+## Fixed afterwards
+
+- **Seed 25308** was a wrong answer. A read of objects took the aborted transactions from the partition's state when it began.
+  It finished after key compaction had removed an abort marker, so a consumer would have dropped that producer's later, committed
+  records. The state's list now applies only to markers beyond the result. The seed passes with that change alone.
+- **Aged seed 41:** a scan lacked one key's records, and the next, 0.3 s later, had them again. By reading, a broker that regains a
+  partition uses the index that it cached up to 5 s before. An index from before the current leader epoch is now reloaded. The run's
+  logs were not examined to confirm that this was its cause, and the long run was not repeated.
+
+## Open
+
+- Seed 23580 is a false sequence error. It resembles the simulated client's defect that `cc1adf0` fixed, but was not traced.
+- `FaultRunnerTest` failed once in the aged profile on a busy machine. A send of the purging librdkafka 2.0.2 producer timed out
+  after 2.2 s without a fault, which counts as `SLOW_MOVE`.
+- `simulation/check-guards` caught its first ten removals. The simulation of the eleventh had not ended after 23 minutes.
+- The slowest extreme requests are denied Produce and Fetch requests with hundreds of topic names of 32 KB.
