@@ -75,6 +75,20 @@ class FlushUploadTest {
   }
 
   @Test
+  void reloadsTheIndexOfAPartitionThatHasReturned() {
+    fixture.appendBatches(model, 20, 100);
+    fixture.uploadFlush();
+    fixture.scheduler.awaitResult(fixture.startRead(writer, model, 0, 1));
+    fixture.controller.movePartition(model.partitionId, fixture.members.getLast().walEpoch(), 20);
+    fixture.controller.movePartition(model.partitionId, writer.walEpoch(), 20);
+    long queryCount = fixture.controller.getQueryCount();
+
+    fixture.scheduler.awaitResult(fixture.startRead(writer, model, 0, 1));
+
+    assertEquals(queryCount + 1, fixture.controller.getQueryCount());
+  }
+
+  @Test
   void readsAroundASealedTailAndNeverSkipsIt() {
     Member successor = fixture.members.getLast();
     fixture.appendBatches(model, 20, 100);
