@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class RangeReader {
   private static final Logger LOG = LoggerFactory.getLogger(RangeReader.class);
   private static final int MAX_CACHED_HOLE_COUNT = 65_536;
+  private static final int MAX_INVALID_RANGE_COUNT = 3;
 
   private final HistoryContext context;
   private final ObjectStore store;
@@ -44,6 +45,11 @@ final class RangeReader {
    * Returns the payloads of {@code range}, which is in position order. The caller releases them.
    */
   CompletableFuture<List<ByteBuf>> readRange(List<BlockLocation> range, boolean decompresses) {
+    return attemptRead(range, decompresses, 1);
+  }
+
+  private CompletableFuture<List<ByteBuf>> attemptRead(
+      List<BlockLocation> range, boolean decompresses, int attemptCount) {
     ObjectId objectId = range.getFirst().objectId();
     ObjectLayout assumed = layouts.getOrDefault(objectId, ObjectLayout.DENSE);
     if (range.stream().anyMatch(location -> assumed.translatePosition(location.position()) < 0)) {
@@ -71,6 +77,12 @@ final class RangeReader {
                       current -> {
                         if (!current.equals(assumed)) {
                           return readRange(range, decompresses);
+                        }
+                        // The header may have been damaged in transit, or a late PUT may have
+                        // restored it.
+                        if (ReadFailures.isMissing(failure)
+                            && attemptCount < MAX_INVALID_RANGE_COUNT) {
+                          return attemptRead(range, decompresses, attemptCount + 1);
                         }
                         if (!ReadFailures.isMissing(failure)) {
                           context.metrics().corruptBlocks().inc();
