@@ -19,6 +19,8 @@
 - **Aged seed 41:** a scan lacked one key's records, and the next, 0.3 s later, had them again. By reading, a broker that regains a
   partition uses the index that it cached up to 5 s before. An index from before the current leader epoch is now reloaded. The run's
   logs were not examined to confirm that this was its cause, and the long run was not repeated.
+- That change shifted `HistorySimulationTest`, whose eleventh seed then reported an intact object as truncated. After an invalid range,
+  the reader loads the object's layout with a second request, which can be damaged or see another version. It now tries three times.
 
 ## Open
 

@@ -37,5 +37,5 @@ reservation behavior and is ready in 7 to 13 s without KVM.
 
 ## EC2
 
-The mock is ours and follows the API reference, so it checks the encoding of requests and our own logic, not AWS. All waiting calls
+The mock is ours, and its error codes have not been checked against the API reference. It checks the encoding of requests and our own logic, not AWS. All waiting calls
 share one DescribeVolumes per second; a poll for each would send 270 a second while 90 brokers join.
