@@ -14,8 +14,8 @@ hid both: it kept reservations, and gave each process a handle that the next ope
 | Confirm with Reservation Report | Not built. It does not exist on Ceph, and is not a data-path command anywhere |
 | A fence block that the writer reads after each write | Chosen. It needs only reads and writes |
 
-The read alone is not enough, because the old writer writes until it sees the fence. `model/fence.pml` has 5,562,789 states
-without a violation, and each of its nine removals gives one within 15,000 states.
+The read alone is not enough, because the old writer writes until it sees the fence. `model/fence.pml` has 8,295,879 states
+without a violation, and each of its 13 removals gives one.
 
 ## Where the block goes
 
@@ -29,12 +29,23 @@ The record repeats in each sector. With one checksum over the block, a single by
 
 ## What it costs
 
-The second write also recorded, before the acknowledgement, that the frame was durable. Now the next frame or a marker
-records that up to 20 ms afterwards. If the last frame is damaged and its writer dies in that time, the frame equals a torn one.
-I first thought that the fuzzer did not reach this window, because its 250 seeds passed; after an unrelated change of timing, seed
-164 did. Closing it takes a third operation before every acknowledgement, which would turn that loss into a reported loss and
-save no record. It was not built, and the fuzzer lets recovery end at such a frame and nowhere else. A damaged read of an intact frame
-would lose records in the same way, so recovery reads a hole twice.
+The second write also recorded, before the acknowledgement, that the frame was durable. The first version with a fence block
+recorded that up to 20 ms afterwards, so damage to a frame of a writer's last 20 ms equaled a torn write, and recovery dropped
+acknowledged records (2 of 2,000 fuzz cases). I first thought that the fuzzer did not reach this window, because its 250 seeds
+passed; after an unrelated change of timing, seed 164 did. A damaged read of an intact frame would lose records in the same way,
+so recovery reads a hole twice.
+
+| Way to close the window | Operations, sequential steps | Result |
+|---|---|---|
+| A parity block in each frame | 2, 2 | Not built. It repairs one block, but damage to two still equals a torn write |
+| Each frame written twice | 3, 2 | Not built. It doubles the bytes, which halves a volume's throughput |
+| A marker, concurrent with the fence read | 3, 2 | Fails in the model (`WITHOUT_READ_AFTER_MARKER`). The read finds no fence, a recoverer finds the damaged frame and no marker, and then the marker lands and the writer acknowledges |
+| The next data frame as the marker | 2, 3 | Not built. Frames are 2 ms or more apart, and a marker takes 0.5 ms |
+| A marker, then the fence read | 3, 3 | Chosen. It removes the marker's timer. One marker is in flight, so commits share markers and reads when the volume is slow |
+
+A marker now has a durable position, which a fenced writer can raise. Recovery therefore reads it before the scan
+(`WITHOUT_MARKER_BEFORE_SCAN`), and does not compare it with a committed end. In the first attempt, a commit without data reset
+that position to 0, because its end was set after its completion. A unit test found that.
 
 ## Slow management calls
 

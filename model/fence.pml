@@ -1,5 +1,5 @@
 /* One WAL on a volume without reservations: the fence block, both rings, the marker and repeated
-   recovery. The writer never stops, and each of its writes lands at any later time. A recoverer
+   recovery. One data frame may be damaged. The writer never stops, and each of its writes lands at any later time. A recoverer
    reads one block per step, and may be replaced at any step.
 
    Each state record is a complete snapshot, and every confirmed frame counts as uploaded. A fence
@@ -14,18 +14,19 @@ mtype = { FENCING, READING_MARKER, READING_STATE, READING_DATA, CHECKING_HOLE, C
 typedef Frame { bit landed; byte value };
 
 /* The volume. A slot has the position of the frame in it. */
-bit fenced;
+bit fenced, damaged;
+byte marker_data_end;
 byte data_slots[DATA_SLOT_COUNT] = NONE, state_slots[STATE_SLOT_COUNT] = NONE, marker;
 
 /* The writer. The value of a data frame is its confirmedPosition, and that of a state frame is the
    data position from which recovery scans. */
 Frame data_frames[MAX_DATA_FRAMES], state_frames[MAX_STATE_FRAMES];
-byte data_end, data_durable, data_confirmed, data_start;
+byte data_end, data_durable, submitted_data_end, data_confirmed, data_start;
 byte state_end, state_durable, state_confirmed, state_start, submitted_marker;
 
 /* The current recoverer, and the end that the controller has committed. */
 mtype phase = FENCING;
-byte state_position, scan_position, committed_end = NONE;
+byte state_position, scan_position, required_end, committed_end = NONE;
 bit expects_state_frame;
 hidden byte slot_index;
 
@@ -44,6 +45,18 @@ hidden byte slot_index;
 #else
 #define TRIMMING_STATE_END state_confirmed
 #endif
+#ifdef WITHOUT_MARKER_AFTER_WRITE
+#define MARKED_POSITION data_end
+#else
+#define MARKED_POSITION data_durable
+#endif
+
+/* These removals must give a violation on an undamaged volume. */
+#if defined(WITHOUT_FENCE_READ) || defined(WITHOUT_READ_AFTER_WRITE)
+#define MAY_DAMAGE false
+#else
+#define MAY_DAMAGE !damaged
+#endif
 
 active proctype run_writer() {
   byte read_end;
@@ -51,13 +64,20 @@ active proctype run_writer() {
   :: d_step { data_end < MAX_DATA_FRAMES && data_end - data_start < DATA_SLOT_COUNT ->
        data_frames[data_end].value = RECORDED_POSITION; data_end++ }
   :: d_step { data_durable < data_end && data_frames[data_durable].landed -> data_durable++ }
+  :: d_step { marker_data_end == submitted_data_end -> submitted_data_end = MARKED_POSITION }
+  :: marker_data_end = submitted_data_end
 #if defined(WITHOUT_FENCE_READ)
-  :: data_confirmed = data_durable
+  :: data_confirmed = marker_data_end
 #elif defined(WITHOUT_READ_AFTER_WRITE)
   :: d_step { !fenced -> read_end = data_end }
-  :: d_step { data_durable <= read_end -> data_confirmed = data_durable }
-#else
+  :: d_step { marker_data_end <= read_end -> data_confirmed = marker_data_end }
+#elif defined(WITHOUT_READ_AFTER_MARKER)
+  :: d_step { !fenced -> read_end = data_durable }
+  :: d_step { marker_data_end <= read_end -> data_confirmed = marker_data_end }
+#elif defined(WITHOUT_MARKER_BEFORE_CONFIRMATION)
   :: d_step { !fenced -> data_confirmed = data_durable }
+#else
+  :: d_step { !fenced -> data_confirmed = marker_data_end }
 #endif
   :: d_step { state_end < MAX_STATE_FRAMES && state_end - state_start < STATE_SLOT_COUNT ->
        state_frames[state_end].value = DESCRIBED_POSITION; state_end++ }
@@ -82,12 +102,20 @@ proctype land_frames(byte position) {
   do
   :: d_step { position < data_end && !data_frames[position].landed ->
        data_frames[position].landed = 1; data_slots[position % DATA_SLOT_COUNT] = position }
+  :: d_step { MAY_DAMAGE && data_slots[position % DATA_SLOT_COUNT] == position ->
+       damaged = 1; data_slots[position % DATA_SLOT_COUNT] = NONE }
   :: d_step { position < state_end && !state_frames[position].landed ->
        state_frames[position].landed = 1; state_slots[position % STATE_SLOT_COUNT] = position }
   od
 }
 
-/* Each assertion is a condition under which a recoverer would report a corrupt WAL. */
+inline restart_recovery() {
+  phase = FENCING; state_position = 0; scan_position = 0; required_end = 0; expects_state_frame = 0
+}
+
+inline report_corruption() { assert(damaged); restart_recovery() }
+
+/* Each assertion is a condition under which a recoverer would report an intact WAL as corrupt. */
 active proctype run_recoverer() {
   do
 #ifdef WITHOUT_FENCE_BEFORE_READ
@@ -100,7 +128,8 @@ active proctype run_recoverer() {
   :: d_step { phase == FENCING -> fenced = 0 }
 #endif
   :: d_step { phase == READING_MARKER ->
-       state_position = marker; expects_state_frame = marker > 0; phase = READING_STATE }
+       state_position = marker; expects_state_frame = marker > 0;
+       required_end = marker_data_end; phase = READING_STATE }
   :: d_step { phase == READING_STATE ->
        if
        :: state_slots[state_position % STATE_SLOT_COUNT] == state_position ->
@@ -112,15 +141,25 @@ active proctype run_recoverer() {
   :: d_step { phase == READING_DATA && scan_position < committed_end ->
        if
        :: data_slots[scan_position % DATA_SLOT_COUNT] == scan_position -> scan_position++
-       :: else -> assert(committed_end == NONE); phase = CHECKING_HOLE
+       :: else -> phase = CHECKING_HOLE
        fi }
   :: d_step { phase == CHECKING_HOLE ->
+#ifdef WITHOUT_MARKER_BEFORE_SCAN
+       required_end = marker_data_end;
+#endif
        for (slot_index : 0 .. DATA_SLOT_COUNT - 1) {
-         assert(data_slots[slot_index] == NONE || data_frames[data_slots[slot_index]].value <= scan_position)
+         if
+         :: data_slots[slot_index] != NONE && data_frames[data_slots[slot_index]].value > required_end ->
+            required_end = data_frames[data_slots[slot_index]].value
+         :: else
+         fi
        }
-       phase = COMMITTING }
+       if
+       :: committed_end != NONE || scan_position < required_end -> report_corruption()
+       :: else -> required_end = 0; phase = COMMITTING
+       fi }
   :: d_step { phase == COMMITTING -> fenced = 1; committed_end = scan_position }
-  :: d_step { phase = FENCING; state_position = 0; scan_position = 0; expects_state_frame = 0 }
+  :: d_step { restart_recovery() }
   od
 }
 

@@ -52,7 +52,7 @@ final class WalRecovery {
 
   /**
    * Recovers up to the WAL's committed end, or up to the first hole if it has none. A WAL that is
-   * still written, which only an inspection reads, ends at the last position known to be confirmed.
+   * still written, which only an inspection reads, ends at the last position known to be durable.
    */
   static CompletableFuture<Result> recoverWal(
       BlockVolume volume, Wal wal, Executor worker, ClusterView view) {
@@ -70,15 +70,15 @@ final class WalRecovery {
                     .thenCompose(
                         _ ->
                             wal.isWritable()
-                                ? recovery.replayConfirmedBatches(volume)
+                                ? recovery.replayDurableBatches(volume)
                                 : recovery.replayBatches(markers, wal.endPosition())));
   }
 
-  private CompletableFuture<Result> replayConfirmedBatches(BlockVolume volume) {
+  private CompletableFuture<Result> replayDurableBatches(BlockVolume volume) {
     return WalMarkers.readMarkers(volume, layout)
         .thenCompose(
             markers ->
-                replayBatches(markers, Math.max(markers.confirmedPosition(), getScanPosition())));
+                replayBatches(markers, Math.max(markers.durablePosition(), getScanPosition())));
   }
 
   private long getScanPosition() {
@@ -116,12 +116,14 @@ final class WalRecovery {
             : dataReader
                 .readFrames(scanPosition, committedEndPosition, visitor)
                 .thenApply(_ -> committedEndPosition);
+    // The markers were read before the scan, so the scan found every intact frame that they cover.
+    long durablePosition = committedEndPosition == Wal.UNKNOWN_END ? markers.durablePosition() : 0;
     return end.thenApply(
         endPosition -> {
-          if (endPosition < Math.max(scanPosition, markers.confirmedPosition())) {
+          if (endPosition < Math.max(scanPosition, durablePosition)) {
             throw new CorruptWalException(
-                "endPosition=%d is below scanPosition=%d or confirmedPosition=%d",
-                endPosition, scanPosition, markers.confirmedPosition());
+                "endPosition=%d is below scanPosition=%d or durablePosition=%d",
+                endPosition, scanPosition, durablePosition);
           }
           tails.values().forEach(tail -> tail.state.confirmOffsets(tail.state.getEndOffset()));
           return new Result(

@@ -9,7 +9,6 @@ record StoredFrame(byte[] block) {
   private static final int CHECKSUM_SIZE_BYTES = 4;
   private static final int SEED_OFFSET = 8;
   private static final int POSITION_OFFSET = 16;
-  private static final int CONFIRMED_POSITION_OFFSET = 24;
   private static final int PAYLOAD_SIZE_OFFSET = 32;
 
   long getChecksumSeed() {
@@ -18,14 +17,6 @@ record StoredFrame(byte[] block) {
 
   long getPosition() {
     return ByteBuffer.wrap(block).getLong(POSITION_OFFSET);
-  }
-
-  long getConfirmedPosition() {
-    return ByteBuffer.wrap(block).getLong(CONFIRMED_POSITION_OFFSET);
-  }
-
-  int getFrameSizeBytes() {
-    return Frames.getFrameSizeBytes(ByteBuffer.wrap(block).getInt(PAYLOAD_SIZE_OFFSET));
   }
 
   /** Returns the size of the header and of the part of the payload that is in this block. */

@@ -2,22 +2,18 @@ package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
-import io.tidelog.wal.Frames;
 import io.tidelog.wal.WalLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -28,10 +24,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 /**
  * Damages the volume of a dead broker before its takeover. The recoverer must keep running, and
  * either serve exactly the acknowledged records or report the corruption.
- *
- * <p>A commit is acknowledged after one write. Until a later write records its confirmation, damage
- * to it leaves the same bytes as a torn write, so recovery may then end exactly at that frame.
- * After an idle period, none may exist.
  */
 class WalRecoveryFuzzTest {
   enum Damage {
@@ -43,10 +35,15 @@ class WalRecoveryFuzzTest {
     VALID_CHECKSUM
   }
 
+  private enum Target {
+    ANY_BLOCK,
+    /** The last two data frames of a broker that is killed under load. */
+    LAST_FRAMES
+  }
+
   private enum Outcome {
     RECOVERED,
     REPORTED_CORRUPT,
-    ENDED_AT_DAMAGE,
     WRONG_CONTENT
   }
 
@@ -56,11 +53,28 @@ class WalRecoveryFuzzTest {
   @EnumSource
   @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void recoversEverythingOrReportsTheCorruption(Damage damage) {
+    Map<Outcome, Integer> counts = runCases(damage, Target.ANY_BLOCK, CASE_COUNT);
+
+    assertTrue(
+        counts.containsKey(Outcome.RECOVERED) && counts.containsKey(Outcome.REPORTED_CORRUPT),
+        counts::toString);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "VALID_CHECKSUM")
+  @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void distinguishesADamagedLastFrameFromATornWrite(Damage damage) {
+    Map<Outcome, Integer> counts = runCases(damage, Target.LAST_FRAMES, CASE_COUNT / 10);
+
+    assertTrue(counts.containsKey(Outcome.REPORTED_CORRUPT), counts::toString);
+  }
+
+  private static Map<Outcome, Integer> runCases(Damage damage, Target target, int caseCount) {
     Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
-    for (int seed = 0; seed < CASE_COUNT; seed++) {
+    for (int seed = 0; seed < caseCount; seed++) {
       Outcome outcome;
       try {
-        outcome = runCase(damage, new SplittableRandom(seed));
+        outcome = runCase(damage, target, new SplittableRandom(seed));
       } catch (RuntimeException | Violation e) {
         if (damage != Damage.VALID_CHECKSUM
             || !(e instanceof Violation)
@@ -71,13 +85,11 @@ class WalRecoveryFuzzTest {
       }
       counts.merge(outcome, 1, Integer::sum);
     }
-    System.out.println(damage + " " + counts);
-    assertTrue(
-        counts.containsKey(Outcome.RECOVERED) && counts.containsKey(Outcome.REPORTED_CORRUPT),
-        counts::toString);
+    System.out.println(damage + " " + target + " " + counts);
+    return counts;
   }
 
-  private static Outcome runCase(Damage damage, RandomGenerator random) {
+  private static Outcome runCase(Damage damage, Target target, RandomGenerator random) {
     var scenario =
         new Scenario(
             2, 2, 512 << 10, Map.of("flush.interval.ms", random.nextBoolean() ? "200" : "60000"));
@@ -85,21 +97,11 @@ class WalRecoveryFuzzTest {
     Wal wal = cluster.getBroker(0).getView().wals().get(scenario.getPartition().walEpoch());
     fillWal(scenario, random);
     // An idle broker rotates its snapshots too, and then writes no further state frame.
-    boolean busy = random.nextBoolean();
-    cluster.getScheduler().runFor(busy ? 0 : 1_500);
+    cluster.getScheduler().runFor(target == Target.LAST_FRAMES || random.nextBoolean() ? 0 : 1_500);
     cluster.getBroker(0).killProcess(true);
     cluster.getScheduler().runFor(10);
     Map<Long, byte[]> blocks = cluster.getVolumes().getStorage().getBlocks(wal.volumeId());
-    var unrecordedBlocks = findUnrecordedBlocks(blocks, WalLayout.of(wal));
-    assertTrue(busy || unrecordedBlocks.isEmpty());
-    Long tornPosition = unrecordedBlocks.get(damageBlock(blocks, damage, random));
-    if (tornPosition != null && damage != Damage.VALID_CHECKSUM) {
-      scenario.runUntilApplied(BrokerCommand.CommitWalEnd.class);
-      // Damage to the frame's padding has no effect, and then every record must be served.
-      if (cluster.getState().getFleet().findWal(wal.walEpoch()).endPosition() == tornPosition) {
-        return Outcome.ENDED_AT_DAMAGE;
-      }
-    }
+    damageBlock(selectBlock(blocks, WalLayout.of(wal), target, random), blocks, damage, random);
 
     cluster.getTrace().tolerateCorruption();
     cluster.getObjects().setUnavailable(false);
@@ -135,43 +137,26 @@ class WalRecoveryFuzzTest {
     workload.stopLoad();
   }
 
-  /**
-   * Returns the blocks of the data frames that no frame or marker states to be confirmed, each with
-   * its frame's position.
-   */
-  private static IdentityHashMap<byte[], Long> findUnrecordedBlocks(
-      Map<Long, byte[]> blocks, WalLayout layout) {
-    Map<Long, StoredFrame> dataFrames = new TreeMap<>();
-    long recordedPosition = 0;
-    for (Map.Entry<Long, byte[]> block : blocks.entrySet()) {
-      var frame = new StoredFrame(block.getValue());
-      if (frame.getChecksumSeed() == layout.dataRing().checksumSeed()) {
-        dataFrames.put(block.getKey(), frame);
-        recordedPosition = Math.max(recordedPosition, frame.getConfirmedPosition());
-      } else if (frame.getChecksumSeed() == layout.markers().checksumSeed()) {
-        recordedPosition =
-            Math.max(
-                recordedPosition, ByteBuffer.wrap(frame.block()).getLong(Frames.HEADER_SIZE_BYTES));
-      }
+  private static byte[] selectBlock(
+      Map<Long, byte[]> blocks, WalLayout layout, Target target, RandomGenerator random) {
+    List<byte[]> all = List.copyOf(blocks.values());
+    List<StoredFrame> lastFrames =
+        all.stream()
+            .map(StoredFrame::new)
+            .filter(frame -> frame.getChecksumSeed() == layout.dataRing().checksumSeed())
+            .sorted(Comparator.comparingLong(StoredFrame::getPosition).reversed())
+            .limit(2)
+            .toList();
+    if (target == Target.LAST_FRAMES && !lastFrames.isEmpty()) {
+      return lastFrames.get(random.nextInt(lastFrames.size())).block();
     }
-    var unrecordedBlocks = new IdentityHashMap<byte[], Long>();
-    for (Map.Entry<Long, StoredFrame> frame : dataFrames.entrySet()) {
-      if (frame.getValue().getPosition() >= recordedPosition) {
-        for (int offset = 0;
-            offset < frame.getValue().getFrameSizeBytes();
-            offset += BlockVolume.BLOCK_SIZE_BYTES) {
-          unrecordedBlocks.put(blocks.get(frame.getKey() + offset), frame.getValue().getPosition());
-        }
-      }
-    }
-    return unrecordedBlocks;
+    // The markers and the state ring come first, and recovery reads much more of them.
+    return all.get(random.nextInt(random.nextBoolean() ? all.size() : 1 + all.size() / 4));
   }
 
-  private static byte[] damageBlock(
-      Map<Long, byte[]> blocks, Damage damage, RandomGenerator random) {
+  private static void damageBlock(
+      byte[] block, Map<Long, byte[]> blocks, Damage damage, RandomGenerator random) {
     List<byte[]> all = List.copyOf(blocks.values());
-    // The markers and the state ring come first, and recovery reads much more of them.
-    byte[] block = all.get(random.nextInt(random.nextBoolean() ? all.size() : 1 + all.size() / 4));
     var frame = new StoredFrame(block);
     int usedBytes = frame.getUsedBytes();
     switch (damage) {
@@ -191,6 +176,5 @@ class WalRecoveryFuzzTest {
         frame.updateChecksum();
       }
     }
-    return block;
   }
 }

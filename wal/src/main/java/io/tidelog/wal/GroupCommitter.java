@@ -11,8 +11,9 @@ import java.util.List;
 /**
  * Writes the data ring as group commits, several in flight, and decides when each is confirmed.
  *
- * <p>A commit is confirmed once it and all before it are durable and a read submitted after that
- * has found no fence. A commit without data is only that read.
+ * <p>A commit is confirmed after three sequential steps: it and all before it are durable, a marker
+ * that states this is durable, and a read has found no fence. A commit without data is only that
+ * read.
  *
  * <p>Commits are paced by a token bucket, so a light load waits for no timer and a heavy load costs
  * one write per interval. Confined to the scheduler.
@@ -52,9 +53,6 @@ public final class GroupCommitter<T> {
   private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 3;
   private static final int MAX_SPANNING_ENTRY_SIZE_BYTES = (64 << 20) + Long.BYTES;
 
-  /** How long a confirmed position waits for a frame to record it, before a marker does. */
-  private static final long MARKER_DELAY_MS = 10;
-
   private final WalVolume volume;
   private final Ring ring;
   private final Scheduler scheduler;
@@ -69,12 +67,8 @@ public final class GroupCommitter<T> {
   private long framePosition;
   private int payloadSizeBytes;
   private long firstRetainedSegmentNumber;
+  private long durablePosition;
   private long confirmedPosition;
-
-  /** The highest confirmedPosition in a submitted frame or marker. */
-  private long recordedPosition;
-
-  private boolean markerScheduled;
 
   private long openCommitSequence;
   private long durableCommitSequence;
@@ -237,24 +231,25 @@ public final class GroupCommitter<T> {
     var commit = new Commit<>(openCommitSequence++, listener.onCommitSubmitted());
     unconfirmedCommits.add(commit);
     commitRequested = false;
-    if (endsSegment || payloadSizeBytes > 0) {
+    boolean hasFrame = endsSegment || payloadSizeBytes > 0;
+    if (hasFrame) {
       ByteBuf frame =
           segment.retainedSlice(getFrameIndex(), Frames.getFrameSizeBytes(payloadSizeBytes));
-      recordedPosition = confirmedPosition;
       framePosition =
           volume.writeFrame(
               ring,
               framePosition,
-              recordedPosition,
+              confirmedPosition,
               frame,
               payloadSizeBytes,
               endsSegment,
               () -> completeWrite(commit));
       payloadSizeBytes = 0;
-    } else {
-      completeWrite(commit);
     }
     commit.endPosition = framePosition;
+    if (!hasFrame) {
+      completeWrite(commit);
+    }
   }
 
   private void completeWrite(Commit<T> completed) {
@@ -265,9 +260,11 @@ public final class GroupCommitter<T> {
         break;
       }
       durableCommitSequence = commit.commitSequence;
+      durablePosition = commit.endPosition;
     }
     long commitSequence = durableCommitSequence;
     if (commitSequence > previousDurableCommitSequence) {
+      volume.setDurablePosition(durablePosition);
       volume.confirmWrites(() -> confirmCommits(commitSequence));
     }
   }
@@ -280,27 +277,7 @@ public final class GroupCommitter<T> {
       confirmedAttachments.add(commit.attachment);
     }
     scheduleCommit();
-    scheduleMarker();
     listener.onCommitsConfirmed(confirmedAttachments);
     confirmedAttachments.clear();
-  }
-
-  /** Without a recorded position after it, recovery would take a damaged frame for a torn one. */
-  private void scheduleMarker() {
-    long position = confirmedPosition;
-    if (markerScheduled || recordedPosition >= position) {
-      return;
-    }
-    markerScheduled = true;
-    scheduler.scheduleMs(
-        MARKER_DELAY_MS,
-        () -> {
-          markerScheduled = false;
-          if (recordedPosition < position) {
-            recordedPosition = confirmedPosition;
-            volume.recordConfirmedPosition(recordedPosition);
-          }
-          scheduleMarker();
-        });
   }
 }

@@ -92,7 +92,8 @@ public final class StateWriter {
           onConfirmed.run();
           submitFrames();
         };
-    volume.recordStateStart(newStartPosition, () -> volume.confirmWrites(freeSpace));
+    volume.setStateStartPosition(newStartPosition);
+    volume.confirmWrites(freeSpace);
   }
 
   public long getQueuedBytes() {

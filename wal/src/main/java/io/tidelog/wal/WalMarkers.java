@@ -7,12 +7,13 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The contents of a marker block: a frame whose confirmedPosition field is stateStartPosition, and
- * whose optional 8-byte payload is confirmedPosition. Both values only increase.
+ * whose optional 8-byte payload is durablePosition. Both values only increase.
  *
  * @param stateStartPosition where the last complete set of snapshots starts in the state ring
- * @param confirmedPosition a lower bound of the data ring's end
+ * @param durablePosition every data frame below it was durable before the marker's write. A fenced
+ *     writer can raise it beyond the end that a recoverer has committed
  */
-public record WalMarkers(long stateStartPosition, long confirmedPosition) {
+public record WalMarkers(long stateStartPosition, long durablePosition) {
   /**
    * Returns the highest values of both blocks. One that is torn or was never written is ignored.
    */
@@ -37,24 +38,24 @@ public record WalMarkers(long stateStartPosition, long confirmedPosition) {
         ByteBufAllocator.DEFAULT
             .directBuffer(BlockVolume.BLOCK_SIZE_BYTES)
             .writerIndex(BlockVolume.BLOCK_SIZE_BYTES)
-            .setLong(Frames.HEADER_SIZE_BYTES, confirmedPosition);
+            .setLong(Frames.HEADER_SIZE_BYTES, durablePosition);
     Frames.sealFrame(block, ring, position, stateStartPosition, Long.BYTES, false);
     return volume.writeBlocks(position, block);
   }
 
   private static WalMarkers parseMarkers(ByteBuf blocks, Ring ring) {
     long stateStartPosition = 0;
-    long confirmedPosition = 0;
+    long durablePosition = 0;
     for (int index = 0; index < ring.getSizeBytes(); index += ring.segmentSizeBytes()) {
       if (Frames.isValid(blocks, index, ring, index)) {
         stateStartPosition =
             Math.max(stateStartPosition, Frames.getConfirmedPosition(blocks, index));
         if (Frames.getPayloadSizeBytes(blocks, index) >= Long.BYTES) {
-          confirmedPosition =
-              Math.max(confirmedPosition, blocks.getLong(index + Frames.HEADER_SIZE_BYTES));
+          durablePosition =
+              Math.max(durablePosition, blocks.getLong(index + Frames.HEADER_SIZE_BYTES));
         }
       }
     }
-    return new WalMarkers(stateStartPosition, confirmedPosition);
+    return new WalMarkers(stateStartPosition, durablePosition);
   }
 }

@@ -14,8 +14,9 @@ import java.util.function.Consumer;
 
 /**
  * The volume of one WAL, as its writer uses it. A write is <em>durable</em> once it has completed,
- * and <em>confirmed</em> once a read submitted after that has found no fence. Every recoverer finds
- * a confirmed write. Once stopped, the volume runs no further callback. Confined to the scheduler.
+ * and <em>confirmed</em> once the current marker is durable too and a read submitted after both has
+ * found no fence. Every recoverer finds a confirmed write and that marker. Once stopped, the volume
+ * runs no further callback. Confined to the scheduler.
  */
 public final class WalVolume {
   private record Confirmation(long operationNumber, Runnable onConfirmed) {}
@@ -29,10 +30,12 @@ public final class WalVolume {
   private final TreeMap<Long, Long> submitTickByOperationNumber = new TreeMap<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
 
-  /** The callbacks that wait for the next marker write. */
-  private final List<Runnable> markerCallbacks = new ArrayList<>();
-
   private WalMarkers markers = new WalMarkers(0, 0);
+  private WalMarkers submittedMarkers = markers;
+
+  /** The last confirmation that needs no marker after {@link #submittedMarkers}. */
+  private long coveredOperationNumber;
+
   private long markerCount;
   private boolean writingMarker;
   private long operationCount;
@@ -113,37 +116,42 @@ public final class WalVolume {
   void confirmWrites(Runnable onConfirmed) {
     long operationNumber = beginOperation();
     confirmations.add(new Confirmation(operationNumber, onConfirmed));
-    readFence(operationNumber);
+    if (!markers.equals(submittedMarkers)) {
+      submitMarker();
+    } else if (writingMarker) {
+      coveredOperationNumber = operationNumber;
+    } else {
+      readFence(operationNumber);
+    }
   }
 
-  /** Records {@code confirmedPosition}, so that recovery reports damage to a frame below it. */
-  void recordConfirmedPosition(long confirmedPosition) {
-    updateMarkers(new WalMarkers(markers.stateStartPosition(), confirmedPosition), () -> {});
+  /**
+   * Sets the data ring's durable prefix, which the next confirmation stores. Recovery reports an
+   * invalid frame below {@code durablePosition} as corruption instead of a torn write.
+   */
+  void setDurablePosition(long durablePosition) {
+    markers = new WalMarkers(markers.stateStartPosition(), durablePosition);
   }
 
-  void recordStateStart(long stateStartPosition, Runnable onDurable) {
-    updateMarkers(new WalMarkers(stateStartPosition, markers.confirmedPosition()), onDurable);
-  }
-
-  private void updateMarkers(WalMarkers newMarkers, Runnable onDurable) {
-    markers = newMarkers;
-    markerCallbacks.add(onDurable);
-    submitMarker();
+  /** Sets where recovery starts in the state ring, which the next confirmation stores. */
+  void setStateStartPosition(long stateStartPosition) {
+    markers = new WalMarkers(stateStartPosition, markers.durablePosition());
   }
 
   // With one write in flight, at most one of the two blocks is torn.
   private void submitMarker() {
-    if (writingMarker || markerCallbacks.isEmpty() || stopped) {
+    if (writingMarker || markers.equals(submittedMarkers) || stopped) {
       return;
     }
     writingMarker = true;
-    List<Runnable> callbacks = List.copyOf(markerCallbacks);
-    markerCallbacks.clear();
+    submittedMarkers = markers;
+    coveredOperationNumber = confirmations.getLast().operationNumber();
     trackWrite(
         markers.writeMarker(volume, layout.markers(), markerCount++),
         () -> {
           writingMarker = false;
-          callbacks.forEach(Runnable::run);
+          // A read concurrent with the marker's write would not prove that a recoverer finds it.
+          readFence(coveredOperationNumber);
           submitMarker();
         });
   }

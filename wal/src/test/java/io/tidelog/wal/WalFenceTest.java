@@ -46,7 +46,8 @@ class WalFenceTest {
     submitEntry();
     submitEntry();
 
-    runSteps(writerHost::completeLastWrite, writerHost::completeReads, writerHost::completeWrites);
+    runSteps(
+        writerHost::completeLastWrite, writerHost::completeReads, this::completeFrameAndMarker);
     assertEquals(0, committer.getConfirmedCommitSequence());
 
     runSteps(writerHost::completeReads);
@@ -56,7 +57,7 @@ class WalFenceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void confirmsNothingAfterTheFence(boolean hasData) {
-    runSteps(hasData ? this::submitEntry : committer::requestCommit, writerHost::completeWrites);
+    runSteps(hasData ? this::submitEntry : committer::requestCommit, this::completeFrameAndMarker);
     writeFence(layout.fence());
     runSteps(writerHost::completeReads);
 
@@ -66,7 +67,7 @@ class WalFenceTest {
 
   @Test
   void repeatsAFailedReadWithoutConfirming() {
-    runSteps(this::submitEntry, writerHost::completeWrites, writerHost::failReads);
+    runSteps(this::submitEntry, this::completeFrameAndMarker, writerHost::failReads);
     scheduler.runFor(100);
     assertEquals(0, committer.getConfirmedCommitSequence());
     assertEquals(1, volume.advanceTick());
@@ -96,7 +97,7 @@ class WalFenceTest {
     stateWriter.queueRecord(
         new byte[10], committer.getAllocatedPosition(), null, () -> confirmedEvents.add("record"));
 
-    runSteps(writerHost::completeWrites, stateWriter::submitFrames);
+    runSteps(this::completeFrameAndMarker, stateWriter::submitFrames);
     assertEquals(0, writerHost.getPendingWriteCount());
     runSteps(writerHost::completeReads, writerHost::completeWrites);
     assertEquals(List.of(), confirmedEvents);
@@ -137,17 +138,41 @@ class WalFenceTest {
   }
 
   @Test
-  void recordsTheConfirmedPositionOfAnIdleWalInAMarker() {
+  void confirmsACommitOnlyAfterAMarkerRecordsIt() {
     runSteps(this::submitEntry, writerHost::completeWrites);
-    scheduler.runFor(100);
-    assertEquals(0, writerHost.getPendingWriteCount());
-    runSteps(writerHost::completeReads);
-    scheduler.runFor(100);
-    runSteps(writerHost::completeWrites);
+    runSteps(committer::requestCommit, writerHost::completeReads);
+    assertEquals(0, committer.getConfirmedCommitSequence());
 
+    runSteps(writerHost::completeWrites);
+    assertEquals(0, committer.getConfirmedCommitSequence());
+    runSteps(writerHost::completeReads);
+    assertEquals(2, committer.getConfirmedCommitSequence());
     var markers = WalMarkers.readMarkers(recovererHost, layout);
     recovererHost.completeReads();
     assertEquals(new WalMarkers(0, BLOCK_SIZE_BYTES), markers.resultNow());
+  }
+
+  @Test
+  void confirmsOnlyTheCommitsThatTheDurableMarkerCovers() {
+    runSteps(this::submitEntry, writerHost::completeWrites);
+    runSteps(this::submitEntry, writerHost::completeLastWrite, committer::requestCommit);
+
+    runSteps(writerHost::completeWrites, writerHost::completeReads);
+    assertEquals(1, committer.getConfirmedCommitSequence());
+    runSteps(writerHost::completeWrites, writerHost::completeReads);
+    assertEquals(3, committer.getConfirmedCommitSequence());
+  }
+
+  @Test
+  void confirmsACommitWithoutDataWithoutAWrite() {
+    runSteps(committer::requestCommit, writerHost::completeReads);
+
+    assertEquals(1, committer.getConfirmedCommitSequence());
+    assertEquals(0, writerHost.getPendingWriteCount());
+  }
+
+  private void completeFrameAndMarker() {
+    runSteps(writerHost::completeWrites, writerHost::completeWrites);
   }
 
   private void submitEntry() {
