@@ -62,7 +62,7 @@ public final class TopicTable {
       if (topic != null) {
         return topic;
       }
-      reader.countUnknownTopic();
+      reader.countUnknownTopic(0);
       return new WireTopic(new byte[0], idHigh, idLow);
     }
     int length = reader.readStringLength();
@@ -71,7 +71,7 @@ public final class TopicTable {
     for (int slot = hashName(buffer, index, length); ; slot++) {
       WireTopic topic = slotsByName[slot & mask];
       if (topic == null) {
-        reader.countUnknownTopic();
+        reader.countUnknownTopic(length);
         return new WireTopic(ByteBufUtil.getBytes(buffer, index, length), 0, 0);
       }
       if (hasName(topic, buffer, index, length)) {

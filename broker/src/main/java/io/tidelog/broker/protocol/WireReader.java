@@ -17,6 +17,9 @@ public final class WireReader {
   /** An unknown topic costs allocations and an uncached authorization on the network thread. */
   private static final int MAX_UNKNOWN_TOPIC_COUNT = 2048;
 
+  /** Only names beyond Kafka's limit of 249 characters can exceed this. */
+  private static final int MAX_UNKNOWN_NAME_BYTES = 512 << 10;
+
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int startIndex;
   private int index;
@@ -24,6 +27,7 @@ public final class WireReader {
   private boolean flexible;
   private long taggedFieldCount;
   private int unknownTopicCount;
+  private int unknownNameBytes;
 
   /** Starts at {@code startIndex}, with the encoding of non-flexible versions. */
   public void wrapBuffer(ByteBuf buffer, int startIndex, int sizeBytes) {
@@ -34,13 +38,17 @@ public final class WireReader {
     flexible = false;
     taggedFieldCount = 0;
     unknownTopicCount = 0;
+    unknownNameBytes = 0;
   }
 
-  /** Counts a topic that this broker does not know against the request's limit. */
-  public void countUnknownTopic() {
-    if (++unknownTopicCount > MAX_UNKNOWN_TOPIC_COUNT) {
+  /** Counts a topic that this broker does not know against the request's limits. */
+  public void countUnknownTopic(int nameBytes) {
+    unknownNameBytes += nameBytes;
+    if (++unknownTopicCount > MAX_UNKNOWN_TOPIC_COUNT
+        || unknownNameBytes > MAX_UNKNOWN_NAME_BYTES) {
       throw new MalformedRequestException(
-          "The request names more than " + MAX_UNKNOWN_TOPIC_COUNT + " unknown topics");
+          "The request's unknown topics exceed %d names or %d bytes"
+              .formatted(MAX_UNKNOWN_TOPIC_COUNT, MAX_UNKNOWN_NAME_BYTES));
     }
   }
 

@@ -46,6 +46,8 @@ public final class DataRequestAuthorizer {
   private @Nullable RequestContext context;
   private @Nullable Session session;
   private @Nullable String allowedTransactionalId;
+  private @Nullable WireTopic lastUnknownTopic;
+  private boolean lastUnknownTopicAllowed;
   private long aclGeneration;
 
   DataRequestAuthorizer(
@@ -81,6 +83,7 @@ public final class DataRequestAuthorizer {
         aclGeneration = generation;
         decisionsByTopicNumber.clear();
         allowedTransactionalId = null;
+        lastUnknownTopic = null;
       }
     }
   }
@@ -95,7 +98,12 @@ public final class DataRequestAuthorizer {
       return true;
     }
     if (!topic.isKnown()) {
-      return topic.getName().isEmpty() || authorizeTopic(topic);
+      // A Fetch asks once for each partition, and the name may have 32 KB.
+      if (!topic.equals(lastUnknownTopic)) {
+        lastUnknownTopic = topic;
+        lastUnknownTopicAllowed = topic.getName().isEmpty() || authorizeTopic(topic);
+      }
+      return lastUnknownTopicAllowed;
     }
     int decision = decisionsByTopicNumber.get(topic.getTopicNumber());
     if (decision == UNDECIDED) {

@@ -17,6 +17,7 @@ import io.tidelog.system.compatibility.WireClient;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +157,18 @@ class DataPathLimitsTest {
     request.setTopics(request.topics().subList(0, 2048));
     assertEquals(
         2048,
+        openConnection().<FetchResponseData>callBroker(request, FETCH_VERSION).responses().size());
+  }
+
+  @Test
+  void closesAConnectionWhoseUnknownTopicNamesExceedTheirSizeLimit() {
+    FetchRequestData request = Batches.createFetchRequest("x".repeat(32_000), 0, 1);
+    request.setTopics(Collections.nCopies(17, request.topics().getFirst()));
+    assertThrows(
+        UncheckedIOException.class, () -> openConnection().callBroker(request, FETCH_VERSION));
+    request.setTopics(request.topics().subList(0, 16));
+    assertEquals(
+        16,
         openConnection().<FetchResponseData>callBroker(request, FETCH_VERSION).responses().size());
   }
 
