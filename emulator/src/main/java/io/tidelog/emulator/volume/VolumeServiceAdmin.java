@@ -24,6 +24,8 @@ public final class VolumeServiceAdmin implements AutoCloseable {
 
   static final RpcMethod<FaultRequest, Void> SET_FAULT =
       new RpcMethod<>("volume.setFault.v1", FaultRequest.class, Void.class);
+  static final RpcMethod<Integer, Void> SET_IOPS_LIMIT =
+      new RpcMethod<>("volume.setIopsLimit.v1", Integer.class, Void.class);
   static final RpcMethod<String, Boolean> DESTROY_VOLUME =
       new RpcMethod<>("volume.destroy.v1", String.class, Boolean.class);
 
@@ -45,12 +47,17 @@ public final class VolumeServiceAdmin implements AutoCloseable {
    *     io.tidelog.emulator.volume.model.FaultInjector#ALL_VOLUMES}
    */
   public void setFaultProbability(VolumeFault fault, String scope, double probability) {
-    callEveryNode(SET_FAULT, new FaultRequest(fault, scope, probability));
+    callNodes(addresses, SET_FAULT, new FaultRequest(fault, scope, probability));
+  }
+
+  /** Limits the operations per second of all volumes of one node together. 0 removes the limit. */
+  public void setIopsLimit(int nodeIndex, int iops) {
+    callNodes(List.of(addresses.get(nodeIndex)), SET_IOPS_LIMIT, iops);
   }
 
   /** Irreversibly removes a volume and its data, even if attached. Returns whether it existed. */
   public boolean destroyVolume(String volumeId) {
-    return callEveryNode(DESTROY_VOLUME, volumeId).contains(true);
+    return callNodes(addresses, DESTROY_VOLUME, volumeId).contains(true);
   }
 
   @Override
@@ -59,9 +66,9 @@ public final class VolumeServiceAdmin implements AutoCloseable {
   }
 
   @CanIgnoreReturnValue
-  private <Q, R> List<R> callEveryNode(RpcMethod<Q, R> method, Q request) {
+  private <Q, R> List<R> callNodes(List<Address> nodeAddresses, RpcMethod<Q, R> method, Q request) {
     List<CompletableFuture<R>> calls =
-        addresses.stream()
+        nodeAddresses.stream()
             .map(address -> client.callMethod(address, method, request, TIMEOUT_MS))
             .toList();
     try {

@@ -95,6 +95,14 @@ public final class VolumeServiceNode {
                   return completedFuture(null);
                 }));
     server.addHandler(
+        VolumeServiceAdmin.SET_IOPS_LIMIT,
+        iops ->
+            callLocked(
+                () -> {
+                  service.setIopsLimit(iops);
+                  return completedFuture(null);
+                }));
+    server.addHandler(
         VolumeServiceAdmin.DESTROY_VOLUME,
         volumeId ->
             callLocked(

@@ -1,5 +1,6 @@
 package io.tidelog.tools.failover;
 
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsOptions;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.ClusterDirectory;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Spec;
     description =
         "Starts a cluster, repeats a move, a failure or a resize under verified load, and reports the clients' pauses.",
     footer =
-        "%nProgress goes to standard error. The exit code is 1 if verification fails. cut-off needs Linux 6.6, user namespaces and iproute2.")
+        "%nProgress goes to standard error. The exit code is 1 if verification fails. cut-off and the partial faults need Linux 6.6, user namespaces and iproute2.")
 @SuppressWarnings("NullAway.Init") // picocli sets the specification.
 public final class FailoverBenchCommand implements Callable<Integer> {
   private static final int CONTROLLER_COUNT = 3;
@@ -40,7 +41,7 @@ public final class FailoverBenchCommand implements Callable<Integer> {
       index = "0",
       paramLabel = "EVENT",
       description =
-          "move, kill, freeze, pause, cut-off, stall, kill-controller, freeze-controller or resize.")
+          "move, kill, freeze, pause, cut-off, stall, kill-controller, freeze-controller, resize, or one of the partial faults client-cut, peer-cut, controller-cut, lossy-link, congested-link, stalled-volumes and slow-volumes.")
   private String eventName = "";
 
   @Parameters(
@@ -113,11 +114,24 @@ public final class FailoverBenchCommand implements Callable<Integer> {
       case "stall" -> new BrokerFailureScenario(options, Fault.STALL);
       case "kill-controller" -> new ControllerFailureScenario(options, false);
       case "freeze-controller" -> new ControllerFailureScenario(options, true);
+      case "client-cut" -> createPartialScenario(PartialFault.CLIENT_CUT);
+      case "peer-cut" -> createPartialScenario(PartialFault.PEER_CUT);
+      case "controller-cut" -> createPartialScenario(PartialFault.CONTROLLER_CUT);
+      case "lossy-link" -> createPartialScenario(PartialFault.LOSSY_LINK);
+      case "congested-link" -> createPartialScenario(PartialFault.CONGESTED_LINK);
+      case "stalled-volumes" -> createPartialScenario(PartialFault.STALLED_VOLUMES);
+      case "slow-volumes" -> createPartialScenario(PartialFault.SLOW_VOLUMES);
       case "resize" -> new ResizeScenario(options);
       default ->
           throw new ConfigurationException(
               "Unknown EVENT '" + eventName + "'. `tidelog failover-bench --help` lists them.");
     };
+  }
+
+  private Scenario createPartialScenario(PartialFault fault) {
+    return options.allNodes
+        ? new FleetFaultScenario(options, fault)
+        : new DegradedNodeScenario(options, fault);
   }
 
   private LocalCluster createCluster(Scenario scenario) {
@@ -128,6 +142,8 @@ public final class FailoverBenchCommand implements Callable<Integer> {
     Map<String, String> settings = new HashMap<>(scenario.getSettings());
     settings.putAll(ClusterDefinition.loadSettings(settingsOptions));
     return LocalCluster.createCluster(
-        directory, ClusterDefinition.of(basePort, options.brokerCount, CONTROLLER_COUNT, settings));
+        directory,
+        ClusterDefinition.of(basePort, options.brokerCount, CONTROLLER_COUNT, settings)
+            .withNodeCount(Role.VOLUME_SERVICE, scenario.getVolumeServiceCount()));
   }
 }

@@ -22,6 +22,10 @@ interface Scenario {
   /** Returns the arguments of {@code tidelog bench}, which the user's arguments override. */
   String getLoadArguments();
 
+  default int getVolumeServiceCount() {
+    return 1;
+  }
+
   /** Returns whether the command must run in a {@link Sandbox}. */
   default boolean needsSandbox() {
     return false;

@@ -54,14 +54,26 @@ final class ScenarioOptions {
       description = "The size to which resize grows the fleet. Default: ${DEFAULT-VALUE}")
   int peakBrokerCount = 12;
 
+  @Option(
+      names = "--fault-seconds",
+      paramLabel = "SECONDS",
+      description =
+          "The duration of a partial fault, after which the run measures the refill. Default: until 4 s after the evacuation, or 11 s with --all-nodes")
+  int faultSeconds;
+
+  @Option(
+      names = "--all-nodes",
+      description = "A partial fault affects every broker or volume service, instead of the last.")
+  boolean allNodes;
+
   void validateOptions() {
     if (brokerCount < 2 || victimPartitionCount < 1) {
       throw new ConfigurationException(
           "--brokers must be at least 2, and --victim-partitions at least 1.");
     }
-    if (drainingCount < 0 || backlogMb < 0 || idlePartitionCount < 0) {
+    if (drainingCount < 0 || backlogMb < 0 || idlePartitionCount < 0 || faultSeconds < 0) {
       throw new ConfigurationException(
-          "--draining, --backlog-mb and --idle-partitions must not be negative.");
+          "--draining, --backlog-mb, --idle-partitions and --fault-seconds must not be negative.");
     }
   }
 }

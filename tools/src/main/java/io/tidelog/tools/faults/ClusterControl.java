@@ -34,6 +34,9 @@ interface ClusterControl extends AutoCloseable {
 
   void setVolumeFault(VolumeFault fault, String scope, double probability);
 
+  /** Limits all volumes of a volume service together. 0 removes the limit. */
+  void setIopsLimit(int serviceId, int iops);
+
   void setObjectFault(ObjectFault fault, double probability);
 
   /** Runs a {@code tidelog} command on the cluster, and returns its output. */

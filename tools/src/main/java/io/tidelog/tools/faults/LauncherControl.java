@@ -120,6 +120,12 @@ final class LauncherControl implements ClusterControl {
   }
 
   @Override
+  public void setIopsLimit(int serviceId, int iops) {
+    throw new UnsupportedOperationException(
+        "--launcher cannot limit IOPS. Exclude this fault with --types.");
+  }
+
+  @Override
   public void setObjectFault(ObjectFault fault, double probability) {
     var _ = runCommand("fault", "object-service", formatOption(fault, probability));
   }

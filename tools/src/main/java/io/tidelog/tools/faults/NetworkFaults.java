@@ -24,6 +24,7 @@ final class NetworkFaults {
 
   private final SandboxCluster cluster;
   private final Set<NodeId> congestedIds = ConcurrentHashMap.newKeySet();
+  private final Set<NodeId> lossyIds = ConcurrentHashMap.newKeySet();
 
   NetworkFaults(SandboxCluster cluster) {
     this.cluster = cluster;
@@ -67,6 +68,7 @@ final class NetworkFaults {
                 1,
                 Availability.INTERRUPTED,
                 _ -> isolateControllers()),
+            new FaultType("lossy link broker", 2, Availability.RESTORED, this::impairOutput),
             new FaultType(
                 "congested link broker",
                 2,
@@ -119,6 +121,16 @@ final class NetworkFaults {
             .map(node -> dropPacketsBothWays(node, listHosts(cluster.getNodes(Role.BROKER), node)))
             .toList();
     return new ActiveFault("both ways", () -> heals.forEach(Runnable::run));
+  }
+
+  private @Nullable ActiveFault impairOutput(Random random) {
+    LocalNode broker = cluster.chooseNode(random, Role.BROKER);
+    if (!lossyIds.add(broker.getId())) {
+      return null;
+    }
+    Runnable restoreOutput = cluster.getNetwork().impairOutput(broker.toString());
+    return new ActiveFault(broker + " with 15% loss and 200 ms delay", restoreOutput::run)
+        .withFinalStep(() -> lossyIds.remove(broker.getId()));
   }
 
   private @Nullable ActiveFault congestLink(LocalNode node, int kbitPerSecond) {

@@ -116,6 +116,11 @@ final class RpcControl implements ClusterControl {
   }
 
   @Override
+  public void setIopsLimit(int serviceId, int iops) {
+    callService(() -> harness.getVolumeService().setIopsLimit(serviceId, iops));
+  }
+
+  @Override
   public void setObjectFault(ObjectFault fault, double probability) {
     callService(() -> harness.getObjectService().setFaultProbability(fault, probability));
   }

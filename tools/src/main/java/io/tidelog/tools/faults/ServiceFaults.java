@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class ServiceFaults {
   private static final Logger LOG = LoggerFactory.getLogger(ServiceFaults.class);
   private static final List<Double> PROBABILITIES = List.of(0.02, 0.3, 1.0, 1.0);
+  private static final int SLOW_SERVICE_IOPS = 40;
 
   /** Long enough for the controller to revoke a WAL and for a standby to preempt. */
   private static final Duration TAKEOVER_DURATION = Duration.ofMillis(2500);
@@ -83,6 +84,7 @@ final class ServiceFaults {
             1,
             Availability.INTERRUPTED,
             _ -> injectVolumeFault(VolumeFault.STALL, FaultInjector.ALL_VOLUMES, 1)));
+    faultTypes.add(new FaultType("slow volume-service", 1, Availability.RESTORED, this::limitIops));
     faultTypes.add(
         new FaultType("foreign detach beside paused broker", 5, this::detachBesidePausedWriter));
     for (VolumeFault fault : List.of(VolumeFault.STALL, VolumeFault.UNAVAILABLE)) {
@@ -133,6 +135,15 @@ final class ServiceFaults {
     }
     pause.heal().run();
     return new ActiveFault(broker + " with volumes " + volumeIds, reconnect::run);
+  }
+
+  private @Nullable ActiveFault limitIops(Random random) {
+    LocalNode service = cluster.chooseNode(random, Role.VOLUME_SERVICE);
+    return injectFault(
+        SLOW_SERVICE_IOPS + " IOPS on " + service,
+        1,
+        probability ->
+            control.setIopsLimit(service.getId().id(), probability > 0 ? SLOW_SERVICE_IOPS : 0));
   }
 
   private @Nullable ActiveFault injectVolumeFault(

@@ -27,17 +27,22 @@ public final class VirtualNetwork {
   public static final String CLIENTS = "clients";
 
   private static final String ROUTER = "router";
+  private static final String LOSSY_DEVICE = "lossy";
+  private static final int LOSSY_TABLE = 100;
+
+  /** After the rules that drop packets, and before the main routing table at 32766. */
+  private static final int LOSSY_RULE_PRIORITY = 32_000;
 
   private final Map<String, String> addressesByHost = new HashMap<>();
   private final Map<String, String> routerLinksByHost = new HashMap<>();
   private final AtomicInteger lastRulePriority = new AtomicInteger();
+  private boolean hasLossyDevice;
 
   public VirtualNetwork() throws IOException {
     // `ip netns` keeps its handles in /run.
     Sandbox.mountMemoryFileSystem(Path.of("/run"));
     runIp("netns add " + ROUTER);
-    Sandbox.runCommand(
-        "ip", "netns", "exec", ROUTER, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward");
+    runInRouter("echo 1 >/proc/sys/net/ipv4/ip_forward");
     runIp("netns attach " + CLIENTS + " " + ProcessHandle.current().pid());
     connectHost(CLIENTS);
   }
@@ -78,13 +83,9 @@ public final class VirtualNetwork {
     var rules = new ArrayList<String>();
     for (String source : sources) {
       for (String destination : destinations) {
-        // Priorities run from 1 to 32765, between the local and the main routing table.
         rules.add(
             "priority %d from %s to %s blackhole"
-                .formatted(
-                    1 + Math.floorMod(lastRulePriority.incrementAndGet(), 32_000),
-                    getAddress(source),
-                    getAddress(destination)));
+                .formatted(allocateRulePriority(), getAddress(source), getAddress(destination)));
       }
     }
     rules.forEach(rule -> runIp("-n " + ROUTER + " rule add " + rule));
@@ -109,6 +110,23 @@ public final class VirtualNetwork {
                 runWords("tc -n %s qdisc delete dev %s root".formatted(namespace, device)));
   }
 
+  /** Drops 15% of the packets that a host sends, and delays the others by 200 ms, until healed. */
+  public synchronized Runnable impairOutput(String host) {
+    if (!hasLossyDevice) {
+      LossyDevice.createDevice(LOSSY_DEVICE);
+      runIp("link set %s netns %s up".formatted(LOSSY_DEVICE, ROUTER));
+      runIp("-n %s route add default dev %s table %d".formatted(ROUTER, LOSSY_DEVICE, LOSSY_TABLE));
+      // The returned packets have source addresses of other links.
+      runInRouter("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter");
+      hasLossyDevice = true;
+    }
+    String rule =
+        "priority %d iif %s table %d"
+            .formatted(LOSSY_RULE_PRIORITY, routerLinksByHost.get(host), LOSSY_TABLE);
+    runIp("-n " + ROUTER + " rule add " + rule);
+    return () -> runIp("-n " + ROUTER + " rule delete " + rule);
+  }
+
   public long countReceivedBytes(String host) {
     return Long.parseLong(
         Sandbox.runCommand(
@@ -118,6 +136,10 @@ public final class VirtualNetwork {
 
   public String getAddress(String host) {
     return requireNonNull(addressesByHost.get(host));
+  }
+
+  private int allocateRulePriority() {
+    return 1 + Math.floorMod(lastRulePriority.incrementAndGet(), LOSSY_RULE_PRIORITY - 1);
   }
 
   private void connectHost(String host) {
@@ -141,6 +163,10 @@ public final class VirtualNetwork {
     return cluster.getNodes(role).stream()
         .map(node -> node.getAddress(port).toString())
         .collect(Collectors.joining(","));
+  }
+
+  private static void runInRouter(String script) {
+    Sandbox.runCommand("ip", "netns", "exec", ROUTER, "sh", "-c", script);
   }
 
   private static void runIp(String arguments) {

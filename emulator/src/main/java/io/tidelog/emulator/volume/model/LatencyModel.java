@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Computes how long each read or write takes under the limits of its volume and its host. */
 final class LatencyModel {
@@ -37,6 +38,9 @@ final class LatencyModel {
   private final Map<String, Limits> limitsByVolumeId = new HashMap<>();
   private final Map<String, Limits> limitsByHostId = new HashMap<>();
 
+  /** The limit that all volumes of the node share, as on a failing disk. */
+  private @Nullable TokenBucket nodeOperations;
+
   LatencyModel(Settings settings, RandomGenerator random) {
     this.random = random;
     meanLatencyNs =
@@ -65,7 +69,16 @@ final class LatencyModel {
         TimeUnit.SECONDS.toNanos(sizeBytes) / Math.min(volumeBytesPerSecond, hostBytesPerSecond);
     long latencyNs =
         (long) ((double) meanLatencyNs * random.nextDouble(1 - JITTER_RATIO, 1 + JITTER_RATIO));
-    return latencyNs + Math.max(transferNs, Math.max(volumeDelayNs, hostDelayNs));
+    long nodeDelayNs =
+        nodeOperations == null
+            ? 0
+            : nodeOperations.reserveTokens(Math.ceilDiv(sizeBytes, IO_UNIT_BYTES), timeNs);
+    return latencyNs
+        + Math.max(Math.max(transferNs, nodeDelayNs), Math.max(volumeDelayNs, hostDelayNs));
+  }
+
+  void setNodeIopsLimit(int iops, long timeNs) {
+    nodeOperations = iops > 0 ? new TokenBucket(iops, iops * BURST_SECONDS, timeNs) : null;
   }
 
   void removeVolume(String volumeId) {

@@ -31,6 +31,8 @@ public final class VolumeService {
     void run() throws IOException;
   }
 
+  private final Scheduler scheduler;
+  private final LatencyModel latencyModel;
   private final FaultInjector faults;
   private final VolumeCatalog catalog;
   private final ManagementApi managementApi;
@@ -45,7 +47,8 @@ public final class VolumeService {
       RandomGenerator random,
       VolumeStorage storage,
       List<VolumeState> existingVolumes) {
-    var latencyModel = new LatencyModel(settings, random);
+    this.scheduler = scheduler;
+    latencyModel = new LatencyModel(settings, random);
     faults = new FaultInjector(random);
     catalog = new VolumeCatalog(settings, random, storage, latencyModel, existingVolumes);
     managementApi = new ManagementApi(settings, scheduler, random, catalog);
@@ -57,6 +60,11 @@ public final class VolumeService {
 
   public FaultInjector getFaults() {
     return faults;
+  }
+
+  /** Limits the operations per second of all volumes together. 0 removes the limit. */
+  public void setIopsLimit(int iops) {
+    latencyModel.setNodeIopsLimit(iops, scheduler.getTimeNs());
   }
 
   /** Takes over the request's data. The result never fails; a failure is a response. */
