@@ -107,6 +107,7 @@ final class RecoveryManager {
                                 recovery.assignmentCountByBrokerId.getOrDefault(
                                     broker.brokerId(), 0))
                         .thenComparing(Broker::isEvacuated)
+                        .thenComparing(broker -> broker.brokerEpoch() != wal.followerEpoch())
                         .thenComparing(Broker::phase)
                         .thenComparingInt(this::countRecoveries))
                 .orElse(null);

@@ -40,6 +40,7 @@ public final class Supervisor implements AutoCloseable {
   private final RecoveryManager recoveries;
   private final TakeoverPlanner takeovers;
   private final WalManager wals;
+  private final FollowerPlanner followers;
   private final VolumePlanner volumePlanner;
   private final VolumeDriver volumeDriver;
   private final VolumeAuditor volumeAuditor;
@@ -77,6 +78,7 @@ public final class Supervisor implements AutoCloseable {
     var slowServices = new SlowVolumeServices(context, volumeManager);
     degradations = new DegradationManager(context, detector, loads, takeovers, slowServices);
     wals = new WalManager(context, detector, takeovers, slowServices);
+    followers = new FollowerPlanner(context);
     volumeDriver = new VolumeDriver(context, volumeManager);
     volumePlanner =
         new VolumePlanner(
@@ -202,6 +204,7 @@ public final class Supervisor implements AutoCloseable {
     if (fleetChanged) {
       fleetChanged = false;
       wals.reconcileWals();
+      followers.reconcileFollowers();
       volumePlanner.reconcileVolumes();
       volumeDriver.reconcileCloudVolumes();
     }

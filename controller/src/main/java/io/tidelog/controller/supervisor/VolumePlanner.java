@@ -27,7 +27,10 @@ final class VolumePlanner {
    */
   private static final int MAX_STANDBY_ATTACHMENT_COUNT = 20;
 
-  /** The quarter of the fleet with the lowest ids outlives a scale-in, and hosts the standbys. */
+  /**
+   * The quarter of the fleet with the lowest ids outlives a scale-in, and hosts one standby of each
+   * volume.
+   */
   private static final int LONG_LIVED_DIVISOR = 4;
 
   private static final int MIN_LONG_LIVED_COUNT = 4;
@@ -152,13 +155,15 @@ final class VolumePlanner {
     if (context.isPending(key)) {
       return;
     }
+    // A draining holder's WAL is about to be removed, so one standby is enough.
+    boolean draining = holderHostId != null && !activeHostIds.contains(holderHostId);
     int requiredCount =
         (int)
             zones.listCandidates(volume).stream()
                 .map(Broker::hostId)
                 .filter(hostId -> !hostId.equals(holderHostId))
                 .distinct()
-                .limit(standbyCount)
+                .limit(draining ? Math.min(1, standbyCount) : standbyCount)
                 .count();
     List<String> standbyHostIds =
         volume.attachments().keySet().stream()
@@ -212,7 +217,8 @@ final class VolumePlanner {
 
   /**
    * Among the hosts below the attachment limit, prefers a new zone, then a long-lived host, then
-   * the least used one.
+   * the least used one. Once the volume has a long-lived standby, any host that a scale-in removes
+   * after the writer ranks equally, so that every broker can follow a WAL.
    */
   private @Nullable String chooseStandbyHost(Volume volume) {
     Map<String, Integer> attachmentCounts = new HashMap<>();
@@ -224,6 +230,16 @@ final class VolumePlanner {
     List<Broker> brokers = zones.listCandidates(volume);
     Set<String> coveredZones = zones.listCoveredZones(volume);
     int longLivedCount = Math.max(MIN_LONG_LIVED_COUNT, brokers.size() / LONG_LIVED_DIVISOR);
+    List<String> hostIds = brokers.stream().map(Broker::hostId).toList();
+    boolean hasLongLivedStandby =
+        hostIds.stream()
+            .limit(longLivedCount)
+            .anyMatch(
+                hostId ->
+                    !hostId.equals(volume.writerHostId())
+                        && volume.attachments().containsKey(hostId));
+    int preferredCount =
+        Math.max(longLivedCount, hasLongLivedStandby ? hostIds.indexOf(volume.writerHostId()) : 0);
     return IntStream.range(0, brokers.size())
         .boxed()
         .filter(
@@ -236,9 +252,10 @@ final class VolumePlanner {
         .min(
             Comparator.<Integer, Boolean>comparing(rank -> brokers.get(rank).isEvacuated())
                 .thenComparing(rank -> coveredZones.contains(brokers.get(rank).zone()))
-                .thenComparing(rank -> rank >= longLivedCount)
+                .thenComparing(rank -> rank >= preferredCount)
                 .thenComparingInt(
-                    rank -> attachmentCounts.getOrDefault(brokers.get(rank).hostId(), 0)))
+                    rank -> attachmentCounts.getOrDefault(brokers.get(rank).hostId(), 0))
+                .thenComparingInt(rank -> preferredCount > longLivedCount ? -rank : rank))
         .map(rank -> brokers.get(rank).hostId())
         .orElse(null);
   }

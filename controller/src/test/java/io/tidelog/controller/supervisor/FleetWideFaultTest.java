@@ -68,12 +68,16 @@ class FleetWideFaultTest {
 
   @Test
   void replacesFewWalsWhileAllVolumesStall() {
-    List<Wal> wals = fleet.state.getFleet().getTargetWals();
+    List<Long> walEpochs =
+        fleet.state.getFleet().getTargetWals().stream().map(Wal::walEpoch).toList();
     fleet.volumesStalled = true;
     fleet.scheduler.runFor(60_000);
     assertTrue(
         BROKER_COUNT - 3
-            <= fleet.state.getFleet().getTargetWals().stream().filter(wals::contains).count());
+            <= fleet.state.getFleet().getTargetWals().stream()
+                .map(Wal::walEpoch)
+                .filter(walEpochs::contains)
+                .count());
     fleet.volumesStalled = false;
     assertTrue(fleet.runUntil(fleet::isAvailable) <= 2_000);
     assertEquals(0, fleet.fencedCount);

@@ -6,6 +6,8 @@ package io.tidelog.metadata.model;
  * @param holderBrokerId the writer, or once revoked the recoverer or {@link Broker#NO_BROKER}
  * @param holderEpoch the holder's reservation key and commit epoch; walEpoch for the writer
  * @param endPosition the end that the first recoverer committed, or {@link #UNKNOWN_END}
+ * @param followerEpoch the brokerEpoch of the standby that follows the state ring, or {@link
+ *     #NO_FOLLOWER}
  */
 public record Wal(
     long walEpoch,
@@ -14,8 +16,10 @@ public record Wal(
     Phase phase,
     int holderBrokerId,
     long holderEpoch,
-    long endPosition) {
+    long endPosition,
+    long followerEpoch) {
   public static final long UNKNOWN_END = -1;
+  public static final long NO_FOLLOWER = 0;
 
   /** The endPosition of a WAL whose volume an operator has declared lost. */
   public static final long LOST_END = -2;
@@ -33,6 +37,38 @@ public record Wal(
     RETIRED,
     /** Taken from its writer. Each recoverer gets a higher holderEpoch. */
     REVOKED
+  }
+
+  /** Creates a WAL without a follower. */
+  public Wal(
+      long walEpoch,
+      String volumeId,
+      long capacityBytes,
+      Phase phase,
+      int holderBrokerId,
+      long holderEpoch,
+      long endPosition) {
+    this(
+        walEpoch,
+        volumeId,
+        capacityBytes,
+        phase,
+        holderBrokerId,
+        holderEpoch,
+        endPosition,
+        NO_FOLLOWER);
+  }
+
+  public Wal withFollower(long brokerEpoch) {
+    return new Wal(
+        walEpoch,
+        volumeId,
+        capacityBytes,
+        phase,
+        holderBrokerId,
+        holderEpoch,
+        endPosition,
+        brokerEpoch);
   }
 
   /** Returns whether the WAL is REVOKED and no recoverer has committed its end. */

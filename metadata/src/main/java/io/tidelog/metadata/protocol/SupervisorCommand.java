@@ -4,6 +4,7 @@ import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Volume;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,10 @@ public sealed interface SupervisorCommand extends Command {
   @Tag(405)
   record AssignRecoverer(long walEpoch, long holderEpoch, int brokerId, long brokerEpoch)
       implements SupervisorCommand {}
+
+  /** Sets {@code followerEpoch} of each listed WAL that exists. A follower only reads. */
+  @Tag(420)
+  record AssignFollowers(Map<Long, Long> brokerEpochByWalEpoch) implements SupervisorCommand {}
 
   /** Removes a WAL that is not OPEN and has no partition or tail, and releases its volume. */
   @Tag(406)

@@ -198,6 +198,8 @@ public final class ClusterState {
       }
       case SupervisorCommand.AssignRecoverer assign ->
           new WalTransitions(tables).assignRecoverer(assign);
+      case SupervisorCommand.AssignFollowers assign ->
+          new WalTransitions(tables).assignFollowers(assign.brokerEpochByWalEpoch());
       case SupervisorCommand.RemoveWal(long walEpoch) ->
           new WalTransitions(tables).removeWal(walEpoch);
     }

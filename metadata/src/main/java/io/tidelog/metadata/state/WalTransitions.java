@@ -11,6 +11,7 @@ import io.tidelog.metadata.protocol.BrokerCommand.CommitWalEnd;
 import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.SupervisorCommand.AssignRecoverer;
 import io.tidelog.metadata.protocol.SupervisorCommand.AssignWal;
+import java.util.Map;
 
 /** The life cycle of WALs. */
 final class WalTransitions {
@@ -127,6 +128,16 @@ final class WalTransitions {
     replaceHolder(wal, broker.brokerId(), wal.endPosition());
   }
 
+  void assignFollowers(Map<Long, Long> brokerEpochByWalEpoch) {
+    brokerEpochByWalEpoch.forEach(
+        (walEpoch, brokerEpoch) -> {
+          Wal wal = fleet.findWal(walEpoch);
+          if (wal != null) {
+            fleet.putWal(wal.withFollower(brokerEpoch));
+          }
+        });
+  }
+
   /** Returns the committed end, which an earlier recoverer may have set. */
   long commitWalEnd(CommitWalEnd command) {
     fleet.requireHeldWal(command.walEpoch(), command.holderEpoch());
@@ -200,7 +211,8 @@ final class WalTransitions {
             Wal.Phase.REVOKED,
             brokerId,
             fleet.allocateEpoch(),
-            endPosition));
+            endPosition,
+            brokerId == Broker.NO_BROKER ? wal.followerEpoch() : Wal.NO_FOLLOWER));
     partitions.resendPartitions(wal.walEpoch(), wal.holderBrokerId());
     partitions.resendPartitions(wal.walEpoch(), brokerId);
   }
@@ -214,6 +226,7 @@ final class WalTransitions {
             phase,
             wal.holderBrokerId(),
             wal.holderEpoch(),
-            wal.endPosition()));
+            wal.endPosition(),
+            wal.followerEpoch()));
   }
 }
