@@ -21,7 +21,6 @@ public final class ClientState {
   private static final long NOTICE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
 
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
-  private static final String LIBRDKAFKA_NAME = "librdkafka";
 
   /** The handlers' time since the last response, which the next one charges to the quota. */
   final AtomicLong unchargedThreadTimeNs = new AtomicLong();
@@ -101,10 +100,13 @@ public final class ClientState {
     return isLibrdkafkaClient(information);
   }
 
-  /** Confluent's wrappers replace the software name, and append "-rdkafka-" to their version. */
+  /**
+   * Wrappers replace the software name. Most name librdkafka in their version, as it recommends.
+   */
   public static boolean isLibrdkafkaClient(ClientInformation information) {
-    return information.softwareName().equals(LIBRDKAFKA_NAME)
-        || information.softwareVersion().contains("-rdkafka-");
+    return information.softwareName().contains("rdkafka")
+        || information.softwareName().startsWith("confluent-kafka-")
+        || information.softwareVersion().contains("rdkafka");
   }
 
   void markAsBootstrapConnection() {

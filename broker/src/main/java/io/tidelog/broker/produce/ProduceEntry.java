@@ -36,6 +36,9 @@ final class ProduceEntry {
   /** The result of {@link RetryTracker#recordAttempt}. */
   boolean oldest;
 
+  /** {@code AppendResult.isResumed}, if the batch has no error. */
+  boolean resumed;
+
   boolean transactional;
 
   /** The leader epoch for which the transaction is being verified or has been. */

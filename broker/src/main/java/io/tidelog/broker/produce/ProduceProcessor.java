@@ -127,6 +127,11 @@ final class ProduceProcessor implements RequestProcessor {
         entry.topic.getCounters().recordProduce(entry.batchSizeBytes, entry.recordCount);
         sizeBytes += entry.batchSizeBytes;
         recordCount += entry.recordCount;
+        // For librdkafka, NONE also acknowledges all earlier queued batches, and this error does
+        // not.
+        if (entry.resumed && connection.getClient().isLibrdkafkaClient()) {
+          entry.error = Errors.DUPLICATE_SEQUENCE_NUMBER;
+        }
       } else {
         service.metrics.recordError(entry.error, entry.topic, principalCounters);
         // Only a closed connection makes a client that expects no response refresh its metadata.

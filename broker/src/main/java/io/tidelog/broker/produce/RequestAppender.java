@@ -149,6 +149,7 @@ final class RequestAppender {
     if (result.getStatus().getError() == Errors.NONE) {
       entry.decided = true;
       entry.baseOffset = result.getBaseOffset();
+      entry.resumed = result.isResumed();
       if (entry.logAppendTimeMs >= 0) {
         entry.logAppendTimeMs = RecordBatches.getMaxTimestamp(buffer, batchIndex);
       }

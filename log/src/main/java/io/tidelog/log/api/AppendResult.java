@@ -44,11 +44,24 @@ public final class AppendResult {
   private Status status = Status.WAL_FULL;
   private long baseOffset;
   private long commitSequence;
+  private boolean resumed;
 
   public void setOutcome(Status status, long baseOffset, long commitSequence) {
     this.status = status;
     this.baseOffset = baseOffset;
     this.commitSequence = commitSequence;
+  }
+
+  public void setResumed(boolean resumed) {
+    this.resumed = resumed;
+  }
+
+  /**
+   * Returns whether the partition accepted the producer's epoch from a sequence above 0. A success
+   * then does not imply that the producer's earlier batches are stored.
+   */
+  public boolean isResumed() {
+    return resumed;
   }
 
   public Status getStatus() {

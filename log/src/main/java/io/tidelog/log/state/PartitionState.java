@@ -176,6 +176,7 @@ public final class PartitionState {
   public void checkBatch(
       ByteBuf buffer, int index, boolean oldest, ProducerBudget budget, AppendResult result) {
     result.setOutcome(Status.APPENDED, -1, 0);
+    result.setResumed(false);
     if (RecordBatches.getProducerId(buffer, index) >= 0) {
       checkProducer(buffer, index, oldest, budget, result);
     }

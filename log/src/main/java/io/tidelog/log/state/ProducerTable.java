@@ -134,6 +134,7 @@ final class ProducerTable {
             ? buffer.getInt(entry + NEXT_SEQUENCE)
             : getInitialSequenceField(entry, producerId);
     int sequence = addToSequence(sequenceField, 0);
+    result.setResumed(sequenceField < 0 && baseSequence != 0);
     if (baseSequence == sequence) {
       result.setOutcome(Status.APPENDED, -1, 0);
       return;

@@ -2,17 +2,23 @@ package io.tidelog.tools.client;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -51,6 +57,26 @@ public final class LibrdkafkaProducer implements ProducerClient {
   /** Fails the sends that are not in flight. */
   public void purgeQueue() {
     library.callChecked("purge", client, PURGE_F_QUEUE);
+  }
+
+  /** Passes each log message to {@code listener}, on the library's thread that writes it. */
+  @SuppressWarnings("restricted")
+  public void setLogListener(Consumer<String> listener) throws ReflectiveOperationException {
+    Consumer<MemorySegment> decoder =
+        text -> listener.accept(text.reinterpret(Long.MAX_VALUE).getString(0));
+    MethodHandle accept =
+        MethodHandles.lookup()
+            .unreflect(Consumer.class.getMethod("accept", Object.class))
+            .bindTo(decoder);
+    // The arguments are the client, the level, the facility and the text.
+    var signature = FunctionDescriptor.ofVoid(ADDRESS, JAVA_INT, ADDRESS, ADDRESS);
+    MethodHandle callback =
+        MethodHandles.dropArguments(accept, 0, Object.class, int.class, Object.class)
+            .asType(signature.toMethodType());
+    library.callVoid(
+        "set_logger",
+        client,
+        Linker.nativeLinker().upcallStub(callback, signature, Arena.global()));
   }
 
   /** Returns the name of the error that has ended this producer, such as {@code _FENCED}. */
