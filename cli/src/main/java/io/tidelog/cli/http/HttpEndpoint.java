@@ -8,8 +8,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.MetricNameFilter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidelog.cli.config.HttpSettings;
@@ -25,6 +27,7 @@ import io.tidelog.rpc.TlsContexts;
 import io.tidelog.rpc.Transport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +78,7 @@ public final class HttpEndpoint implements AutoCloseable {
                         new HttpDecoderConfig()
                             .setMaxInitialLineLength(MAX_REQUEST_PART_BYTES)
                             .setMaxHeaderSize(MAX_REQUEST_PART_BYTES)),
+                    new HttpServerKeepAliveHandler(),
                     new HttpObjectAggregator(MAX_REQUEST_PART_BYTES),
                     new WebConnection(HttpEndpoint.this::dispatchRequest));
             connections.addChannel(channel);
@@ -116,7 +120,11 @@ public final class HttpEndpoint implements AutoCloseable {
         METRICS_PATH,
         request -> {
           accessPolicy.requireReader(request);
-          return formatMetrics(registry.scrape());
+          return formatMetrics(
+              registry.scrape(
+                  MetricNameFilter.builder()
+                      .nameMustBeEqualTo(request.parameters().getOrDefault("name[]", List.of()))
+                      .build()));
         });
     addHandler(
         HEALTH_PATH,
@@ -156,7 +164,11 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private static WebResponse callHandler(WebHandler handler, WebRequest request) {
     try {
-      return handler.handleRequest(request);
+      WebResponse response = handler.handleRequest(request);
+      return response.contentType().equals(PrometheusTextFormatWriter.CONTENT_TYPE)
+              && request.headers().containsValue("Accept-Encoding", "gzip", true)
+          ? response.compressBody()
+          : response;
     } catch (HttpException e) {
       return WebResponse.ofText(e.getStatus(), String.valueOf(e.getMessage()));
     } catch (IOException | RuntimeException e) {

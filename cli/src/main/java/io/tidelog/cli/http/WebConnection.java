@@ -2,7 +2,6 @@ package io.tidelog.cli.http;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -16,17 +15,24 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one request, and then closes the connection. Confined to its event loop. */
+/** Answers the requests of one connection, one at a time. Confined to its event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // The timer closes the connection in every case.
 final class WebConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final int REQUEST_TIMEOUT_SECONDS = 10;
   private static final int RESPONSE_TIMEOUT_SECONDS = 60;
+
+  /** Exceeds the default scrape interval of Prometheus. */
+  private static final int IDLE_TIMEOUT_SECONDS = 90;
+
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
   private final Function<WebRequest, CompletableFuture<WebResponse>> dispatcher;
   private @Nullable Future<?> timer;
-  private boolean requestReceived;
+  private boolean isResponsePending;
+
+  /** A pipelined request is not answered; closing the connection makes the client repeat it. */
+  private boolean hasPipelinedRequest;
 
   WebConnection(Function<WebRequest, CompletableFuture<WebResponse>> dispatcher) {
     this.dispatcher = dispatcher;
@@ -44,10 +50,11 @@ final class WebConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
-    if (requestReceived) {
+    if (isResponsePending) {
+      hasPipelinedRequest = true;
       return;
     }
-    requestReceived = true;
+    isResponsePending = true;
     restartTimer(context, RESPONSE_TIMEOUT_SECONDS);
     try {
       dispatcher
@@ -76,7 +83,7 @@ final class WebConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
         ByteBufUtil.getBytes(message.content()));
   }
 
-  private static void sendResponse(ChannelHandlerContext context, WebResponse response) {
+  private void sendResponse(ChannelHandlerContext context, WebResponse response) {
     var message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -86,14 +93,26 @@ final class WebConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
         .headers()
         .set("Content-Type", response.contentType())
         .set("Content-Length", response.body().length)
-        .set("Connection", "close")
         .set("Cache-Control", "no-store")
         .set("X-Content-Type-Options", "nosniff")
         .set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    if (response.isCompressed()) {
+      message.headers().set("Content-Encoding", "gzip");
+    }
     if (response.status() == 401) {
       message.headers().set("WWW-Authenticate", "Bearer");
     }
-    context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+    context
+        .writeAndFlush(message)
+        .addListener(
+            write -> {
+              if (!write.isSuccess() || hasPipelinedRequest) {
+                context.close();
+              } else if (context.channel().isActive()) {
+                isResponsePending = false;
+                restartTimer(context, IDLE_TIMEOUT_SECONDS);
+              }
+            });
   }
 
   private void restartTimer(ChannelHandlerContext context, int timeoutSeconds) {

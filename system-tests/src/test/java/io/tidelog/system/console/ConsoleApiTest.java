@@ -4,14 +4,18 @@ import static io.tidelog.system.console.ConsoleServer.OPERATOR_TOKEN;
 import static io.tidelog.system.console.ConsoleServer.READ_TOKEN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
 class ConsoleApiTest {
@@ -86,6 +90,41 @@ class ConsoleApiTest {
     } finally {
       for (Socket socket : sockets) {
         socket.close();
+      }
+    }
+  }
+
+  @Test
+  void filtersMetricsByName() throws IOException {
+    try (var server = new ConsoleServer(Map.of())) {
+      String response =
+          sendRequest(server, "GET /metrics?name%5B%5D=tidelog_node_unready", "localhost", "", "");
+      assertTrue(response.contains("tidelog_node_unready 0"), response);
+      assertFalse(response.contains("jvm_"), response);
+    }
+  }
+
+  @Test
+  void compressesSuccessiveScrapesOnOneConnection() throws IOException {
+    try (var server = new ConsoleServer(Map.of());
+        var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      var input = new DataInputStream(socket.getInputStream());
+      for (int index = 0; index < 3; index++) {
+        socket
+            .getOutputStream()
+            .write(
+                "GET /metrics HTTP/1.1\r\nHost: localhost\r\nAccept-Encoding: gzip\r\n\r\n"
+                    .getBytes(UTF_8));
+        String header = "";
+        while (!header.endsWith("\r\n\r\n")) {
+          header += (char) input.readByte();
+        }
+        byte[] body =
+            input.readNBytes(
+                Integer.parseInt(header.replaceAll("(?is).*content-length: (\\d+).*", "$1")));
+        String text =
+            new String(new GZIPInputStream(new ByteArrayInputStream(body)).readAllBytes(), UTF_8);
+        assertTrue(text.contains("jvm_memory_used_bytes"), text);
       }
     }
   }

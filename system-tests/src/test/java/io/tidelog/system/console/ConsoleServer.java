@@ -1,5 +1,6 @@
 package io.tidelog.system.console;
 
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cli.console.ConsoleHandler;
 import io.tidelog.cli.http.HttpEndpoint;
@@ -25,7 +26,9 @@ final class ConsoleServer implements AutoCloseable {
     var settings = new Settings(entries);
     endpoint = new HttpEndpoint(settings);
     endpoint.addHandler("/", new ConsoleHandler(settings, fleet));
-    endpoint.startServer(new PrometheusRegistry(), () -> true);
+    var registry = new PrometheusRegistry();
+    JvmMemoryMetrics.builder().register(registry);
+    endpoint.startServer(registry, () -> true);
   }
 
   int getPort() {
