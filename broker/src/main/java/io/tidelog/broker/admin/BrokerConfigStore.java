@@ -125,7 +125,9 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
                     key,
                     formatValue(settings.getValue(setting)),
                     false,
-                    ConfigSource.STATIC_BROKER_CONFIG)));
+                    settings.hasValue(setting)
+                        ? ConfigSource.STATIC_BROKER_CONFIG
+                        : ConfigSource.DEFAULT_CONFIG)));
     Map<String, String> clusterOverrides = getOverrides(view, "");
     THROTTLE_KEYS.stream()
         .filter(key -> overrides.containsKey(key) || clusterOverrides.containsKey(key))

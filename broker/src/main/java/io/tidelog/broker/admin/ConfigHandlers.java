@@ -74,7 +74,7 @@ final class ConfigHandlers {
       ControllerAccess controller) {
     this.logAccess = logAccess;
     this.controller = controller;
-    var topics = new TopicConfigStore(logAccess.getLog());
+    var topics = new TopicConfigStore();
     storesByType.put(ConfigResource.Type.TOPIC.id(), topics);
     storesByType.put(
         ConfigResource.Type.BROKER.id(), new BrokerConfigStore(settings, groupSettings, topics));

@@ -101,7 +101,7 @@ public final class CreateTopicsHandler implements ApiHandler {
       }
       configs.put(config.name(), config.value());
     }
-    TopicConfigs.validateOverrides(configs, logAccess.getLog().getMaxBatchSizeBytes());
+    TopicConfigs.validateOverrides(configs);
     List<Integer> ownerIds = selectOwners(view, topic);
     if (topic.replicationFactor() < -1
         || topic.replicationFactor() == 0

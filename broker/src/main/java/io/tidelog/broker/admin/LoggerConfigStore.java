@@ -4,15 +4,16 @@ import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.metadata.model.ClusterView;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,11 +45,14 @@ final class LoggerConfigStore implements ConfigStore {
   public List<ConfigDescription> describeConfigs(ClusterView view, String resourceName) {
     verifyBroker(resourceName);
     Map<String, Integer> levelsByName = new TreeMap<>();
-    levelsByName.put(ROOT_NAME, (Integer) readField(getConfiguration(), "defaultLogLevel"));
-    listLoggers()
-        .forEach(
-            logger ->
-                levelsByName.put(logger.getName(), (Integer) readField(logger, "currentLogLevel")));
+    int rootLevel = (Integer) readField(getConfiguration(), "defaultLogLevel");
+    levelsByName.put(ROOT_NAME, rootLevel);
+    for (Logger logger : listLoggers()) {
+      // kafka-configs.sh alters only listed names, so the list includes each logger's packages.
+      for (String name = logger.getName(); !name.isEmpty(); name = getParentName(name)) {
+        levelsByName.put(name, resolveLevel(name, rootLevel));
+      }
+    }
     return levelsByName.entrySet().stream()
         .map(
             entry ->
@@ -97,14 +101,8 @@ final class LoggerConfigStore implements ConfigStore {
         rootLevel.setInt(getConfiguration(), toLevelNumber(newRootLevel));
       }
       for (Logger logger : listLoggers()) {
-        Method findLevel = logger.getClass().getDeclaredMethod("recursivelyComputeLevelString");
-        findLevel.setAccessible(true);
         openField(logger, "currentLogLevel")
-            .setInt(
-                logger,
-                findLevel.invoke(logger) instanceof String level
-                    ? toLevelNumber(level)
-                    : rootLevel.getInt(getConfiguration()));
+            .setInt(logger, resolveLevel(logger.getName(), rootLevel.getInt(getConfiguration())));
       }
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("The logging back end is not slf4j-simple", e);
@@ -117,6 +115,24 @@ final class LoggerConfigStore implements ConfigStore {
       throw new InvalidRequestException(
           "Unexpected broker id, expected " + brokerName + " but received " + resourceName);
     }
+  }
+
+  private static int resolveLevel(String name, int rootLevel) {
+    if (name.isEmpty()) {
+      return rootLevel;
+    }
+    String level = System.getProperty(PROPERTY_PREFIX + name, readDefaultLevel(name));
+    return level == null ? resolveLevel(getParentName(name), rootLevel) : toLevelNumber(level);
+  }
+
+  /** Returns the level of {@code name} in simplelogger.properties. */
+  private static @Nullable String readDefaultLevel(String name) {
+    return ((Properties) readField(getConfiguration(), "properties"))
+        .getProperty(PROPERTY_PREFIX + name);
+  }
+
+  private static String getParentName(String name) {
+    return name.substring(0, Math.max(0, name.lastIndexOf('.')));
   }
 
   private static int toLevelNumber(String level) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.TopicLookup;
-import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -17,13 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Topic settings, which the controller keeps with each topic. */
 final class TopicConfigStore implements ReplicatedConfigStore {
-  private final Log log;
+
   private @Nullable Map<String, byte[]> describedEntries;
   private @Nullable TopicDefaults defaults;
-
-  TopicConfigStore(Log log) {
-    this.log = log;
-  }
 
   @Override
   public List<String> listResources(ClusterView view) {
@@ -53,7 +48,7 @@ final class TopicConfigStore implements ReplicatedConfigStore {
 
   @Override
   public void validateOverrides(String resourceName, Map<String, String> overrides) {
-    TopicConfigs.validateOverrides(overrides, log.getMaxBatchSizeBytes());
+    TopicConfigs.validateOverrides(overrides);
     if (CoordinatorTopic.isInternal(resourceName)
         && !TopicConfig.CLEANUP_POLICY_COMPACT.equals(
             overrides.get(TopicConfig.CLEANUP_POLICY_CONFIG))) {

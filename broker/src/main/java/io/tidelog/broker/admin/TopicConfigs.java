@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.storage.internals.log.LogConfig;
 
@@ -36,7 +35,7 @@ public final class TopicConfigs {
   }
 
   /** Throws {@link InvalidConfigurationException} unless a topic may have these overrides. */
-  static void validateOverrides(Map<String, String> overrides, int maxBatchSizeBytes) {
+  static void validateOverrides(Map<String, String> overrides) {
     overrides.forEach(
         (key, value) -> {
           if (value.length() > MAX_VALUE_LENGTH) {
@@ -57,17 +56,5 @@ public final class TopicConfigs {
       throw new InvalidConfigurationException(e.getMessage(), e);
     }
     LogConfig.validateValues(values);
-    if (values.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG) instanceof Integer maxMessageBytes
-        && maxMessageBytes > maxBatchSizeBytes) {
-      throw new InvalidConfigurationException(
-          ("max.message.bytes=%d exceeds the largest batch that the WALs can store, %d bytes."
-                  + " That limit is about 1/512 of wal.capacity.bytes, between 2 and 64 MiB.")
-              .formatted(maxMessageBytes, maxBatchSizeBytes));
-    }
-    if (Boolean.TRUE.equals(values.get(TopicConfig.REMOTE_LOG_COPY_DISABLE_CONFIG))) {
-      throw new InvalidConfigurationException(
-          TopicConfig.REMOTE_LOG_COPY_DISABLE_CONFIG
-              + "=true is not supported: every topic is stored in the object store");
-    }
   }
 }

@@ -14,6 +14,7 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.server.config.ConfigSynonym;
 import org.apache.kafka.server.config.ServerTopicConfigSynonyms;
+import org.apache.kafka.storage.internals.log.LogConfig;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's topic defaults in one view, as DescribeConfigs reports them. Immutable. */
@@ -34,7 +35,7 @@ final class TopicDefaults {
       }
       String converted =
           precedence > 0 && value.equals("-1") ? value : definition.converter().apply(value);
-      TopicConfigs.validateOverrides(Map.of(topicKey, converted), Integer.MAX_VALUE);
+      TopicConfigs.validateOverrides(Map.of(topicKey, converted));
       return converted;
     }
   }
@@ -94,7 +95,8 @@ final class TopicDefaults {
                     false,
                     topicSetting.definition(),
                     topicSetting.synonyms())
-                : ConfigDescription.describeDefault(name, null, false, topicSetting.definition())
+                : ConfigDescription.describeDefault(
+                        name, getBuiltInDefault(name), false, topicSetting.definition())
                     .withOverride(staticValues, ConfigSource.STATIC_BROKER_CONFIG));
       }
     }
@@ -125,6 +127,11 @@ final class TopicDefaults {
       }
     }
     return new ConfigDescription(key.name, value, false, key, sources);
+  }
+
+  private static @Nullable String getBuiltInDefault(String brokerConfigName) {
+    ConfigDef.ConfigKey key = LogConfig.SERVER_CONFIG_DEF.configKeys().get(brokerConfigName);
+    return key == null ? null : ConfigDef.convertToString(key.defaultValue, key.type);
   }
 
   private static List<ConfigSynonym> listSynonyms(String topicKey) {

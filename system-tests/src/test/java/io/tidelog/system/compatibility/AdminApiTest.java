@@ -174,9 +174,8 @@ class AdminApiTest {
     assertThrows(
         InvalidConfigurationException.class,
         () -> alterConfig(admin, topic, OpType.APPEND, "retention.ms", "1"));
-    assertThrows(
-        InvalidConfigurationException.class,
-        () -> alterConfig(admin, topic, OpType.SET, "remote.log.copy.disable", "true"));
+    alterConfig(admin, topic, OpType.SET, "remote.log.copy.disable", "true");
+    awaitConfig(topic, "remote.log.copy.disable", "true");
   }
 
   @Test

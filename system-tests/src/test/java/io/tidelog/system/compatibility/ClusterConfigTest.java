@@ -163,7 +163,7 @@ class ClusterConfigTest {
     var loggers = new ConfigResource(ConfigResource.Type.BROKER_LOGGER, "1");
     String name = "io.tidelog.broker.network.Connection";
     assertTrue(isMalformedRequestLogged(1));
-    setConfig(loggers, "io.tidelog.broker", "ERROR");
+    runTool("ConfigCommand", "--alter --broker-logger 1 --add-config io.tidelog.broker=ERROR");
     assertEquals(
         "ERROR",
         getResult(ADMIN.describeConfigs(List.of(loggers)).all()).get(loggers).get(name).value());

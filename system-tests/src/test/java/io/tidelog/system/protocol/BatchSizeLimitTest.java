@@ -19,12 +19,12 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** The smallest WAL stores every batch that an accepted max.message.bytes allows. */
+/** The largest batch is the lower of max.message.bytes and what the WAL can store. */
 class BatchSizeLimitTest {
   private static final String CAPACITY_KEY = SupervisorSettings.WAL_CAPACITY_BYTES.key();
   private static final long MIN_CAPACITY_BYTES = 64 << 20;
@@ -49,22 +49,26 @@ class BatchSizeLimitTest {
   }
 
   @Test
-  void refusesToCreateATopicWhoseLimitExceedsTheWal() {
+  void acceptsATopicLimitAboveTheWalAndRefusesOnlyTheOversizedBatch() {
     var topic =
         new NewTopic("created", 1, (short) 1)
-            .configs(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, "" + (WAL_LIMIT_BYTES + 1)));
-    var error =
-        assertThrows(
-            InvalidConfigurationException.class,
-            () -> getResult(FIXTURE.admin.createTopics(List.of(topic)).all()));
-    assertTrue(error.getMessage().contains(CAPACITY_KEY), error.getMessage());
+            .configs(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, "" + Integer.MAX_VALUE));
+    getResult(FIXTURE.admin.createTopics(List.of(topic)).all());
+    try (WireClient client = FIXTURE.createTopic("other", 1)) {
+      MemoryRecords batch = createBatch(WAL_LIMIT_BYTES);
+      TestCluster.waitUntil(
+          "the broker appends the batch",
+          () -> produceBatch(client, "created", batch).baseOffset() == 0);
+      var refusal = produceBatch(client, "created", createBatch(WAL_LIMIT_BYTES + 1));
+      assertEquals(Errors.MESSAGE_TOO_LARGE.code(), refusal.errorCode());
+      assertTrue(refusal.errorMessage().contains(WAL_LIMIT_BYTES + " bytes"), refusal::toString);
+    }
   }
 
   @Test
-  void raisesTheLimitOfATopicOnlyUpToTheWal() {
+  void raisesTheLimitOfATopicUpToTheWal() {
     try (WireClient client = FIXTURE.createTopic("altered", 1)) {
-      assertThrows(
-          InvalidConfigurationException.class, () -> setLimit("altered", WAL_LIMIT_BYTES + 1));
+
       setLimit("altered", WAL_LIMIT_BYTES);
       MemoryRecords batch = createBatch(WAL_LIMIT_BYTES);
       TestCluster.waitUntil(
