@@ -29,7 +29,7 @@ public final class ListenerAddressSettings {
       Setting.of(
           "kafka.listeners",
           "",
-          "Further listeners for Kafka clients, as NAME://HOST:PORT separated by commas. PORT+id adds the broker's node.id to the port.",
+          "Further listeners for Kafka clients, as NAME://HOST:PORT separated by commas. PORT+id adds the broker's node.id to the port. A key such as kafka.listener.name.NAME.tls.key.file overrides a kafka.tls or kafka.sasl setting, or kafka.connections.max.reauth.ms, for one listener.",
           ListenerAddressSettings::parseAddresses);
   public static final Setting<Map<String, ListenerAddress>> ADVERTISED_LISTENERS =
       Setting.of(

@@ -153,7 +153,7 @@ public final class AccessControl {
     List<KafkaPrincipal> superUsers =
         new ArrayList<>(settings.getValue(SecuritySettings.SUPER_USERS));
     if (SecuritySettings.hasAdminUser(settings)
-        && !settings.getValue(SecuritySettings.SASL_MECHANISMS).isEmpty()) {
+        && ListenerSecurity.listListeners(settings).stream().anyMatch(ListenerSecurity::usesSasl)) {
       superUsers.add(new KafkaPrincipal(KafkaPrincipal.USER_TYPE, Credentials.ADMIN_USER));
     }
     authorizer.configure(

@@ -1,7 +1,5 @@
 package io.tidelog.broker.security;
 
-import static java.util.Objects.requireNonNull;
-
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
@@ -17,14 +15,13 @@ import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.rpc.Transport;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
-import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,12 +30,10 @@ public final class BrokerSecurity implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BrokerSecurity.class);
 
   private final FairExecutor handshakeThreads = HandshakeExecutor.createSharedExecutor();
-  private final Settings settings;
+
   private final PrometheusRegistry metrics;
-  private final List<ListenerSecurity> listeners;
+  private final Map<String, ChannelAuthenticator> authenticatorsByListener = new HashMap<>();
   private final DynamicBrokerSettings dynamicSettings;
-  private final @Nullable ListenerCertificates certificates;
-  private final @Nullable OAuthTokens tokens;
   private final AccessControl access;
   private final Credentials credentials;
   private final Quotas quotas;
@@ -47,22 +42,25 @@ public final class BrokerSecurity implements AutoCloseable {
    * Throws ConfigurationException for unsafe or incomplete settings. Does not call {@code view}.
    */
   public BrokerSecurity(Settings settings, Supplier<ClusterView> view, PrometheusRegistry metrics) {
-    this.settings = settings;
+
     this.metrics = metrics;
-    listeners = ListenerSecurity.listListeners(settings);
-    listeners.forEach(listener -> verifySettings(settings, listener));
+    List<ListenerSecurity> listeners = ListenerSecurity.listListeners(settings);
+    if (SecuritySettings.hasAdminUser(settings)
+        && listeners.stream().noneMatch(ListenerSecurity::usesSasl)) {
+      throw new ConfigurationException(
+          "kafka.admin.password has no effect without kafka.sasl.mechanisms; set both or neither");
+    }
+    listeners.forEach(BrokerSecurity::verifySettings);
     dynamicSettings = new DynamicBrokerSettings(settings, view);
-    certificates =
-        listeners.stream().anyMatch(ListenerSecurity::usesTls)
-            ? new ListenerCertificates(settings)
-            : null;
-    tokens =
-        settings.getValue(SecuritySettings.SASL_MECHANISMS).contains(OAuthTokens.MECHANISM)
-            ? new OAuthTokens(settings)
-            : null;
     access = new AccessControl(settings, view);
     credentials = new Credentials(settings, view);
     quotas = new Quotas(view, metrics);
+    for (ListenerSecurity security : listeners) {
+      if (security.protocol() != SecurityProtocol.PLAINTEXT) {
+        authenticatorsByListener.put(
+            security.listener().name(), new ChannelAuthenticator(security, credentials));
+      }
+    }
   }
 
   public AccessControl getAccessControl() {
@@ -73,15 +71,6 @@ public final class BrokerSecurity implements AutoCloseable {
   public ConnectionAdmission createAdmission(EncodingHandler apiVersions) {
     var shared =
         new ChannelAuthenticator.SharedResources(
-            certificates,
-            settings.getValue(SecuritySettings.TLS_PRINCIPAL_RULES),
-            new SaslSession.Configuration(
-                settings.getValue(SecuritySettings.SASL_MECHANISMS),
-                mechanism ->
-                    mechanism.equals(OAuthTokens.MECHANISM)
-                        ? requireNonNull(tokens).createServer()
-                        : credentials.createServer(mechanism),
-                settings.getValue(SecuritySettings.MAX_SESSION_MS)),
             apiVersions,
             handshakeThreads,
             Counter.builder()
@@ -91,15 +80,7 @@ public final class BrokerSecurity implements AutoCloseable {
                 .withoutExemplars()
                 .register(metrics));
     return new ConnectionLimiter(
-        dynamicSettings,
-        quotas,
-        listeners.stream()
-            .filter(security -> security.protocol() != SecurityProtocol.PLAINTEXT)
-            .collect(
-                Collectors.toMap(
-                    security -> security.listener().name(),
-                    security -> new ChannelAuthenticator(shared, security))),
-        metrics);
+        dynamicSettings, quotas, authenticatorsByListener, shared, metrics);
   }
 
   public RequestQuota getRequestQuota() {
@@ -138,16 +119,13 @@ public final class BrokerSecurity implements AutoCloseable {
   public void close() {
     handshakeThreads.close();
     quotas.close();
-    Utils.closeQuietly(certificates, "certificates");
-    Utils.closeQuietly(tokens, "token validator");
+    authenticatorsByListener.values().forEach(ChannelAuthenticator::close);
   }
 
-  private static void verifySettings(Settings settings, ListenerSecurity security) {
+  private static void verifySettings(ListenerSecurity security) {
+    Settings settings = security.settings();
     List<String> mechanisms = settings.getValue(SecuritySettings.SASL_MECHANISMS);
-    if (SecuritySettings.hasAdminUser(settings) && mechanisms.isEmpty()) {
-      throw new ConfigurationException(
-          "kafka.admin.password has no effect without kafka.sasl.mechanisms; set both or neither");
-    }
+
     String name = security.listener().name();
     if (security.usesSasl() && mechanisms.isEmpty()) {
       throw new ConfigurationException(

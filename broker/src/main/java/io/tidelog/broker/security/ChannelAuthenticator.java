@@ -17,56 +17,79 @@ import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ConnectionAdmission;
 import io.tidelog.broker.network.EncodingHandler;
+import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Puts TLS and SASL in front of each connection of one listener. Thread-safe. */
-final class ChannelAuthenticator {
+final class ChannelAuthenticator implements AutoCloseable {
   private static final RateLimitedLogger LOGGER =
       new RateLimitedLogger(LoggerFactory.getLogger(ChannelAuthenticator.class));
   private static final long TIMEOUT_MS = 30_000;
 
   /** What the listeners of a broker share. */
   record SharedResources(
-      @Nullable ListenerCertificates certificates,
-      SslPrincipalMapper principalMapper,
-      SaslSession.Configuration sasl,
-      EncodingHandler apiVersions,
-      FairExecutor handshakeThreads,
-      Counter handshakes) {}
+      EncodingHandler apiVersions, FairExecutor handshakeThreads, Counter handshakes) {}
 
-  private final SharedResources shared;
   private final SecurityProtocol protocol;
   private final boolean requiresCertificate;
+  private final SslPrincipalMapper principalMapper;
+  private final @Nullable ListenerCertificates certificates;
+  private final @Nullable OAuthTokens tokens;
+  private final SaslSession.Configuration sasl;
 
-  ChannelAuthenticator(SharedResources shared, ListenerSecurity security) {
-    this.shared = shared;
+  /** Throws ConfigurationException if a certificate or a key set cannot be loaded. */
+  ChannelAuthenticator(ListenerSecurity security, Credentials credentials) {
+    Settings settings = security.settings();
     protocol = security.protocol();
     requiresCertificate = security.requiresCertificate();
+    principalMapper = settings.getValue(SecuritySettings.TLS_PRINCIPAL_RULES);
+    certificates =
+        security.usesTls() ? new ListenerCertificates(security.listener().name(), settings) : null;
+    List<String> mechanisms = settings.getValue(SecuritySettings.SASL_MECHANISMS);
+    tokens =
+        security.usesSasl() && mechanisms.contains(OAuthTokens.MECHANISM)
+            ? new OAuthTokens(settings)
+            : null;
+    sasl =
+        new SaslSession.Configuration(
+            mechanisms,
+            mechanism ->
+                mechanism.equals(OAuthTokens.MECHANISM)
+                    ? requireNonNull(tokens).createServer()
+                    : credentials.createServer(mechanism),
+            settings.getValue(SecuritySettings.MAX_SESSION_MS));
+  }
+
+  @Override
+  public void close() {
+    Utils.closeQuietly(certificates, "certificates");
+    Utils.closeQuietly(tokens, "token validator");
   }
 
   /** As {@link ConnectionAdmission#admitChannel}. */
-  void authenticateChannel(Channel channel, ClientState client, Runnable onAuthenticated) {
+  void authenticateChannel(
+      SharedResources shared, Channel channel, ClientState client, Runnable onAuthenticated) {
     Promise<KafkaPrincipal> outcome = channel.eventLoop().newPromise();
     var executor = new HandshakeExecutor(shared.handshakeThreads(), channel, client.getTenant());
     if (protocol != SecurityProtocol.SASL_PLAINTEXT) {
       addTls(
           channel,
-          requireNonNull(shared.certificates())
-              .getContext(requiresCertificate)
-              .newHandler(channel.alloc(), executor),
+          requireNonNull(certificates).getContext().newHandler(channel.alloc(), executor),
           outcome);
     }
     if (protocol != SecurityProtocol.SSL) {
-      var session = new SaslSession(shared.sasl(), createCloseTimer(channel, client));
+      var session = new SaslSession(sasl, createCloseTimer(channel, client));
       client.setSaslHandler(session::reauthenticateClient);
       channel
           .pipeline()
@@ -156,9 +179,8 @@ final class ChannelAuthenticator {
           requiresCertificate
               ? new KafkaPrincipal(
                   KafkaPrincipal.USER_TYPE,
-                  shared
-                      .principalMapper()
-                      .getName(handler.engine().getSession().getPeerPrincipal().getName()))
+                  principalMapper.getName(
+                      handler.engine().getSession().getPeerPrincipal().getName()))
               : KafkaPrincipal.ANONYMOUS);
     } catch (IOException e) {
       outcome.tryFailure(e);

@@ -34,6 +34,7 @@ final class ConnectionLimiter implements ConnectionAdmission {
   private final DynamicBrokerSettings settings;
   private final Quotas quotas;
   private final Map<String, ChannelAuthenticator> authenticatorsByListener;
+  private final ChannelAuthenticator.SharedResources authenticationResources;
   private final ConnectionTable<Channel> table = new ConnectionTable<>();
   private final ConnectionRateLimit addressRates = new ConnectionRateLimit(MAX_ADDRESS_DELAY_NS);
   private final ConnectionRateLimit brokerRate = new ConnectionRateLimit(MAX_BROKER_DELAY_NS);
@@ -43,10 +44,12 @@ final class ConnectionLimiter implements ConnectionAdmission {
       DynamicBrokerSettings settings,
       Quotas quotas,
       Map<String, ChannelAuthenticator> authenticatorsByListener,
+      ChannelAuthenticator.SharedResources authenticationResources,
       PrometheusRegistry metrics) {
     this.settings = settings;
     this.quotas = quotas;
     this.authenticatorsByListener = authenticatorsByListener;
+    this.authenticationResources = authenticationResources;
     GaugeWithCallback.builder()
         .name("tidelog_kafka_connections")
         .help("Open client connections")
@@ -122,6 +125,7 @@ final class ConnectionLimiter implements ConnectionAdmission {
     ChannelAuthenticator authenticator = authenticatorsByListener.get(client.getListenerName());
     if (authenticator != null) {
       authenticator.authenticateChannel(
+          authenticationResources,
           channel,
           client,
           () -> {

@@ -24,25 +24,25 @@ import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The TLS contexts of the Kafka listeners, which follow the certificate files. Thread-safe. */
+/** The TLS context of one Kafka listener, which follows the certificate files. Thread-safe. */
 final class ListenerCertificates implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ListenerCertificates.class);
   private static final long POLL_INTERVAL_MS = 1000;
 
-  private record Contexts(SslContext serverOnly, SslContext mutual) {}
-
+  private final String listenerName;
   private final String certificateFile;
   private final String keyFile;
   private final String trustFile;
   private final ScheduledExecutorService poller =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("certificate-reload").factory());
-  private volatile Contexts contexts;
+  private volatile SslContext context;
 
   /** Confined to the poller. */
   private List<String> loadedContents;
 
-  ListenerCertificates(Settings settings) {
+  ListenerCertificates(String listenerName, Settings settings) {
+    this.listenerName = listenerName;
     certificateFile = settings.getValue(SecuritySettings.TLS_CERTIFICATE_FILE);
     keyFile = settings.getValue(SecuritySettings.TLS_KEY_FILE);
     trustFile = settings.getValue(SecuritySettings.TLS_CLIENT_TRUST_FILE);
@@ -51,14 +51,14 @@ final class ListenerCertificates implements AutoCloseable {
           "TLS needs both kafka.tls.certificate.file and kafka.tls.key.file");
     }
     loadedContents = readFiles();
-    contexts = createContexts();
+    context = createContext();
     var _ =
         poller.scheduleWithFixedDelay(
             this::reloadChangedFiles, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
-  SslContext getContext(boolean requiresCertificate) {
-    return requiresCertificate ? contexts.mutual() : contexts.serverOnly();
+  SslContext getContext() {
+    return context;
   }
 
   @Override
@@ -71,10 +71,13 @@ final class ListenerCertificates implements AutoCloseable {
     if (!contents.equals(loadedContents)) {
       loadedContents = contents;
       try {
-        contexts = createContexts();
-        LOGGER.info("Reloaded the kafka.tls files");
+        context = createContext();
+        LOGGER.info("Reloaded the kafka.tls files of the listener {}", listenerName);
       } catch (ConfigurationException e) {
-        LOGGER.warn("{}. The previous certificates stay in use", e.getMessage());
+        LOGGER.warn(
+            "{}. The previous certificates stay in use on the listener {}",
+            e.getMessage(),
+            listenerName);
       }
     }
   }
@@ -92,18 +95,16 @@ final class ListenerCertificates implements AutoCloseable {
         .toList();
   }
 
-  private Contexts createContexts() {
+  private SslContext createContext() {
     try {
       SslContextBuilder builder =
           SslContextBuilder.forServer(new File(certificateFile), new File(keyFile))
               .protocols("TLSv1.3", "TLSv1.2");
       SslContext serverOnly = builder.build();
       verifyKeyPair(serverOnly);
-      return new Contexts(
-          serverOnly,
-          trustFile.isEmpty()
-              ? serverOnly
-              : builder.trustManager(new File(trustFile)).clientAuth(ClientAuth.REQUIRE).build());
+      return trustFile.isEmpty()
+          ? serverOnly
+          : builder.trustManager(new File(trustFile)).clientAuth(ClientAuth.REQUIRE).build();
     } catch (SSLException | IllegalArgumentException | DecoderException e) {
       throw new ConfigurationException("Cannot load the kafka.tls files: " + e.getMessage());
     }

@@ -6,6 +6,7 @@ import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.membership.MembershipSettings;
 import io.tidelog.broker.network.ListenerAddressSettings;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.security.ListenerOverride;
 import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.cloud.device.DeviceSettings;
 import io.tidelog.cloud.ec2.Ec2Settings;
@@ -95,7 +96,8 @@ public final class SettingsCatalog {
   private SettingsCatalog() {}
 
   public static @Nullable Setting<?> findSetting(String key) {
-    return SETTING_BY_KEY.get(key);
+    ListenerOverride override = ListenerOverride.parseKey(key);
+    return override == null ? SETTING_BY_KEY.get(key) : override.setting();
   }
 
   /** Returns the known key that {@code key} probably misspells or abbreviates. */
@@ -128,7 +130,7 @@ public final class SettingsCatalog {
                   .orElse("`tidelog settings` lists all settings."));
     }
     try {
-      new Settings(Map.of(key, value)).getValue(setting);
+      new Settings(Map.of(setting.key(), value)).getValue(setting);
     } catch (ConfigurationException e) {
       throw new ConfigurationException(source + ": " + e.getMessage());
     }

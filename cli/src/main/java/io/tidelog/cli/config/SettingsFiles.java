@@ -1,5 +1,6 @@
 package io.tidelog.cli.config;
 
+import io.tidelog.broker.security.ListenerOverride;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +36,9 @@ final class SettingsFiles {
     }
     Map<String, String> entries = new TreeMap<>();
     for (String key : properties.stringPropertyNames()) {
-      if (!SETTING_KEY.matcher(key).matches() && SettingsCatalog.suggestKey(key).isEmpty()) {
+      if (!SETTING_KEY.matcher(key).matches()
+          && !key.contains(ListenerOverride.KEY_PREFIX)
+          && SettingsCatalog.suggestKey(key).isEmpty()) {
         long lineNumber = 1 + text.lines().takeWhile(line -> !line.strip().startsWith(key)).count();
         throw new ConfigurationException(
             "%s: Line %d does not begin with the key of a setting. Write each KEY=VALUE on one line, and start comments with #."

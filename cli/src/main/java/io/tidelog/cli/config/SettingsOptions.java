@@ -1,5 +1,6 @@
 package io.tidelog.cli.config;
 
+import io.tidelog.broker.security.ListenerOverride;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
@@ -90,7 +91,9 @@ public final class SettingsOptions {
                   .replace('_', '.');
           // Orchestrators define other variables with this prefix, so only a misspelled key is an
           // error.
-          if (namesSecretFile(key) || SettingsCatalog.suggestKey(key).isPresent()) {
+          if (namesSecretFile(key)
+              || key.startsWith(ListenerOverride.KEY_PREFIX)
+              || SettingsCatalog.suggestKey(key).isPresent()) {
             resolveEntries(Map.of(key, value), toSettingKey, "Environment variable " + name)
                 .forEach(
                     (resolvedKey, text) -> addUniqueEntry(environmentEntries, resolvedKey, text));

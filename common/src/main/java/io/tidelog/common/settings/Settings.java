@@ -18,6 +18,13 @@ public final class Settings {
     return new Settings(entries);
   }
 
+  /** Returns the given entries whose keys start with {@code prefix}. */
+  public Map<String, String> findEntries(String prefix) {
+    var entries = new HashMap<>(textByKey);
+    entries.keySet().removeIf(key -> !key.startsWith(prefix));
+    return entries;
+  }
+
   /** Returns whether {@code setting} was given, as opposed to having its default. */
   public boolean hasValue(Setting<?> setting) {
     return textByKey.containsKey(setting.key());

@@ -22,6 +22,7 @@ import io.tidelog.system.compatibility.WireClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.internals.BrokerSecurityConfigs;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.SslAuthenticationException;
+import org.apache.kafka.common.errors.UnsupportedSaslMechanismException;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
@@ -105,13 +108,58 @@ class ListenersTest {
       X509Bundle newAuthority = createAuthority();
       X509Bundle renewed = issueCertificate("CN=broker", newAuthority);
       Files.writeString(secure.certificateFile, renewed.getCertificatePathPEM());
-      waitUntilBrokersLog(secure, "The previous certificates stay in use");
+      waitUntilBrokersLog(secure, "The previous certificates stay in use on the listener GATEWAY");
       assertRoundTrip(gateway, "during-renewal", List.of("value"));
       Files.writeString(trustFile, newAuthority.getCertificatePEM());
       Files.writeString(secure.keyFile, renewed.getPrivateKeyPEM());
-      waitUntilBrokersLog(secure, "Reloaded the kafka.tls files");
+      waitUntilBrokersLog(secure, "Reloaded the kafka.tls files of the listener GATEWAY");
       assertRoundTrip(
           createGatewayProperties(newAuthority, ports.getBasePort()), "renewed", List.of("value"));
+    }
+  }
+
+  @Test
+  void givesEachListenerItsOwnCertificatesAndMechanisms() {
+    X509Bundle gatewayAuthority = createAuthority();
+    X509Bundle certificate = issueCertificate("CN=public", gatewayAuthority);
+    String prefix = "kafka.listener.name.gateway.";
+    try (var ports = PortRange.acquireRange();
+        var secure =
+            new SecureCluster(
+                1,
+                true,
+                Map.of(
+                    "kafka.sasl.mechanisms",
+                    "SCRAM-SHA-256",
+                    "kafka.admin.password",
+                    SecureCluster.ADMIN_PASSWORD,
+                    "kafka.listeners",
+                    "GATEWAY://127.0.0.1:" + ports.getBasePort(),
+                    "kafka.listener.security.protocol.map",
+                    "GATEWAY:SASL_SSL",
+                    prefix + "sasl.mechanisms",
+                    "SCRAM-SHA-512",
+                    prefix + "tls.certificate.file",
+                    writeFile(certificate.getCertificatePathPEM()).toString(),
+                    prefix + "tls.key.file",
+                    writeFile(certificate.getPrivateKeyPEM()).toString(),
+                    prefix + "tls.client.trust.file",
+                    writeFile(gatewayAuthority.getCertificatePEM()).toString()))) {
+      Map<String, Object> application = secure.getProperties("admin");
+      Map<String, Object> gateway =
+          new HashMap<>(createGatewayProperties(gatewayAuthority, ports.getBasePort()));
+      gateway.put("security.protocol", "SASL_SSL");
+      gateway.put("sasl.mechanism", "SCRAM-SHA-512");
+      gateway.put("sasl.jaas.config", application.get("sasl.jaas.config"));
+
+      assertRoundTrip(application, "application", List.of("value"));
+      assertRoundTrip(gateway, "gateway", List.of("value"));
+      assertMechanismRefused(application, "SCRAM-SHA-512");
+      assertMechanismRefused(gateway, "SCRAM-SHA-256");
+      gateway.keySet().removeIf(key -> key.startsWith("ssl.keystore"));
+      try (Admin admin = Admin.create(gateway)) {
+        assertThrows(SslAuthenticationException.class, () -> getResult(admin.listTopics().names()));
+      }
     }
   }
 
@@ -180,6 +228,15 @@ class ListenersTest {
                 .errorCode());
         assertTrue(client.isClosedByServer());
       }
+    }
+  }
+
+  private static void assertMechanismRefused(Map<String, Object> properties, String mechanism) {
+    var changed = new HashMap<>(properties);
+    changed.put("sasl.mechanism", mechanism);
+    try (Admin admin = Admin.create(changed)) {
+      assertThrows(
+          UnsupportedSaslMechanismException.class, () -> getResult(admin.listTopics().names()));
     }
   }
 
