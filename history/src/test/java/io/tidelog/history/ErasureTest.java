@@ -6,10 +6,19 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.metadata.history.JobKey;
+import io.tidelog.metadata.protocol.HistoryCommand;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -82,6 +91,119 @@ class ErasureTest {
     long putCount = fixture.store.getCounters().putCount();
     fixture.scheduler.runFor(2 * DEADLINE_MS);
     assertEquals(putCount, fixture.store.getCounters().putCount());
+  }
+
+  /** One rewrite at a time on each broker would take about twice the deadline. */
+  @Test
+  void rewritesObjectsConcurrentlyIfTheDeadlineRequiresIt() {
+    uploadSharedObjects(3000);
+
+    fixture.controller.deleteTopic(2);
+    fixture.scheduler.runFor(DEADLINE_MS * 3 / 4);
+
+    assertEquals(0, countObjects(deleted));
+    assertEquals(3000, countObjects(after));
+    fixture.verifyBucket();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INDEX_UPDATE", "ERASURE"})
+  void meetsTheDeadlineDespiteAnOutageAndFourCrashesOfAJob(JobKey.Kind kind) {
+    SimpleRecord secret = uploadSharedObject();
+    List<JobKey> crashedKeys = new ArrayList<>();
+    // A crashed worker sends no PUT.
+    fixture.store.setReplacementGate(CompletableFuture::new);
+    fixture.controller.setCommandListener(
+        command -> {
+          if (command instanceof HistoryCommand.StartJob start
+              && start.inputs().key().kind() == kind
+              && crashedKeys.size() < 4) {
+            crashedKeys.add(start.inputs().key());
+            fixture.scheduler.scheduleMs(
+                10, () -> fixture.restartMember(start.attemptId().writerEpoch()));
+          }
+        });
+
+    fixture.controller.advanceLogStartOffset(deleted.partitionId, 1);
+    long deadlineMs = fixture.scheduler.getWallTimeMs() + DEADLINE_MS;
+    fixture.scheduler.runUntil(() -> crashedKeys.size() == 4, DEADLINE_MS);
+    fixture.scheduler.runFor(5000);
+    fixture.store.setReplacementGate(() -> CompletableFuture.completedFuture(null));
+    fixture.store.setUnavailable(true);
+    fixture.scheduler.runFor(DEADLINE_MS / 8);
+    assertTrue(isStored(secret));
+    fixture.store.clearFaults();
+    fixture.scheduler.runFor(deadlineMs - fixture.scheduler.getWallTimeMs());
+
+    assertEquals(1, Set.copyOf(crashedKeys).size());
+    assertFalse(isStored(secret));
+    assertEquals(List.of(), fixture.controller.listJobProblems());
+  }
+
+  @Test
+  void refusesTheRewriteOfAPausedBrokerAfterALaterErasure() {
+    SimpleRecord secret = uploadSharedObject();
+    var paused = new CompletableFuture<Void>();
+    var resumed = new CompletableFuture<Void>();
+    fixture.store.setReplacementGate(() -> paused.complete(null) ? resumed : paused);
+    fixture.controller.deleteTopic(1);
+    fixture.scheduler.runUntil(paused::isDone, DEADLINE_MS);
+    IntStream.range(0, 2)
+        .forEach(brokerId -> fixture.members.set(brokerId, fixture.startMember(brokerId)));
+    fixture.controller.deleteTopic(2);
+    fixture.scheduler.runFor(DEADLINE_MS);
+    assertFalse(isStored(secret));
+
+    resumed.complete(null);
+    fixture.scheduler.runFor(DEADLINE_MS);
+
+    assertFalse(isStored(secret));
+    fixture.verifyPartition(after);
+  }
+
+  @Test
+  void reportsABacklogThatEndangersTheDeadline() {
+    uploadSharedObjects(300);
+    fixture.store.setLatencyMs(2000, 2000);
+
+    fixture.controller.deleteTopic(2);
+    fixture.scheduler.runFor(DEADLINE_MS / 2);
+    assertEquals(List.of(), fixture.controller.listJobProblems());
+    fixture.scheduler.runFor(DEADLINE_MS / 2);
+    assertTrue(fixture.controller.listJobProblems().getFirst().startsWith("Erasure has used"));
+
+    fixture.store.setLatencyMs(50, 200);
+    fixture.scheduler.runFor(DEADLINE_MS);
+    assertEquals(0, countObjects(deleted));
+    assertEquals(List.of(), fixture.controller.listJobProblems());
+  }
+
+  private void uploadSharedObjects(int objectCount) {
+    for (int round = 0; round < objectCount; round++) {
+      fixture.appendBatches(deleted, 1, 2000);
+      fixture.appendBatches(after, 2, 1500);
+      fixture.uploadFlush();
+      fixture.partitions.forEach(model -> model.batches.clear());
+    }
+    assertEquals(objectCount, countObjects(deleted));
+  }
+
+  /**
+   * Uploads one object with all three partitions, and returns the first record of {@link #deleted}.
+   */
+  private SimpleRecord uploadSharedObject() {
+    SimpleRecord secret = createKeyedRecord();
+    deleted.appendRecords(Compression.NONE, secret);
+    fixture.partitions.forEach(model -> fixture.appendBatches(model, 10, 500));
+    fixture.uploadFlush();
+    return secret;
+  }
+
+  private long countObjects(PartitionModel model) {
+    return fixture.listKeys(ObjectFooter.Kind.DATA).stream()
+        .filter(
+            key -> fixture.readFooter(key).entriesByPartitionId().containsKey(model.partitionId))
+        .count();
   }
 
   private SimpleRecord createKeyedRecord() {

@@ -345,6 +345,7 @@ class KeyCompactionTest {
 
   @Test
   void skipsAndReportsAJobThatEndsItsWorkerTwice() {
+    fixture = new HistoryFixture(1, 2, Map.of("history.index.interval.ms", "300000"));
     PartitionModel fatal = fixture.createPartition(EAGER);
     PartitionModel harmless = fixture.createPartition(EAGER);
     List<Long> crashedEpochs = new ArrayList<>();
@@ -365,8 +366,12 @@ class KeyCompactionTest {
             model ->
                 model.appendRecords(
                     Compression.NONE, createRecord("a", "1"), createRecord("a", "2")));
-    flushAndRun(600_000);
+    flushAndRun(290_000);
+
     assertEquals(2, crashedEpochs.size());
+    // The next attempts follow skips of 5, 10 and 20 minutes.
+    fixture.scheduler.runFor(3_600_000);
+    assertEquals(5, crashedEpochs.size());
     assertEquals(2, readCommitted(fatal).size());
     assertEquals(1, readCommitted(harmless).size());
     assertTrue(

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.ObjectStore.ObjectPage;
 import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.format.ObjectContent;
@@ -40,6 +41,16 @@ final class SizedStore implements ObjectStore {
   @Override
   public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
     throw new UnsupportedOperationException("The history makes no conditional put");
+  }
+
+  @Override
+  public CompletableFuture<String> readEntityTag(String key) {
+    throw new UnsupportedOperationException("The sizing runs no erasure");
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceObject(String key, ObjectBody body, String entityTag) {
+    throw new UnsupportedOperationException("The sizing runs no erasure");
   }
 
   @Override

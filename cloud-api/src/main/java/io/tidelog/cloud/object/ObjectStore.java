@@ -34,6 +34,16 @@ public interface ObjectStore extends AutoCloseable {
    */
   CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body);
 
+  /** Returns the ETag of the object, which changes whenever its content does. */
+  CompletableFuture<String> readEntityTag(String key);
+
+  /**
+   * Replaces the object only if it still has {@code entityTag}. Fails with ALREADY_EXISTS if it has
+   * another, which may be that of the caller's own earlier attempt, and with NOT_FOUND if it is
+   * gone.
+   */
+  CompletableFuture<Void> replaceObject(String key, ObjectBody body, String entityTag);
+
   /** Reads exactly {@code sizeBytes} from {@code position}. The caller releases the result. */
   CompletableFuture<ByteBuf> readRange(String key, long position, int sizeBytes);
 

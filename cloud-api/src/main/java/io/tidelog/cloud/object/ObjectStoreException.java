@@ -10,7 +10,7 @@ public final class ObjectStoreException extends RuntimeException {
   public enum Kind {
     /** The key does not exist. */
     NOT_FOUND,
-    /** The key of a conditional put exists. */
+    /** The key of a conditional put exists, or has another ETag. */
     ALREADY_EXISTS,
     /** The range is not within the object. */
     INVALID_RANGE,

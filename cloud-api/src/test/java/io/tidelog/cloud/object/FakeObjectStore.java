@@ -4,6 +4,8 @@ import static io.tidelog.common.Invariants.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.object.ObjectStore.ObjectPage;
+import io.tidelog.cloud.object.ObjectStore.ObjectSummary;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.common.Scheduler;
 import java.io.IOException;
@@ -12,8 +14,10 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
@@ -61,6 +65,8 @@ public final class FakeObjectStore implements ObjectStore {
   private final double[] probabilityByFault = new double[Fault.values().length];
   private long minLatencyMs = 50;
   private long maxLatencyMs = 200;
+  private Supplier<CompletableFuture<?>> replacementGate =
+      () -> CompletableFuture.completedFuture(null);
   private boolean accessDenied;
   private long putCount;
   private long getCount;
@@ -120,30 +126,70 @@ public final class FakeObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
-    return submitPut(key, body, false);
+    return submitPut(key, body, _ -> true);
   }
 
   @Override
   public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
-    return submitPut(key, body, true);
+    return submitPut(key, body, Objects::isNull);
+  }
+
+  @Override
+  public CompletableFuture<String> readEntityTag(String key) {
+    return submitRequest(() -> computeEntityTag(readContent(key)));
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceObject(String key, ObjectBody body, String entityTag) {
+    return replacementGate
+        .get()
+        .thenCompose(
+            _ ->
+                submitPut(
+                    key,
+                    body,
+                    content -> content != null && computeEntityTag(content).equals(entityTag)));
+  }
+
+  /**
+   * Makes each {@link #replaceObject} wait for a future of {@code gate}, as in a paused process.
+   */
+  public void setReplacementGate(Supplier<CompletableFuture<?>> gate) {
+    replacementGate = gate;
+  }
+
+  private static String computeEntityTag(byte[] content) {
+    return content.length + "-" + Arrays.hashCode(content);
+  }
+
+  private byte[] readContent(String key) {
+    getCount++;
+    byte[] content = contentByKey.get(key);
+    if (content == null) {
+      throw new ObjectStoreException(Kind.NOT_FOUND, "No object with key=" + key, null);
+    }
+    return content;
   }
 
   private synchronized CompletableFuture<Void> submitPut(
-      String key, ObjectBody body, boolean onlyIfAbsent) {
+      String key, ObjectBody body, Predicate<byte[]> precondition) {
     if (drawFault(Fault.CORRUPT_PUT)) {
       return failAfter(maxLatencyMs, Kind.UNAVAILABLE, Fault.CORRUPT_PUT);
     }
     if (drawFault(Fault.LATE_PUT)) {
       byte[] content = readBody(body);
       scheduler.scheduleMs(
-          TIMEOUT_MS + random.nextLong(600_000), () -> storeObject(key, content, onlyIfAbsent));
+          TIMEOUT_MS + random.nextLong(600_000), () -> storeObject(key, content, precondition));
       return failAfter(TIMEOUT_MS, Kind.UNAVAILABLE, Fault.LATE_PUT);
     }
     // The body is read at completion, which exposes callers that release it early.
     return submitRequest(
         () -> {
-          if (!storeObject(key, readBody(body), onlyIfAbsent)) {
-            throw new ObjectStoreException(Kind.ALREADY_EXISTS, "An object has key=" + key, null);
+          if (!storeObject(key, readBody(body), precondition)) {
+            throw new ObjectStoreException(
+                contentByKey.containsKey(key) ? Kind.ALREADY_EXISTS : Kind.NOT_FOUND,
+                "The precondition failed for key=" + key,
+                null);
           }
           return null;
         });
@@ -153,11 +199,7 @@ public final class FakeObjectStore implements ObjectStore {
   public CompletableFuture<ByteBuf> readRange(String key, long position, int sizeBytes) {
     return submitRequest(
         () -> {
-          getCount++;
-          byte[] content = contentByKey.get(key);
-          if (content == null) {
-            throw new ObjectStoreException(Kind.NOT_FOUND, "No object with key=" + key, null);
-          }
+          byte[] content = readContent(key);
           if (position < 0 || sizeBytes <= 0 || position + sizeBytes > content.length) {
             throw new ObjectStoreException(
                 Kind.INVALID_RANGE,
@@ -219,8 +261,9 @@ public final class FakeObjectStore implements ObjectStore {
     return new ObjectPage(objects, objects.size() == PAGE_SIZE ? objects.getLast().key() : null);
   }
 
-  private synchronized boolean storeObject(String key, byte[] content, boolean onlyIfAbsent) {
-    if (onlyIfAbsent && contentByKey.containsKey(key)) {
+  private synchronized boolean storeObject(
+      String key, byte[] content, Predicate<byte[]> precondition) {
+    if (!precondition.test(contentByKey.get(key))) {
       return false;
     }
     putCount++;

@@ -117,6 +117,23 @@ public abstract class ObjectStoreContract {
   }
 
   @Test
+  public void replacesOnlyTheObjectWithTheEntityTag() {
+    putObject("a", createContent(100));
+    String entityTag = awaitResult(getStore().readEntityTag(prefix + "a"));
+    awaitResult(
+        getStore().replaceObject(prefix + "a", new ByteArrayBody(createContent(7)), entityTag));
+    Runnable staleReplacement =
+        () ->
+            awaitResult(
+                getStore()
+                    .replaceObject(prefix + "a", new ByteArrayBody(createContent(50)), entityTag));
+
+    assertFailure(Kind.ALREADY_EXISTS, staleReplacement);
+    awaitResult(getStore().deleteReplacedVersions(prefix + "a"));
+    assertArrayEquals(createContent(7), readRange("a", 0, 7));
+  }
+
+  @Test
   public void preservesReservedCharactersInKeys() {
     String key = "a b+c%2F&<d>=é~*";
     putObject(key, createContent(5));

@@ -38,15 +38,19 @@ final class ObjectUpload extends Transfer<Void> {
 
   private final ObjectStore.ObjectBody content;
   private final InputStream body;
-  private final boolean onlyIfAbsent;
+  private final Map<String, String> preconditions;
   private long remainingBytes;
   private @Nullable SdkChecksum trailerChecksum;
 
-  ObjectUpload(ServerTraits server, String key, ObjectStore.ObjectBody body, boolean onlyIfAbsent) {
+  ObjectUpload(
+      ServerTraits server,
+      String key,
+      ObjectStore.ObjectBody body,
+      Map<String, String> preconditions) {
     super(server, HttpMethod.PUT, key, body.getSizeBytes());
     content = body;
     this.body = body.openStream();
-    this.onlyIfAbsent = onlyIfAbsent;
+    this.preconditions = preconditions;
     remainingBytes = sizeBytes;
   }
 
@@ -88,9 +92,7 @@ final class ObjectUpload extends Transfer<Void> {
   @Override
   void sendRequest(Channel channel, HttpRequest request) {
     request.headers().set("Content-Type", "application/octet-stream");
-    if (onlyIfAbsent) {
-      request.headers().set("If-None-Match", "*");
-    }
+    preconditions.forEach(request.headers()::set);
     if (!hasTrailer()) {
       HttpUtil.setContentLength(request, sizeBytes);
     }

@@ -19,10 +19,16 @@ import org.jspecify.annotations.Nullable;
 final class RangeDownload extends Transfer<ByteBuf> {
   private final long position;
   private @Nullable ByteBuf content;
+  private String entityTag = "";
 
   RangeDownload(ServerTraits server, String key, long position, int sizeBytes) {
     super(server, HttpMethod.GET, key, sizeBytes);
     this.position = position;
+  }
+
+  /** Returns the response's ETag without its quotes, with which Ceph's RGW refuses If-Match. */
+  String getEntityTag() {
+    return entityTag;
   }
 
   @Override
@@ -65,6 +71,8 @@ final class RangeDownload extends Transfer<ByteBuf> {
     String contentRange = response.headers().get("Content-Range", "");
     boolean hasRange = contentRange.startsWith("bytes " + formatRange() + "/");
     if (hasRange && HttpUtil.getContentLength(response, -1L) == sizeBytes) {
+      server.recordVersionId(response.headers());
+      entityTag = response.headers().get("ETag", "").replace("\"", "");
       content = context.alloc().directBuffer((int) sizeBytes, (int) sizeBytes);
     } else {
       boolean isClamped = !hasRange && contentRange.startsWith("bytes " + position + "-");

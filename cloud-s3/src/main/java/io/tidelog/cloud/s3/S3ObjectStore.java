@@ -2,11 +2,13 @@ package io.tidelog.cloud.s3;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.ObjectStore.ObjectPage;
 import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.common.settings.Settings;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +36,34 @@ public final class S3ObjectStore implements ObjectStore {
     deletesVersions = settings.getValue(ObjectStoreSettings.DELETE_VERSIONS);
     transfers = new TransferClient(clients, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
     sdkRequests =
-        new SdkRequestClient(clients, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
+        new SdkRequestClient(
+            clients, server, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
   }
 
   @Override
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
-    return transfers.startTransfer(new ObjectUpload(server, key, body, false));
+    return transfers.startTransfer(new ObjectUpload(server, key, body, Map.of()));
   }
 
   @Override
   public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
-    return transfers.startTransfer(new ObjectUpload(server, key, body, true));
+    return transfers.startTransfer(
+        new ObjectUpload(server, key, body, Map.of("If-None-Match", "*")));
+  }
+
+  @Override
+  public CompletableFuture<String> readEntityTag(String key) {
+    var download = new RangeDownload(server, key, 0, 1);
+    return transfers
+        .startTransfer(download)
+        .thenAccept(ByteBuf::release)
+        .thenApply(_ -> download.getEntityTag());
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceObject(String key, ObjectBody body, String entityTag) {
+    return transfers.startTransfer(
+        new ObjectUpload(server, key, body, Map.of("If-Match", entityTag)));
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -36,7 +37,10 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 final class SdkRequestClient implements AutoCloseable {
   private record Connections(SdkHttpClient httpClient, List<S3Client> clientByEndpoint) {}
 
+  private static final int MAX_DELETED_COUNT = 1000;
+
   private final S3Clients clients;
+  private final ServerTraits server;
   private final String bucket;
   private final ThreadPoolExecutor executor;
 
@@ -44,8 +48,14 @@ final class SdkRequestClient implements AutoCloseable {
   private @Nullable Connections connections;
 
   SdkRequestClient(
-      S3Clients clients, String bucket, String name, int threadCount, int maxQueuedCount) {
+      S3Clients clients,
+      ServerTraits server,
+      String bucket,
+      String name,
+      int threadCount,
+      int maxQueuedCount) {
     this.clients = clients;
+    this.server = server;
     this.bucket = bucket;
     executor =
         new ThreadPoolExecutor(
@@ -76,7 +86,7 @@ final class SdkRequestClient implements AutoCloseable {
     return submitRequest(
         "DELETE of the versions of key=" + key,
         () -> {
-          deleteVersions(getClient(key), key);
+          deleteVersions(getClient(key), key, /* keepsLatest= */ true);
           return null;
         });
   }
@@ -117,42 +127,46 @@ final class SdkRequestClient implements AutoCloseable {
     }
   }
 
+  /**
+   * A delete marker hides the key from listings, so a crash after it would leave versions that no
+   * orphan scan finds. A bucket that is known to keep versions therefore gets none.
+   */
   private void deleteFromEndpoint(S3Client client, List<String> keys, boolean deletesVersions) {
-    for (DeletedObject deleted :
-        deleteIdentifiers(
-            client,
-            keys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList())) {
-      if (deletesVersions && Boolean.TRUE.equals(deleted.deleteMarker())) {
-        deleteVersions(client, deleted.key());
+    if (!deletesVersions || !server.isVersioned()) {
+      List<ObjectIdentifier> identifiers =
+          keys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList();
+      if (deleteIdentifiers(client, identifiers).stream()
+          .anyMatch(deleted -> Boolean.TRUE.equals(deleted.deleteMarker()))) {
+        server.markAsVersioned();
       }
+    }
+    if (deletesVersions && server.isVersioned()) {
+      keys.forEach(key -> deleteVersions(client, key, /* keepsLatest= */ false));
     }
   }
 
-  /**
-   * Deletes the delete markers of {@code key}, and each version that is not its current content.
-   */
-  private void deleteVersions(S3Client client, String key) {
-    for (ListObjectVersionsResponse page :
+  /** Deletes the versions of {@code key}, and then its delete markers. */
+  private void deleteVersions(S3Client client, String key, boolean keepsLatest) {
+    List<ListObjectVersionsResponse> pages =
         client
             .listObjectVersionsPaginator(
                 request ->
                     request.bucket(bucket).prefix(key).overrideConfiguration(createDeadline()))
             .stream()
-            .toList()) {
-      List<ObjectIdentifier> identifiers =
-          Stream.concat(
-                  page.versions().stream()
-                      .filter(version -> version.key().equals(key) && !version.isLatest())
-                      .map(version -> version.versionId()),
-                  page.deleteMarkers().stream()
-                      .filter(marker -> marker.key().equals(key))
-                      .map(marker -> marker.versionId()))
-              .map(versionId -> ObjectIdentifier.builder().key(key).versionId(versionId).build())
-              .toList();
-      if (!identifiers.isEmpty()) {
-        var _ = deleteIdentifiers(client, identifiers);
-      }
-    }
+            .toList();
+    Stream.concat(
+            pages.stream()
+                .flatMap(page -> page.versions().stream())
+                .filter(
+                    version -> version.key().equals(key) && !(keepsLatest && version.isLatest()))
+                .map(version -> version.versionId()),
+            pages.stream()
+                .flatMap(page -> page.deleteMarkers().stream())
+                .filter(marker -> marker.key().equals(key))
+                .map(marker -> marker.versionId()))
+        .map(versionId -> ObjectIdentifier.builder().key(key).versionId(versionId).build())
+        .gather(Gatherers.windowFixed(MAX_DELETED_COUNT))
+        .forEach(identifiers -> deleteIdentifiers(client, identifiers));
   }
 
   private List<DeletedObject> deleteIdentifiers(

@@ -17,7 +17,7 @@ final class ServerTraits {
     return verifiesCrc32c;
   }
 
-  /** Returns whether a PUT has created a version. */
+  /** Returns whether a response has shown that the bucket keeps versions. */
   boolean isVersioned() {
     return versioned;
   }
@@ -29,9 +29,17 @@ final class ServerTraits {
 
   void recordPutResponse(HttpHeaders headers) {
     verifiesCrc32c = headers.contains(CHECKSUM_HEADER);
+    recordVersionId(headers);
+  }
+
+  void recordVersionId(HttpHeaders headers) {
     if (headers.contains("x-amz-version-id")) {
-      versioned = true;
+      markAsVersioned();
     }
+  }
+
+  void markAsVersioned() {
+    versioned = true;
   }
 
   /** Makes the next PUT carry its checksums in headers, which every server accepts. */

@@ -221,7 +221,8 @@ final class ObjectOperations {
     if (current == null) {
       throw S3Error.ofMissingKey();
     }
-    if (!expectedEtag.equals("*") && !expectedEtag.equals(current.etag())) {
+    if (!expectedEtag.equals("*")
+        && !expectedEtag.replace("\"", "").equals(current.etag().replace("\"", ""))) {
       throw new S3Error(412, "PreconditionFailed", "The ETag does not match If-Match");
     }
   }

@@ -3,11 +3,14 @@ package io.tidelog.history.context;
 import io.tidelog.common.Completions;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** Loops whose steps return futures. They use constant stack and memory, and stop at a failure. */
 public final class AsyncLoops {
@@ -38,10 +41,28 @@ public final class AsyncLoops {
   /** Like {@link #runForEach}, but for 16 items at a time. */
   public static <T> CompletableFuture<Void> runInParallel(
       Executor executor, List<T> items, Function<T, CompletableFuture<?>> step) {
-    return runForEach(
-        executor,
-        splitIntoBatches(items, PARALLEL_STEP_COUNT),
-        batch -> Completions.awaitAll(batch.stream().map(step).toList()));
+    return runWithWorkers(executor, items, PARALLEL_STEP_COUNT, step);
+  }
+
+  /**
+   * Runs {@code workerCount} loops that each take the next item, until none is left or a step
+   * fails. Completes once no step is running.
+   */
+  public static <T> CompletableFuture<Void> runWithWorkers(
+      Executor executor, List<T> items, int workerCount, Function<T, CompletableFuture<?>> step) {
+    Queue<T> remaining = new ConcurrentLinkedQueue<>(items);
+    Supplier<CompletableFuture<Boolean>> runNextStep =
+        () -> {
+          T item = remaining.poll();
+          return item == null
+              ? CompletableFuture.completedFuture(false)
+              : step.apply(item).thenApply(_ -> true);
+        };
+    return Completions.awaitAll(
+        IntStream.range(0, Math.min(items.size(), workerCount))
+            .mapToObj(
+                _ -> repeatWhile(executor, runNextStep).whenComplete((_, _) -> remaining.clear()))
+            .toList());
   }
 
   /** Starts {@code operation} on {@code executor}. An exception that it throws fails the future. */

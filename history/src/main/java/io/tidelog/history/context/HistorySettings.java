@@ -132,6 +132,13 @@ public final class HistorySettings {
           1000,
           TimeUnit.DAYS.toMillis(3650),
           "The time within which deleted and expired records leave the bucket. A short deadline also shortens the other history intervals.");
+  public static final Setting<Long> ERASE_MEMORY_BYTES =
+      Setting.ofLong(
+          "history.erase.memory.bytes",
+          768L * MIB,
+          0,
+          1L << 40,
+          "The most memory for the objects that a broker rewrites at once. It rewrites more than one only if the erase deadline requires that.");
   public static final Setting<Boolean> COMPRESSION_ENABLED =
       Setting.ofBoolean(
           "history.compression.enabled",
@@ -147,8 +154,8 @@ public final class HistorySettings {
   private HistorySettings() {}
 
   /**
-   * A deleted record waits up to a quarter of the erase deadline for the trim of its extent, and
-   * another for the erasure of the old block. The jobs between them take the rest.
+   * A deleted record waits up to a sixteenth of the erase deadline for the trim of its extent, and
+   * then a quarter until the erasure of the old block starts.
    */
   public static MaintenancePolicy readMaintenancePolicy(Settings settings) {
     long deadlineMs = settings.getValue(ERASE_DEADLINE_MS);

@@ -1,11 +1,14 @@
 package io.tidelog.history.format;
 
 import io.tidelog.metadata.history.CorruptDataException;
+import io.tidelog.metadata.history.ErasureGroups;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.history.VarintReader;
 import io.tidelog.metadata.history.VarintWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -67,6 +70,20 @@ public record UsageTable(byte[] payload) implements Iterable<UsageTable.Row> {
       }
     }
     return new UsageTable(writer.toByteArray());
+  }
+
+  /** Returns the {@link io.tidelog.metadata.history.ShardHeader#releaseTimesMs} of this table. */
+  public List<Long> computeReleaseTimes(int shardCount) {
+    List<Long> timesMs =
+        new ArrayList<>(Collections.nCopies(ErasureGroups.COUNT_PER_SHARD, Long.MAX_VALUE));
+    for (Row row : this) {
+      if (row.releaseTimeMs > 0) {
+        int index =
+            ErasureGroups.getIndexInShard(ErasureGroups.getGroup(row.usage.objectId(), shardCount));
+        timesMs.set(index, Math.min(timesMs.get(index), row.releaseTimeMs));
+      }
+    }
+    return timesMs;
   }
 
   @Override

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.common.Completions;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.context.AsyncLoops;
 import io.tidelog.history.context.HistoryContext;
@@ -19,11 +18,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,29 +110,17 @@ public final class BlockReader {
   private CompletableFuture<List<ByteBuf>> readPayloads(
       List<BlockLocation> locations, boolean decompresses) {
     Map<BlockLocation, ByteBuf> payloads = new ConcurrentHashMap<>();
-    Queue<List<BlockLocation>> ranges = new ConcurrentLinkedQueue<>(groupAdjacentBlocks(locations));
-    Supplier<CompletableFuture<Boolean>> readNextRange =
-        () -> {
-          List<BlockLocation> range = ranges.poll();
-          if (range == null) {
-            return CompletableFuture.completedFuture(false);
-          }
-          return retryRange(range, decompresses, 1)
-              .whenComplete(
-                  (buffers, failure) -> {
-                    if (failure != null) {
-                      ranges.clear();
-                    } else {
-                      IntStream.range(0, range.size())
-                          .forEach(index -> payloads.put(range.get(index), buffers.get(index)));
-                    }
-                  })
-              .thenApply(_ -> true);
-        };
-    return Completions.awaitAll(
-            IntStream.range(0, Math.min(ranges.size(), MAX_PARALLEL_REQUEST_COUNT))
-                .mapToObj(_ -> AsyncLoops.repeatWhile(context.executor(), readNextRange))
-                .toList())
+    return AsyncLoops.runWithWorkers(
+            context.executor(),
+            groupAdjacentBlocks(locations),
+            MAX_PARALLEL_REQUEST_COUNT,
+            range ->
+                retryRange(range, decompresses, 1)
+                    .thenAccept(
+                        buffers ->
+                            IntStream.range(0, range.size())
+                                .forEach(
+                                    index -> payloads.put(range.get(index), buffers.get(index)))))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

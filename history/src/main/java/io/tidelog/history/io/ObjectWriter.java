@@ -1,6 +1,7 @@
 package io.tidelog.history.io;
 
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.common.Completions;
 import io.tidelog.history.context.AsyncLoops;
 import io.tidelog.history.context.HistoryContext;
@@ -9,6 +10,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,17 @@ public final class ObjectWriter {
 
   /** Writes an object. Its payloads are not read after the future completes. */
   public CompletableFuture<Void> writeObject(ObjectContent content) {
+    return sendObject(content, store::putObject);
+  }
+
+  /** Like {@link #writeObject}, but fails unless the stored object has {@code entityTag}. */
+  public CompletableFuture<Void> replaceObject(ObjectContent content, String entityTag) {
+    return sendObject(content, (key, body) -> store.replaceObject(key, body, entityTag));
+  }
+
+  private CompletableFuture<Void> sendObject(
+      ObjectContent content,
+      BiFunction<String, ObjectStore.ObjectBody, CompletableFuture<Void>> put) {
     String key = context.formatKey(content.getUsage().objectId());
     var attemptCount = new AtomicInteger();
     return AsyncLoops.repeatWhile(
@@ -47,7 +60,7 @@ public final class ObjectWriter {
         () -> {
           ObjectContent.Body body = content.openBody();
           return context
-              .trackRequest(purpose, "put", body.getSizeBytes(), store.putObject(key, body))
+              .trackRequest(purpose, "put", body.getSizeBytes(), put.apply(key, body))
               .whenComplete((_, _) -> body.revokeAccess())
               .thenApply(_ -> false)
               .exceptionallyCompose(
@@ -74,7 +87,11 @@ public final class ObjectWriter {
 
   private CompletableFuture<Boolean> prepareRetry(
       String key, ObjectContent.Body body, int attemptCount, Throwable failure) {
-    if (!retries.test(attemptCount)) {
+    boolean preconditionFailed =
+        ReadFailures.isMissing(failure)
+            || (Completions.unwrapFailure(failure) instanceof ObjectStoreException refusal
+                && refusal.getKind() == ObjectStoreException.Kind.ALREADY_EXISTS);
+    if (preconditionFailed || !retries.test(attemptCount)) {
       return CompletableFuture.failedFuture(failure);
     }
     if (attemptCount % ATTEMPTS_PER_WARNING == 2) {

@@ -2,20 +2,24 @@ package io.tidelog.history.maintenance;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.context.AsyncLoops;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.format.BlockPayload;
 import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.PendingExtent;
 import io.tidelog.history.format.UsageTable;
-import io.tidelog.history.io.ReadFailures;
+import io.tidelog.metadata.history.ErasureGroups;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,19 +27,25 @@ import org.slf4j.LoggerFactory;
 /**
  * Rewrites objects under their own keys, without the extents that the index no longer refers to.
  * The other blocks keep their locations, so no index changes. An extent never regains a reference,
- * so each version of an object has every live block, even if an older PUT completes last.
+ * so each version of an object has every live block. The PUT is conditional, so that a late one
+ * cannot restore what another job has erased. Thread-safe.
  */
 final class ErasureJob {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureJob.class);
-  private static final int MAX_OBJECT_COUNT = 64;
+  private static final int MAX_WORKER_COUNT = 32;
+  private static final int OBJECTS_PER_WORKER = 32;
+
+  // About twice the time that the rewrite of one object takes on S3.
+  private static final long REWRITE_OVERHEAD_MS = 2000;
+  private static final long REWRITE_BYTES_PER_MS = 20_000;
 
   private record Block(long partitionId, Extent extent) {}
 
   private final JobContext context;
   private final MaintenanceJob.Erasure job;
-  private final List<UsageEntry> usageChanges = new ArrayList<>();
-  private long oldestReleaseTimeMs = Long.MAX_VALUE;
-  private @Nullable Throwable damage;
+  private final List<UsageEntry> usageChanges = Collections.synchronizedList(new ArrayList<>());
+  private final AtomicLong oldestReleaseTimeMs = new AtomicLong(Long.MAX_VALUE);
+  private volatile @Nullable Throwable lastFailure;
 
   ErasureJob(JobContext context, MaintenanceJob.Erasure job) {
     this.context = context;
@@ -46,64 +56,89 @@ final class ErasureJob {
     return context
         .reader()
         .readUsageTable(job.header().usageTable())
-        .thenCompose(
-            table ->
-                AsyncLoops.runForEach(
-                    context.getExecutor(), selectObjects(table), this::eraseObject))
+        .thenCompose(table -> eraseObjects(listDueObjects(table)))
         .thenCompose(
             _ ->
-                damage != null && usageChanges.isEmpty()
-                    ? CompletableFuture.failedFuture(damage)
+                lastFailure != null && usageChanges.isEmpty()
+                    ? CompletableFuture.failedFuture(lastFailure)
                     : CompletableFuture.completedFuture(
                         new HistoryCommand.CompleteErasure(
-                            job.shard(),
+                            job.group(),
                             job.header().generation(),
-                            usageChanges,
-                            oldestReleaseTimeMs)));
+                            List.copyOf(usageChanges),
+                            oldestReleaseTimeMs.get())));
   }
 
-  private List<UsageTable.Row> selectObjects(UsageTable table) {
-    List<UsageTable.Row> selected = new ArrayList<>();
+  /** Returns the due objects of the job's group, with the oldest release first. */
+  private List<UsageTable.Row> listDueObjects(UsageTable table) {
+    List<UsageTable.Row> due = new ArrayList<>();
     for (UsageTable.Row row : table.applyChanges(job.usageChanges(), context.timeMs(), _ -> {})) {
-      if (row.releaseTimeMs() == 0) {
+      if (row.releaseTimeMs() == 0
+          || ErasureGroups.getGroup(row.usage().objectId(), job.shardCount()) != job.group()) {
         continue;
       }
-      if (row.releaseTimeMs() <= job.maxReleaseTimeMs() && selected.size() < MAX_OBJECT_COUNT) {
-        selected.add(row);
+      if (row.releaseTimeMs() <= job.maxReleaseTimeMs()) {
+        due.add(row);
       } else {
         deferObject(row);
       }
     }
-    return selected;
+    due.sort(Comparator.comparingLong(UsageTable.Row::releaseTimeMs));
+    return due;
+  }
+
+  private CompletableFuture<Void> eraseObjects(List<UsageTable.Row> due) {
+    int workerCount = computeWorkerCount(due);
+    int selectedCount = Math.min(due.size(), workerCount * OBJECTS_PER_WORKER);
+    due.subList(selectedCount, due.size()).forEach(this::deferObject);
+    return AsyncLoops.runWithWorkers(
+        context.getExecutor(), due.subList(0, selectedCount), workerCount, this::eraseObject);
+  }
+
+  /** Returns the fewest concurrent rewrites that finish {@code due} in time, as memory allows. */
+  private int computeWorkerCount(List<UsageTable.Row> due) {
+    LongSummaryStatistics sizes =
+        due.stream().mapToLong(row -> row.usage().liveBytes()).summaryStatistics();
+    long sequentialMs =
+        sizes.getCount() * REWRITE_OVERHEAD_MS + sizes.getSum() / REWRITE_BYTES_PER_MS;
+    long requiredCount = Math.ceilDiv(sequentialMs, Math.max(1, job.availableMs()));
+    long allowedCount =
+        context.getSetting(HistorySettings.ERASE_MEMORY_BYTES) / Math.max(1, sizes.getMax());
+    return Math.clamp(Math.min(requiredCount, allowedCount), 1, MAX_WORKER_COUNT);
   }
 
   private void deferObject(UsageTable.Row row) {
-    oldestReleaseTimeMs = Math.min(oldestReleaseTimeMs, row.releaseTimeMs());
+    oldestReleaseTimeMs.accumulateAndGet(row.releaseTimeMs(), Math::min);
   }
 
-  /** Leaves a damaged object to a later job, which fails and is reported once no other remains. */
+  /**
+   * Leaves an object that fails to a later job, which fails and is reported once no other remains.
+   */
   private CompletableFuture<Void> eraseObject(UsageTable.Row row) {
     UsageEntry usage = row.usage();
-    return ReadFailures.handleDamage(
-        context
-            .reader()
-            .readFooter(usage.objectId(), usage.sizeBytes())
-            .thenCompose(footer -> removeDeadBlocks(usage, footer))
-            .thenRun(
-                () ->
-                    usageChanges.add(
-                        new UsageEntry(usage.objectId(), 0, 0, -usage.releasedBytes()))),
-        failure -> {
-          LOG.warn(
-              "Cannot erase from key={}: {}",
-              context.history().formatKey(usage.objectId()),
-              failure.getMessage());
-          damage = failure;
-          deferObject(row);
-        });
+    String key = context.history().formatKey(usage.objectId());
+    return context
+        .history()
+        .trackRequest(MaintenanceRunner.PURPOSE, "get", 0, context.store().readEntityTag(key))
+        .thenCompose(
+            entityTag ->
+                context
+                    .reader()
+                    .readFooter(usage.objectId(), usage.sizeBytes())
+                    .thenCompose(footer -> removeDeadBlocks(usage, footer, entityTag)))
+        .thenRun(
+            () -> usageChanges.add(new UsageEntry(usage.objectId(), 0, 0, -usage.releasedBytes())))
+        .exceptionally(
+            failure -> {
+              LOG.warn("Cannot erase from key={}: {}", key, failure.getMessage());
+              lastFailure = failure;
+              deferObject(row);
+              return null;
+            });
   }
 
-  private CompletableFuture<Void> removeDeadBlocks(UsageEntry usage, ObjectFooter footer) {
+  private CompletableFuture<Void> removeDeadBlocks(
+      UsageEntry usage, ObjectFooter footer, String entityTag) {
     if (footer.kind() != ObjectFooter.Kind.DATA && footer.kind() != ObjectFooter.Kind.STAGED_DATA) {
       return CompletableFuture.completedFuture(null);
     }
@@ -119,7 +154,7 @@ final class ErasureJob {
         .thenCompose(
             referenced ->
                 blocks.removeIf(block -> !referenced.contains(block.extent().location()))
-                    ? rewriteObject(usage, footer.kind(), blocks)
+                    ? rewriteObject(usage, footer.kind(), blocks, entityTag)
                     : CompletableFuture.completedFuture(null))
         .thenCompose(
             _ ->
@@ -129,7 +164,7 @@ final class ErasureJob {
   }
 
   private CompletableFuture<Void> rewriteObject(
-      UsageEntry usage, ObjectFooter.Kind kind, List<Block> blocks) {
+      UsageEntry usage, ObjectFooter.Kind kind, List<Block> blocks, String entityTag) {
     return context
         .reader()
         .readStoredBlocks(blocks.stream().map(block -> block.extent().location()).toList())
@@ -152,7 +187,7 @@ final class ErasureJob {
               builder.skipTo((int) usage.sizeBytes());
               return context
                   .writer()
-                  .writeObject(builder.finishObject())
+                  .replaceObject(builder.finishObject(), entityTag)
                   .whenComplete((_, _) -> payloads.forEach(ByteBuf::release));
             });
   }

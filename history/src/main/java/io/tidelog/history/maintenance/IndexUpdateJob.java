@@ -45,6 +45,7 @@ final class IndexUpdateJob {
   private final CleanedOutput cleanedOutput;
   private final ObjectBuilder rootObject;
   private @Nullable ObjectBuilder leafObject;
+  private boolean trimPostponed;
 
   IndexUpdateJob(JobContext context, MaintenanceJob.IndexUpdate job) {
     this.context = context;
@@ -153,9 +154,11 @@ final class IndexUpdateJob {
           return leafObject;
         });
     indexChanges.add(editor.writeRoot(rootObject));
+    trimPostponed |= editor.hasUnfoldedDeletedRecords();
   }
 
   private CompletableFuture<HistoryCommand.JobResult> writeShard(UsageTable previousTable) {
+    boolean truncated = usageChanges.isFull();
     List<ObjectId> deadIds = new ArrayList<>();
     UsageTable table =
         previousTable.applyChanges(job.usageChanges(), context.timeMs(), deadIds::add);
@@ -178,12 +181,7 @@ final class IndexUpdateJob {
             leafObject == null
                 ? CompletableFuture.completedFuture(null)
                 : context.writeCountedObject(leafObject.finishObject(), usageChanges));
-    long oldestReleaseTimeMs =
-        StreamSupport.stream(table.spliterator(), false)
-            .mapToLong(UsageTable.Row::releaseTimeMs)
-            .filter(timeMs -> timeMs > 0)
-            .min()
-            .orElse(Long.MAX_VALUE);
+
     var result =
         new HistoryCommand.CommitIndex(
             context.brokerEpoch(),
@@ -198,8 +196,9 @@ final class IndexUpdateJob {
             usageChanges.toList(),
             deadIds,
             copiedRoots,
-            job.trims(),
-            oldestReleaseTimeMs);
+            job.trims() && !trimPostponed && !truncated,
+            table.computeReleaseTimes(job.shardCount()),
+            truncated);
     return Completions.awaitAll(writes).thenApply(_ -> result);
   }
 }

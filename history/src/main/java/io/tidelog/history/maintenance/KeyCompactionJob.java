@@ -42,6 +42,14 @@ final class KeyCompactionJob {
             editor ->
                 editor
                     .cleanKeys(context, output)
+                    // An index update cannot trim a partition while a pass reserves it.
+                    .thenCompose(
+                        _ ->
+                            partition.index().needsTrim()
+                                ? output
+                                    .writePendingObject()
+                                    .thenCompose(_ -> editor.trimFirstExtent(context, output))
+                                : CompletableFuture.completedFuture(null))
                     .thenComposeAsync(_ -> writeRoot(editor), context.getExecutor()));
   }
 

@@ -28,9 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs this broker's maintenance jobs: one long-running job beside one other. In each cycle every
- * job gets one turn, so one that is always due blocks no other. An idle broker makes one query per
- * poll interval. Confined to the scheduler, except for {@link #startPolling} and {@link #close}.
+ * Runs this broker's maintenance jobs: one in each {@link JobKey.Slot}. In each cycle every job
+ * gets one turn, so one that is always due blocks no other. An idle broker makes one query per poll
+ * interval. Confined to the scheduler, except for {@link #startPolling} and {@link #close}.
  */
 public final class MaintenanceRunner {
   /** The metric label of this runner's requests. */
@@ -92,8 +92,7 @@ public final class MaintenanceRunner {
         Arrays.stream(JobKey.Kind.values())
             .filter(
                 kind ->
-                    runningKinds.stream()
-                        .noneMatch(running -> running.isLongRunning() == kind.isLongRunning()))
+                    runningKinds.stream().noneMatch(running -> running.getSlot() == kind.getSlot()))
             .toList();
     if (closed || requesting || kinds.isEmpty()) {
       return;

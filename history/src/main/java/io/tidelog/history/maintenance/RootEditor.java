@@ -167,6 +167,15 @@ final class RootEditor {
         _ -> {});
   }
 
+  /** Returns whether the extent to trim was not folded, because a merge has reserved its object. */
+  boolean hasUnfoldedDeletedRecords() {
+    return erasedOffset < partition.index().logStartOffset()
+        && unfoldedExtents.stream()
+            .anyMatch(
+                extent ->
+                    extent.startOffset() <= logStartOffset && logStartOffset < extent.endOffset());
+  }
+
   private void replaceExtents(PartitionCleaner.Result result) {
     result.releasedExtents().forEach(extent -> usageChanges.releaseBlock(extent.location()));
     entries.clear();

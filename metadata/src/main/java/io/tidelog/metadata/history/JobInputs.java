@@ -10,9 +10,15 @@ import java.util.List;
  * @param stagedObjectIds the staged objects whose extents the job merges or folds
  * @param endOffset key compaction reserves its partition's root and the recent extents below this
  *     offset
+ * @param late whether erasure has used three quarters of its deadline
  */
 public record JobInputs(
-    JobKey key, long shardRevision, List<ObjectId> stagedObjectIds, long endOffset) {
+    JobKey key, long shardRevision, List<ObjectId> stagedObjectIds, long endOffset, boolean late) {
+
+  public JobInputs(JobKey key, long shardRevision, List<ObjectId> stagedObjectIds, long endOffset) {
+    this(key, shardRevision, stagedObjectIds, endOffset, false);
+  }
+
   /** Returns the inputs of a job that reserves only its key. */
   public static JobInputs of(JobKey.Kind kind, long subject) {
     return new JobInputs(new JobKey(kind, subject), 0, List.of(), 0);

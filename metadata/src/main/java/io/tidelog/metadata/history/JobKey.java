@@ -3,35 +3,41 @@ package io.tidelog.metadata.history;
 /**
  * The identity of a recurring job, of which at most one attempt runs.
  *
- * @param subject the shard, partition id or broker id that the kind names
+ * @param subject the shard, erasure group, partition id or broker id that the kind names
  */
 public record JobKey(Kind kind, long subject) {
+  /** A broker runs at most one job in each slot, so that a long job delays none of another slot. */
+  public enum Slot {
+    SHORT,
+    LONG,
+    ERASURE
+  }
+
   /** What a job does. */
   public enum Kind {
-    DELETION("Deletion", "queue", false),
-    OBJECT_MERGE("Compaction", "writerBrokerId", false),
-    INDEX_UPDATE("IndexUpdate", "shard", false),
-    KEY_COMPACTION("KeyCompaction", "partitionId", true),
-    ERASURE("Erasure", "shard", true),
-    ORPHAN_SCAN("OrphanScan", "shard", true);
+    DELETION("Deletion", "queue", Slot.SHORT),
+    OBJECT_MERGE("Compaction", "writerBrokerId", Slot.SHORT),
+    INDEX_UPDATE("IndexUpdate", "shard", Slot.SHORT),
+    KEY_COMPACTION("KeyCompaction", "partitionId", Slot.LONG),
+    ERASURE("Erasure", "group", Slot.ERASURE),
+    ORPHAN_SCAN("OrphanScan", "shard", Slot.LONG);
 
     private final String metricLabel;
     private final String subjectName;
-    private final boolean longRunning;
+    private final Slot slot;
 
-    Kind(String metricLabel, String subjectName, boolean longRunning) {
+    Kind(String metricLabel, String subjectName, Slot slot) {
       this.metricLabel = metricLabel;
       this.subjectName = subjectName;
-      this.longRunning = longRunning;
+      this.slot = slot;
     }
 
     public String getMetricLabel() {
       return metricLabel;
     }
 
-    /** Returns whether the job can take minutes. A broker runs one such job beside one other. */
-    public boolean isLongRunning() {
-      return longRunning;
+    public Slot getSlot() {
+      return slot;
     }
   }
 

@@ -37,7 +37,8 @@ public sealed interface MaintenanceJob {
       List<IndexedPartition> partitions,
       Map<Long, BlockLocation> reservedRoots,
       List<UsageEntry> usageChanges,
-      boolean trims)
+      boolean trims,
+      int shardCount)
       implements MaintenanceJob {}
 
   /**
@@ -92,17 +93,24 @@ public sealed interface MaintenanceJob {
   record KeyCompaction(JobInputs inputs, IndexedPartition partition) implements MaintenanceJob {}
 
   /**
-   * Rewrites a shard's objects without the blocks that were released by {@code maxReleaseTimeMs}.
+   * Rewrites a group's objects without the blocks that were released by {@code maxReleaseTimeMs}.
    *
    * @param usageChanges those that the usage table does not have yet
+   * @param availableMs the time that one broker can spend on all of these objects
    */
   @Tag(6)
   record Erasure(
-      int shard, ShardHeader header, List<UsageEntry> usageChanges, long maxReleaseTimeMs)
+      int group,
+      int shardCount,
+      ShardHeader header,
+      List<UsageEntry> usageChanges,
+      long maxReleaseTimeMs,
+      long availableMs,
+      boolean late)
       implements MaintenanceJob {
     @Override
     public JobInputs inputs() {
-      return JobInputs.of(JobKey.Kind.ERASURE, shard);
+      return new JobInputs(new JobKey(JobKey.Kind.ERASURE, group), 0, List.of(), 0, late);
     }
   }
 }

@@ -5,7 +5,7 @@ package io.tidelog.metadata.history;
  *
  * @param compactionObjectCount the number of staged objects that makes a merge due at once
  * @param foldExtentCount the number of new extents in a shard that makes a fold due at once
- * @param eraseDelayMs the age at which a released block is erased, and the interval between trims
+ * @param eraseDelayMs the age at which a released block is erased
  */
 public record MaintenancePolicy(
     int compactionObjectCount,
@@ -15,4 +15,15 @@ public record MaintenancePolicy(
     long deleteDelayMs,
     long orphanScanIntervalMs,
     long pollIntervalMs,
-    long eraseDelayMs) {}
+    long eraseDelayMs) {
+
+  /** Returns the interval between trims, which is also the longest time that a job is skipped. */
+  public long getEraseStepMs() {
+    return eraseDelayMs / 4;
+  }
+
+  /** Returns the age by which a released block should be gone. It leaves slack to the deadline. */
+  public long getEraseTargetMs() {
+    return 5 * eraseDelayMs / 2;
+  }
+}

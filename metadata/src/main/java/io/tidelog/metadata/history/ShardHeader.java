@@ -1,5 +1,6 @@
 package io.tidelog.metadata.history;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param usageTable the last block of the root object, or null before the first index job
  * @param addedExtentCount the extents committed since the last fold
  * @param trimTimeMs when an index job last removed the deleted records of each first extent
- * @param oldestReleaseTimeMs since when the usage table has a block that awaits erasure, or
- *     Long.MAX_VALUE. It is 0 for a table of format version 1, which does not record releases
+ * @param releaseTimesMs for each of the shard's {@link ErasureGroups}, since when the usage table
+ *     has a block that awaits erasure, or Long.MAX_VALUE. Empty if the table does not record
+ *     releases
  * @param revision counts the starts and ends of the jobs that replace root pages
  */
 public record ShardHeader(
@@ -20,12 +22,12 @@ public record ShardHeader(
     long foldTimeMs,
     long trimTimeMs,
     long orphanScanTimeMs,
-    long oldestReleaseTimeMs,
+    List<Long> releaseTimesMs,
     long revision) {
-  public static final ShardHeader EMPTY = new ShardHeader(0, null, 0, 0, 0, 0, 0, 0);
+  public static final ShardHeader EMPTY = new ShardHeader(0, null, 0, 0, 0, 0, List.of(), 0);
 
   public boolean hasUnknownReleases() {
-    return usageTable != null && oldestReleaseTimeMs == 0;
+    return usageTable != null && releaseTimesMs.isEmpty();
   }
 
   /** Returns whether {@code location} is in the root object, which no usage table lists. */
@@ -41,7 +43,7 @@ public record ShardHeader(
         foldTimeMs,
         trimTimeMs,
         orphanScanTimeMs,
-        oldestReleaseTimeMs,
+        releaseTimesMs,
         revision);
   }
 
@@ -53,7 +55,7 @@ public record ShardHeader(
         foldTimeMs,
         trimTimeMs,
         orphanScanTimeMs,
-        oldestReleaseTimeMs,
+        releaseTimesMs,
         revision);
   }
 
@@ -65,7 +67,7 @@ public record ShardHeader(
         timeMs,
         trimmed ? timeMs : trimTimeMs,
         orphanScanTimeMs,
-        oldestReleaseTimeMs,
+        releaseTimesMs,
         revision);
   }
 
@@ -77,11 +79,11 @@ public record ShardHeader(
         foldTimeMs,
         trimTimeMs,
         timeMs,
-        oldestReleaseTimeMs,
+        releaseTimesMs,
         revision);
   }
 
-  public ShardHeader withOldestReleaseTime(long timeMs) {
+  public ShardHeader withReleaseTimes(List<Long> timesMs) {
     return new ShardHeader(
         generation,
         usageTable,
@@ -89,7 +91,7 @@ public record ShardHeader(
         foldTimeMs,
         trimTimeMs,
         orphanScanTimeMs,
-        timeMs,
+        List.copyOf(timesMs),
         revision);
   }
 
@@ -101,7 +103,7 @@ public record ShardHeader(
         foldTimeMs,
         trimTimeMs,
         orphanScanTimeMs,
-        oldestReleaseTimeMs,
+        releaseTimesMs,
         revision + 1);
   }
 }

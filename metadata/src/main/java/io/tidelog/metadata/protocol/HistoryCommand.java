@@ -68,6 +68,7 @@ public sealed interface HistoryCommand extends Command {
    * @param usageChanges the change to the controller's pending usage changes: the new and the
    *     released blocks, minus the changes that the job merged
    * @param deadObjectIds the objects that left the usage table
+   * @param truncated whether expired extents remain, so that the next index job is due at once
    */
   @Tag(203)
   record CommitIndex(
@@ -84,7 +85,8 @@ public sealed interface HistoryCommand extends Command {
       List<ObjectId> deadObjectIds,
       List<RootCopy> copiedRoots,
       boolean trimmed,
-      long oldestReleaseTimeMs)
+      List<Long> releaseTimesMs,
+      boolean truncated)
       implements JobResult {}
 
   /**
@@ -121,7 +123,7 @@ public sealed interface HistoryCommand extends Command {
    */
   @Tag(207)
   record CompleteErasure(
-      int shard, long generation, List<UsageEntry> usageChanges, long oldestReleaseTimeMs)
+      int group, long generation, List<UsageEntry> usageChanges, long oldestReleaseTimeMs)
       implements JobResult {}
 
   /**

@@ -2,6 +2,7 @@ package io.tidelog.metadata.history.state;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.history.CorruptDataException;
+import io.tidelog.metadata.history.ErasureGroups;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.IndexEntries;
@@ -46,11 +47,16 @@ final class HistoryCommandValidator {
         validateShard(index.shard(), shardCount);
         validateSequence(index.objects(), index.brokerEpoch());
         checkCondition(
+            index.releaseTimesMs().isEmpty()
+                || index.releaseTimesMs().size() == ErasureGroups.COUNT_PER_SHARD,
+            "releaseTimesMs does not have one time for each erasure group");
+        checkCondition(
             index.objects().contains(index.usageTable().objectId()),
             "The usage table is not in one of the command's objects");
       }
       case HistoryCommand.CompleteOrphanScan scan -> validateShard(scan.shard(), shardCount);
-      case HistoryCommand.CompleteErasure erasure -> validateShard(erasure.shard(), shardCount);
+      case HistoryCommand.CompleteErasure erasure ->
+          validateShard(ErasureGroups.getShard(erasure.group()), shardCount);
       case HistoryCommand.ReplaceUsageTable replacement ->
           validateShard(replacement.shard(), shardCount);
       case HistoryCommand.StartJob start -> {

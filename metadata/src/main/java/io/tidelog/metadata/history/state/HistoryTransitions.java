@@ -140,7 +140,7 @@ final class HistoryTransitions {
     ShardHeader header = indexes.getHeader(command.shard());
     if (header.generation() == command.generation() && header.containsBlock(command.location())) {
       indexes.setHeader(
-          command.shard(), header.withUsageTable(command.location()).withOldestReleaseTime(1));
+          command.shard(), header.withUsageTable(command.location()).withReleaseTimes(List.of()));
     }
     return SUCCESS;
   }

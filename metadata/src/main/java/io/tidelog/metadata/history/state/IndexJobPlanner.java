@@ -66,7 +66,7 @@ final class IndexJobPlanner {
     }
     var policies = new PolicyCache(host);
     boolean trims =
-        JobPlanner.hasElapsed(policy.eraseDelayMs(), header.trimTimeMs(), timeMs)
+        JobPlanner.hasElapsed(policy.getEraseStepMs(), header.trimTimeMs(), timeMs)
             && unreserved.stream().anyMatch(PartitionIndex::needsTrim);
     boolean due =
         full
@@ -99,7 +99,8 @@ final class IndexJobPlanner {
         partitions,
         reservedRoots,
         changes.stream().limit(MAX_MERGED_CHANGE_COUNT).toList(),
-        trims);
+        trims,
+        indexes.getShardCount());
   }
 
   private static boolean hasExpiredExtent(

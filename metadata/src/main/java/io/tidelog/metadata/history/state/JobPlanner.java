@@ -1,6 +1,7 @@
 package io.tidelog.metadata.history.state;
 
 import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.ErasureGroups;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.HistorySnapshot.DeadObject;
@@ -17,6 +18,7 @@ import io.tidelog.metadata.history.MaintenancePolicy;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.history.ShardHeader;
+import io.tidelog.metadata.history.Shards;
 import io.tidelog.metadata.history.StagedObject;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
@@ -101,7 +103,44 @@ final class JobPlanner {
         shard += brokerIds.size()) {
       job = keyCompactionPlanner.planJob(shard, request);
     }
-    return job;
+    return job == null ? planErasure(request, brokerIds.size()) : job;
+  }
+
+  /** Any broker takes any group. The choice is pseudorandom, so that the groups progress evenly. */
+  private @Nullable MaintenanceJob planErasure(FindJob request, int brokerCount) {
+    long maxReleaseTimeMs = request.timeMs() - request.policy().eraseDelayMs();
+    long oldestReleaseTimeMs = Long.MAX_VALUE;
+    int dueCount = 0;
+    List<Integer> eligibleGroups = new ArrayList<>();
+    for (int shard = 0; shard < indexes.getShardCount(); shard++) {
+      int group = shard * ErasureGroups.COUNT_PER_SHARD;
+      for (long releaseTimeMs : indexes.getHeader(shard).releaseTimesMs()) {
+        if (releaseTimeMs <= maxReleaseTimeMs) {
+          oldestReleaseTimeMs = Math.min(oldestReleaseTimeMs, releaseTimeMs);
+          dueCount++;
+          if (jobs.isEligible(new JobKey(JobKey.Kind.ERASURE, group), request)) {
+            eligibleGroups.add(group);
+          }
+        }
+        group++;
+      }
+    }
+    if (eligibleGroups.isEmpty()) {
+      return null;
+    }
+    int group =
+        eligibleGroups.get(
+            Shards.getShard(request.timeMs() + request.brokerEpoch(), eligibleGroups.size()));
+    int shard = ErasureGroups.getShard(group);
+    long remainingMs = oldestReleaseTimeMs + request.policy().getEraseTargetMs() - request.timeMs();
+    return new MaintenanceJob.Erasure(
+        group,
+        indexes.getShardCount(),
+        indexes.getHeader(shard),
+        List.copyOf(objects.getUsageChanges(shard)),
+        maxReleaseTimeMs,
+        remainingMs / Math.ceilDiv(dueCount, brokerCount),
+        /* late= */ request.timeMs() - oldestReleaseTimeMs > 3 * request.policy().eraseDelayMs());
   }
 
   private @Nullable Deletion planDeletion(FindJob request) {
@@ -211,13 +250,7 @@ final class JobPlanner {
       FindJob request, int shard, Predicate<JobKey> isAssigned) {
     MaintenancePolicy policy = request.policy();
     ShardHeader header = indexes.getHeader(shard);
-    long maxReleaseTimeMs = request.timeMs() - policy.eraseDelayMs();
-    if (header.oldestReleaseTimeMs() > 0
-        && header.oldestReleaseTimeMs() <= maxReleaseTimeMs
-        && isAssigned.test(new JobKey(JobKey.Kind.ERASURE, shard))) {
-      return new MaintenanceJob.Erasure(
-          shard, header, List.copyOf(objects.getUsageChanges(shard)), maxReleaseTimeMs);
-    }
+
     if (hasElapsed(policy.orphanScanIntervalMs(), header.orphanScanTimeMs(), request.timeMs())
         && isAssigned.test(new JobKey(JobKey.Kind.ORPHAN_SCAN, shard))) {
       return planOrphanScan(shard);

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.history.state;
 
+import io.tidelog.metadata.history.ErasureGroups;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.IndexCodec;
@@ -24,6 +25,7 @@ import io.tidelog.metadata.protocol.HistoryCommand.ForgetObjects;
 import io.tidelog.metadata.protocol.HistoryCommand.IndexChange;
 import io.tidelog.metadata.protocol.HistoryCommand.JobResult;
 import io.tidelog.metadata.protocol.HistoryCommand.RootCopy;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -145,13 +147,12 @@ final class JobResults {
     if (header.usageTable() != null) {
       objects.unlinkObject(header.usageTable().objectId(), timeMs);
     }
-    header =
-        header
-            .withUsageTable(command.usageTable())
-            .withOldestReleaseTime(command.oldestReleaseTimeMs());
+    header = header.withUsageTable(command.usageTable()).withReleaseTimes(command.releaseTimesMs());
     indexes.setHeader(
         command.shard(),
-        command.cleaned() ? header : header.withFold(command.timeMs(), command.trimmed()));
+        command.cleaned()
+            ? header
+            : header.withFold(command.truncated() ? 0 : command.timeMs(), command.trimmed()));
     return HistoryTransitions.SUCCESS;
   }
 
@@ -186,10 +187,12 @@ final class JobResults {
 
   private void completeErasure(CompleteErasure command, long timeMs) {
     command.usageChanges().forEach(change -> objects.applyChange(change, timeMs));
-    ShardHeader header = indexes.getHeader(command.shard());
-    if (header.generation() == command.generation()) {
-      indexes.setHeader(
-          command.shard(), header.withOldestReleaseTime(command.oldestReleaseTimeMs()));
+    int shard = ErasureGroups.getShard(command.group());
+    ShardHeader header = indexes.getHeader(shard);
+    if (header.generation() == command.generation() && !header.releaseTimesMs().isEmpty()) {
+      List<Long> timesMs = new ArrayList<>(header.releaseTimesMs());
+      timesMs.set(ErasureGroups.getIndexInShard(command.group()), command.oldestReleaseTimeMs());
+      indexes.setHeader(shard, header.withReleaseTimes(timesMs));
     }
   }
 

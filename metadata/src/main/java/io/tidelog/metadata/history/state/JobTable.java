@@ -4,6 +4,7 @@ import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.JobInputs;
 import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.history.JobRecord;
+import io.tidelog.metadata.history.MaintenancePolicy;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
@@ -35,7 +36,7 @@ final class JobTable {
   private static final int MIN_REPORTED_FAILURE_COUNT = 5;
   private static final int MAX_FAILURE_LENGTH = 500;
   private static final int MAX_RETRY_POLL_COUNT = 4;
-  private static final long SKIP_DURATION_MS = TimeUnit.HOURS.toMillis(1);
+
   private static final int MAX_SKIP_DOUBLING_COUNT = 5;
 
   /** Exceeds the longest skip, so that only a job that is no longer due is forgotten. */
@@ -69,10 +70,21 @@ final class JobTable {
     int crashCount = countCrashes(job);
     long delayMs =
         crashCount >= MAX_CRASH_COUNT
-            ? SKIP_DURATION_MS << Math.min(MAX_SKIP_DOUBLING_COUNT, crashCount - MAX_CRASH_COUNT)
+            ? computeSkipMs(request.policy(), crashCount)
             : request.policy().pollIntervalMs()
                 * Math.min(MAX_RETRY_POLL_COUNT, job.failureCount());
     return !isRunning(job) && JobPlanner.hasElapsed(delayMs, job.timeMs(), request.timeMs());
+  }
+
+  /**
+   * The crashes may be unrelated to the job, so the first skip is only one ordinary interval
+   * between jobs. No skip is long enough to endanger the erase deadline.
+   */
+  private static long computeSkipMs(MaintenancePolicy policy, int crashCount) {
+    return Math.min(
+        policy.getEraseStepMs(),
+        policy.indexIntervalMs()
+            << Math.min(MAX_SKIP_DOUBLING_COUNT, crashCount - MAX_CRASH_COUNT));
   }
 
   int getFailureCount(JobKey key) {
@@ -198,6 +210,10 @@ final class JobTable {
                     .formatted(name, job.failureCount(), job.lastFailure()));
           }
         });
+    if (jobsByKey.values().stream().anyMatch(job -> job.inputs().late() && isRunning(job))) {
+      problems.add(
+          "Erasure has used three quarters of history.erase.deadline.ms and is not finished. More brokers or a higher history.erase.memory.bytes make it faster.");
+    }
     return problems;
   }
 
