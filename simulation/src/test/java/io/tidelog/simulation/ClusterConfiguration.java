@@ -61,6 +61,17 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
     return new ClusterConfiguration(brokerCount, Math.max(walCapacityBytes, 1024 * KIB), aged);
   }
 
+  /** Gives the brokers of an aged cluster a group coordinator. */
+  ClusterConfiguration withGroups() {
+    Map<String, String> extended = new TreeMap<>(settings);
+    extended.put("offsets.retention.minutes", "60");
+    return new ClusterConfiguration(brokerCount, Math.max(walCapacityBytes, 2048 * KIB), extended);
+  }
+
+  boolean hasGroups() {
+    return settings.containsKey("offsets.retention.minutes");
+  }
+
   boolean isAged() {
     return settings.containsKey("producer.retry.window.ms");
   }

@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import io.tidelog.broker.group.EmbeddedGroups;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchService;
@@ -23,7 +24,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.protocol.ApiKeys;
 
-/** A broker's real Produce, Fetch and transaction coordinator, on channels without sockets. */
+/** A broker's real Produce, Fetch and coordinators, on channels without sockets. */
 final class SimulatedListener {
   private static final long PEER_TIMEOUT_MS = 1500;
 
@@ -31,6 +32,9 @@ final class SimulatedListener {
   private final ListenerResources resources;
   private final EmbeddedTransactions transactions;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
+
+/** Null unless the cluster has groups. */
+private final EmbeddedGroups groups;
 
   SimulatedListener(
       SimulatedCluster cluster,
@@ -49,8 +53,7 @@ final class SimulatedListener {
             settings,
             log,
             clock,
-            controller,
-            (brokerId, call) -> {
+            controller, (partitionId, marker, deduplicate) -> getGroups().getService().writeMarker(partitionId, marker, deduplicate), (brokerId, call) -> {
               SimulatedBroker peer = cluster.getBroker(brokerId);
               return cluster
                   .getNetwork()
@@ -62,7 +65,8 @@ final class SimulatedListener {
                           call.apply(peer.getListener().transactions)
                               .<Object>thenApply(response -> response));
             });
-    var directory =
+    groups = cluster.getConfiguration().hasGroups() ? new EmbeddedGroups(settings, log, clock, transactions.getOffsetCommitVerifier()) : null;
+ var directory =
         new PartitionDirectory(
             log, broker.getBrokerId(), settings.getValue(ListenerSettings.PAUSE_MAX_MS));
     var traffic = new TrafficMetrics(metrics, directory, _ -> {});
@@ -93,7 +97,9 @@ final class SimulatedListener {
     return transactions;
   }
 
-  void acceptChannel(EmbeddedChannel channel) {
+  EmbeddedGroups getGroups() { return groups; }
+
+ void acceptChannel(EmbeddedChannel channel) {
     EmbeddedConnections.addConnection(channel, endpoints, resources, loop);
   }
 }

@@ -13,13 +13,15 @@ import java.util.SplittableRandom;
  */
 final class Simulation {
   private static final int AGED_SEED_INTERVAL = 10;
+ private static final int GROUP_SEED_INTERVAL = 50;
 
   private Simulation() {}
 
   /** Throws if an invariant is violated or a node fails. */
   static Trace runSeed(long seed) {
     var random = new SplittableRandom(seed);
-    return seed % AGED_SEED_INTERVAL == 0 ? runAgedCluster(random) : runNewCluster(random);
+    if (seed % GROUP_SEED_INTERVAL == 5) { return runGroupCluster(random); }
+ return seed % AGED_SEED_INTERVAL == 0 ? runAgedCluster(random) : runNewCluster(random);
   }
 
   private static Trace runAgedCluster(SplittableRandom random) {
@@ -33,6 +35,18 @@ final class Simulation {
     FinalChecks.waitUntilFleetIsStable(cluster);
     FinalChecks.stopNodes(cluster);
     FinalChecks.verifyBucket(cluster, cluster.getState());
+    return cluster.getTrace();
+  }
+
+  private static Trace runGroupCluster(SplittableRandom random) {
+    var cluster = new SimulatedCluster(random, ClusterConfiguration.drawConfiguration(random).toAged(random).withGroups());
+    var workload = new GroupWorkload(cluster);
+    var faults = new FaultSchedule(cluster);
+    cluster.getScheduler().runFor(random.nextLong(15_000, 30_000));
+    faults.stopFaults();
+    workload.checkClients();
+    FinalChecks.waitUntilFleetIsStable(cluster);
+    FinalChecks.stopNodes(cluster);
     return cluster.getTrace();
   }
 

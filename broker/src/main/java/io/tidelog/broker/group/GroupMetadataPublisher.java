@@ -1,5 +1,7 @@
 package io.tidelog.broker.group;
 
+import io.tidelog.common.Scheduler;
+import java.util.concurrent.Executor;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.ClusterView;
@@ -35,16 +37,12 @@ import org.apache.kafka.image.TopicImage;
  * because the coordinator blocks after a topic's deletion until its tombstones are durable.
  * Thread-safe.
  */
-final class GroupMetadataPublisher implements AutoCloseable {
+final class GroupMetadataPublisher  {
   private static final long DELETION_RETRY_INTERVAL_MS = 2000;
 
   private final CompletableFuture<GroupCoordinator> coordinator;
   private final Supplier<ClusterView> viewSupplier;
-  private final ScheduledExecutorService thread =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().name("group-metadata").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final Executor thread;
   private final AtomicBoolean publicationScheduled = new AtomicBoolean();
   private final CompletableFuture<Void> readiness = new CompletableFuture<>();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -58,16 +56,19 @@ final class GroupMetadataPublisher implements AutoCloseable {
   private Map<String, Map<String, String>> configsByGroup = Map.of();
 
   GroupMetadataPublisher(
-      CompletableFuture<GroupCoordinator> coordinator, Supplier<ClusterView> viewSupplier) {
+      CompletableFuture<GroupCoordinator> coordinator, Supplier<ClusterView> viewSupplier, Executor thread) {
     this.coordinator = coordinator;
     this.viewSupplier = viewSupplier;
+    this.thread = thread;
     propagateFailure(coordinator);
-    var _ =
-        thread.scheduleWithFixedDelay(
-            () -> runTask(this::deleteStaleOffsets),
-            DELETION_RETRY_INTERVAL_MS,
-            DELETION_RETRY_INTERVAL_MS,
-            TimeUnit.MILLISECONDS);
+  }
+
+  /** Periodically deletes the offsets that deleted topics have left behind. */
+  void scheduleDeletions(Scheduler scheduler) {
+    scheduler.scheduleMs(DELETION_RETRY_INTERVAL_MS, () -> runTask(() -> {
+      deleteStaleOffsets();
+      scheduleDeletions(scheduler);
+    }));
   }
 
   /**
@@ -117,13 +118,10 @@ final class GroupMetadataPublisher implements AutoCloseable {
     writeFailed = true;
   }
 
-  @Override
-  public void close() {
-    thread.close();
-  }
+  
 
   private void runTask(Runnable task) {
-    propagateFailure(CompletableFuture.runAsync(task, thread));
+    propagateFailure(coordinator.thenRunAsync(task, thread));
   }
 
   private void propagateFailure(CompletableFuture<?> future) {

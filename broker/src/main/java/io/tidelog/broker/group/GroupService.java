@@ -51,7 +51,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   private static final RateLimitedLogger CLIENT_LOGGER = new RateLimitedLogger(LOGGER);
 
   private final LogAccess logAccess;
-  private final StallDetector stallDetector = new StallDetector();
+  private final CoordinatorThreads threads;
   private final GroupStateLimit stateLimit;
   private final OffsetsLog offsetsLog;
   private final CompletableFuture<GroupCoordinator> coordinator = new CompletableFuture<>();
@@ -69,7 +69,12 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       OffsetCommitVerifier verifier,
       Optional<Plugin<Authorizer>> authorizer,
       ClusterClock clock) {
+    this(settings, logAccess, verifier, clock, new KafkaCoordinatorThreads(brokerId, logAccess, authorizer));
+  }
+
+  GroupService(GroupSettings settings, LogAccess logAccess, OffsetCommitVerifier verifier, ClusterClock clock, CoordinatorThreads threads) {
     this.logAccess = logAccess;
+    this.threads = threads;
     Log log = logAccess.getLog();
     stateLimit =
         new GroupStateLimit(
@@ -79,21 +84,14 @@ public final class GroupService implements Log.Listener, AutoCloseable {
             log,
             CoordinatorTopic.GROUPS,
             partition -> new GroupShard(partition, coordinator.join()));
-    publisher = new GroupMetadataPublisher(coordinator, logAccess::getView);
-    offsetsLog = new OffsetsLog(logAccess, shards::findShard, verifier, publisher);
+    publisher = new GroupMetadataPublisher(coordinator, logAccess::getView, threads.getMetadataExecutor());
+ publisher.scheduleDeletions(log.getScheduler());
+    offsetsLog = new OffsetsLog(logAccess, threads, shards::findShard, verifier, publisher);
     var time = new CoordinatorTime(clock);
-    var _ =
-        coordinator.completeAsync(
-            () -> {
-              GroupCoordinator started =
-                  KafkaCoordinators.startCoordinator(
-                      brokerId, settings, offsetsLog, authorizer, time, stallDetector);
-              while (!time.isInitialized() && !closed) {
-                time.sleep(CLOCK_POLL_INTERVAL_MS);
-              }
-              return started;
-            },
-            Thread.ofPlatform().name("group-startup").daemon()::start);
+    log.getScheduler().onCompletion(
+        CompletableFuture.supplyAsync(() -> threads.startCoordinator(settings, offsetsLog, time), threads.getMetadataExecutor()),
+        started -> completeStart(started, time),
+        coordinator::completeExceptionally);
     var _ =
         callWhenReady(
             () -> {
@@ -110,7 +108,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
 
   /** Returns whether a thread of the coordinator does not return from an event. */
   public boolean isStalled(long nowNs) {
-    return stallDetector.isStalled(nowNs);
+    return threads.isStalled(nowNs);
   }
 
   CompletableFuture<GroupCoordinator> getCoordinator() {
@@ -319,9 +317,17 @@ public final class GroupService implements Log.Listener, AutoCloseable {
               return CompletableFuture.completedFuture(true);
             })
         .join();
-    publisher.close();
+    threads.close();
     if (!coordinator.isCompletedExceptionally()) {
       coordinator.join().shutdown();
+    }
+  }
+
+  private void completeStart(GroupCoordinator started, CoordinatorTime time) {
+    if (time.isInitialized() || closed) {
+      coordinator.complete(started);
+    } else {
+      logAccess.getLog().getScheduler().scheduleMs(CLOCK_POLL_INTERVAL_MS, () -> completeStart(started, time));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.tidelog.broker.group;
 
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.Listener;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -53,6 +56,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   private static final int MAX_BATCH_SIZE_BYTES = 64 << 20;
 
   private final LogAccess logAccess;
+private final CoordinatorThreads threads;
 
   private final IntFunction<@Nullable GroupShard> shardLookup;
   private final OffsetCommitVerifier verifier;
@@ -88,12 +92,11 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   }
 
   OffsetsLog(
-      LogAccess logAccess,
-      IntFunction<@Nullable GroupShard> shardLookup,
+      LogAccess logAccess, CoordinatorThreads threads, IntFunction<@Nullable GroupShard> shardLookup,
       OffsetCommitVerifier verifier,
       GroupMetadataPublisher publisher) {
     this.publisher = publisher;
-    this.logAccess = logAccess;
+    this.logAccess = logAccess; this.threads = threads;
 
     this.shardLookup = shardLookup;
     this.verifier = verifier;
@@ -213,9 +216,13 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
       MemoryRecords records,
       short transactionVersion) {
     try {
-      return joinResult(
-          logAccess.callOnLogThread(
-              () -> appendBatch(topicPartition, guard, records, transactionVersion)));
+      while (true) {
+        OptionalLong endOffset = awaitLogThread(() -> appendBatch(topicPartition, guard, records, transactionVersion));
+        if (endOffset.isPresent()) {
+          return endOffset.getAsLong();
+        }
+        var _ = threads.awaitLogOperation(this::awaitCapacity);
+      }
     } catch (RuntimeException e) {
       publisher.recordWriteFailure();
       throw e;
@@ -262,17 +269,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   public void close() {}
 
   private <T> T awaitLogThread(Supplier<T> operation) {
-    return joinResult(
-        logAccess.callOnLogThread(() -> CompletableFuture.completedFuture(operation.get())));
-  }
-
-  /** The runtime selects its response and its log level by the exception's type. */
-  private static <T> T joinResult(CompletableFuture<T> future) {
-    try {
-      return future.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    return threads.awaitLogOperation(() -> CompletableFuture.completedFuture(operation.get()));
   }
 
   private Optional<StoredShard> readShard(int partitionIndex) {
@@ -288,8 +285,8 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
             shard.getPartition().getHighWatermark()));
   }
 
-  /** Completes with the offset after the batch, before the batch is confirmed. */
-  private CompletableFuture<Long> appendBatch(
+  /** Returns the offset after the batch, which is not yet confirmed, or nothing if the WAL is full. */
+ private OptionalLong appendBatch(
       TopicPartition topicPartition,
       VerificationGuard guard,
       MemoryRecords records,
@@ -299,8 +296,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     checkTransaction(partition, batch, guard, transactionVersion);
     AppendResult result = logAccess.tryAppendBatch(partition, records);
     if (result == null) {
-      return awaitCapacity()
-          .thenCompose(_ -> appendBatch(topicPartition, guard, records, transactionVersion));
+      return OptionalLong.empty();
     }
     walFull = false;
     verifications.remove(guard);
@@ -310,12 +306,11 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
         logAccess
             .confirmCommit(result.getCommitSequence(), result)
             .thenRun(() -> reportHighWatermark(topicPartition, partition));
-    return CompletableFuture.completedFuture(
-        result.getBaseOffset() + requireNonNull(batch.countOrNull()));
+    return OptionalLong.of(result.getBaseOffset() + requireNonNull(batch.countOrNull()));
   }
 
   private CompletableFuture<Void> awaitCapacity() {
-    long nowMs = Time.SYSTEM.hiResClockMs();
+    long nowMs = TimeUnit.NANOSECONDS.toMillis(logAccess.getLog().getScheduler().getTimeNs());
     if (!walFull) {
       walFull = true;
       walFullDeadlineMs = nowMs + LogAccess.MAX_WAIT_MS;

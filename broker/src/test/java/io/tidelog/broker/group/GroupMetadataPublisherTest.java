@@ -15,7 +15,7 @@ class GroupMetadataPublisherTest {
   void reportsTheCauseOfFailedCoordinatorStartAndNeverBecomesReady() {
     var coordinator = new CompletableFuture<GroupCoordinator>();
     var cause = new NoClassDefFoundError("assignor");
-    try (var publisher = new GroupMetadataPublisher(coordinator, () -> ClusterView.EMPTY)) {
+    var publisher = new GroupMetadataPublisher(coordinator, () -> ClusterView.EMPTY, Runnable::run);
       publisher.schedulePublication();
       coordinator.completeExceptionally(cause);
 
@@ -25,6 +25,5 @@ class GroupMetadataPublisherTest {
               .getCause()
               .getCause());
       assertFalse(publisher.getReadiness().isDone());
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.broker.transaction;
 
+import io.tidelog.broker.group.OffsetCommitVerifier;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
@@ -39,7 +40,7 @@ public final class EmbeddedTransactions {
   private final TransactionService service;
 
   public EmbeddedTransactions(
-      Settings settings, Log log, ClusterClock clock, ControllerClient client, Network network) {
+      Settings settings, Log log, ClusterClock clock, ControllerClient client, OffsetsMarkerWriter offsetsWriter, Network network) {
     this.network = network;
     Scheduler scheduler = log.getScheduler();
     var logAccess = new LogAccess(log, scheduler);
@@ -53,14 +54,16 @@ public final class EmbeddedTransactions {
             clock,
             controller,
             this::bindMethod,
-            /* offsetsWriter= */ null);
+            offsetsWriter);
   }
 
   public TransactionVerifier getVerifier() {
     return service.verifier;
   }
 
-  public CompletableFuture<Answer> allocateProducer() {
+  public OffsetCommitVerifier getOffsetCommitVerifier() { return service.verifier; }
+
+ public CompletableFuture<Answer> allocateProducer() {
     return toAnswer(service.coordinator.allocateProducer());
   }
 

@@ -1,5 +1,12 @@
 package io.tidelog.broker.group;
 
+import io.tidelog.broker.control.LogAccess;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Supplier;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.limits.StallDetector;
@@ -22,17 +29,51 @@ import org.apache.kafka.server.util.PartitionMetadataClient;
 import org.apache.kafka.server.util.timer.SystemTimer;
 import org.apache.kafka.server.util.timer.SystemTimerReaper;
 
-/** Builds Kafka's group coordinator. */
-final class KafkaCoordinators {
-  private KafkaCoordinators() {}
+/** Runs Kafka's group coordinator on its own event threads. Thread-safe. */
+final class KafkaCoordinatorThreads implements CoordinatorThreads {
+  private final int brokerId;
+  private final LogAccess logAccess;
+  private final Optional<Plugin<Authorizer>> authorizer;
+  private final StallDetector stallDetector = new StallDetector();
+  private final ExecutorService metadataThread =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("group-metadata").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
-  static GroupCoordinator startCoordinator(
-      int brokerId,
-      GroupSettings settings,
-      OffsetsLog offsetsLog,
-      Optional<Plugin<Authorizer>> authorizer,
-      Time time,
-      StallDetector stallDetector) {
+  KafkaCoordinatorThreads(int brokerId, LogAccess logAccess, Optional<Plugin<Authorizer>> authorizer) {
+    this.brokerId = brokerId;
+    this.logAccess = logAccess;
+    this.authorizer = authorizer;
+  }
+
+  @Override
+  public Executor getMetadataExecutor() {
+    return metadataThread;
+  }
+
+  /** The runtime selects its response and its log level by the exception's type. */
+  @Override
+  public <T> T awaitLogOperation(Supplier<CompletableFuture<T>> operation) {
+    try {
+      return logAccess.callOnLogThread(operation).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  @Override
+  public boolean isStalled(long nowNs) {
+    return stallDetector.isStalled(nowNs);
+  }
+
+  @Override
+  public void close() {
+    metadataThread.close();
+  }
+
+  @Override
+  public GroupCoordinator startCoordinator(GroupSettings settings, OffsetsLog offsetsLog, Time time) {
     var metrics = new Metrics();
     GroupCoordinator coordinator =
         new GroupCoordinatorService.Builder(brokerId, settings.getCoordinatorConfig())

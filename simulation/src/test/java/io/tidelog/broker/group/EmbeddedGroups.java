@@ -1,0 +1,100 @@
+package io.tidelog.broker.group;
+
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.protocol.ClusterNodes;
+import io.tidelog.common.ClusterClock;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.log.api.Log;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.coordinator.group.GroupConfigManager;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.apache.kafka.coordinator.group.ScheduledGroupCoordinator;
+/** Gives the simulation a broker's {@link GroupService} and the handlers of its requests. */
+public final class EmbeddedGroups {
+  private final ApiRegistry registry = new ApiRegistry();
+  
+  private final Scheduler scheduler;
+  private final GroupService service;
+
+  public EmbeddedGroups(Settings settings, Log log, ClusterClock clock, OffsetCommitVerifier verifier) {
+    scheduler = log.getScheduler();
+    var logAccess = new LogAccess(log, scheduler);
+    service = new GroupService(new GroupSettings(settings), logAccess, verifier, clock, new SingleThread(scheduler));
+    log.addListener(logAccess);
+    log.addListener(service);
+    GroupApis.registerHandlers(registry, service, logAccess);
+  }
+
+  public GroupService getService() {
+    return service;
+  }
+
+  public CompletableFuture<ApiMessage> handleRequest(AbstractRequest body) {
+    var context = new RequestContext(new RequestHeader(body.apiKey(), body.version(), "", 0), "", InetAddress.getLoopbackAddress(), KafkaPrincipal.ANONYMOUS, new ListenerName(ClusterNodes.DEFAULT_LISTENER), SecurityProtocol.PLAINTEXT, ClientInformation.EMPTY, false);
+var request = new KafkaRequest(context, body, scheduler);
+    return registry.getRegistrations().get(body.apiKey()).handler().handleRequest(request)
+        .handle((response, failure) -> failure == null ? response : body.getErrorResponse(Errors.maybeUnwrapException(failure)).data());
+  }
+
+  private record SingleThread(Scheduler scheduler) implements CoordinatorThreads {
+    @Override
+    public Executor getMetadataExecutor() {
+      return scheduler;
+    }
+
+    @Override
+    public GroupCoordinator startCoordinator(GroupSettings settings, OffsetsLog offsetsLog, Time time) {
+      GroupCoordinator coordinator =
+          ScheduledGroupCoordinator.createCoordinator(
+              settings.getCoordinatorConfig(),
+              new GroupConfigManager(settings.getCoordinatorConfig(), settings.getShareGroupConfig()),
+              offsetsLog, scheduler, time);
+      coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
+      return coordinator;
+    }
+
+    /** Only the wait for WAL space can be incomplete. It times out at once. */
+    @Override
+    public <T> T awaitLogOperation(Supplier<CompletableFuture<T>> operation) {
+      CompletableFuture<T> result;
+      try {
+        result = operation.get();
+      } catch (RuntimeException | OutOfMemoryError e) {
+        // This throws if the operation halted the process, which would have logged nothing more.
+        scheduler.runOrHalt(() -> {});
+        throw e;
+      }
+      if (!result.isDone()) {
+        throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+      }
+      return result.join();
+    }
+
+    @Override
+    public boolean isStalled(long nowNs) {
+      return false;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
