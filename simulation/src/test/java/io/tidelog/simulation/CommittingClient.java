@@ -29,6 +29,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+
 /**
  * Commits ever higher offsets for one group, directly or in transactions, and concurrently fetches
  * the committed one from brokers that may be former coordinators. No answer may be older than what
@@ -94,13 +95,23 @@ final class CommittingClient {
     unansweredOffsets.add(offset);
     var data = new OffsetCommitRequestData().setGroupId(groupId);
     data.topics().add(new OffsetCommitRequestTopic().setName(topic));
-    data.topics().getFirst().partitions().add(new OffsetCommitRequestPartition().setCommittedOffset(offset));
+    data.topics()
+        .getFirst()
+        .partitions()
+        .add(new OffsetCommitRequestPartition().setCommittedOffset(offset));
     callCoordinator(
         Topic.CONSUMER_OFFSETS,
         listener -> listener.getGroups().handleRequest(new OffsetCommitRequest(data, (short) 9)),
         response -> {
           unansweredOffsets.remove(offset);
-          if (isSuccess("commit", ((OffsetCommitResponseData) response).topics().getFirst().partitions().getFirst().errorCode())) {
+          if (isSuccess(
+              "commit",
+              ((OffsetCommitResponseData) response)
+                  .topics()
+                  .getFirst()
+                  .partitions()
+                  .getFirst()
+                  .errorCode())) {
             confirmedOffset = offset;
           }
           scheduleCommit();
@@ -120,15 +131,29 @@ final class CommittingClient {
       return;
     }
     long offset = nextOffset++;
-    var data = new TxnOffsetCommitRequestData().setGroupId(groupId).setTransactionalId(groupId)
-        .setProducerId(producer.producerId()).setProducerEpoch(producer.epoch());
+    var data =
+        new TxnOffsetCommitRequestData()
+            .setGroupId(groupId)
+            .setTransactionalId(groupId)
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.epoch());
     data.topics().add(new TxnOffsetCommitRequestTopic().setName(topic));
-    data.topics().getFirst().partitions().add(new TxnOffsetCommitRequestPartition().setCommittedOffset(offset));
+    data.topics()
+        .getFirst()
+        .partitions()
+        .add(new TxnOffsetCommitRequestPartition().setCommittedOffset(offset));
     callCoordinator(
         Topic.CONSUMER_OFFSETS,
         listener -> listener.getGroups().handleRequest(new TxnOffsetCommitRequest(data, (short) 5)),
         response -> {
-          if (isSuccess("transactional_commit", ((TxnOffsetCommitResponseData) response).topics().getFirst().partitions().getFirst().errorCode())) {
+          if (isSuccess(
+              "transactional_commit",
+              ((TxnOffsetCommitResponseData) response)
+                  .topics()
+                  .getFirst()
+                  .partitions()
+                  .getFirst()
+                  .errorCode())) {
             endTransaction(producer, offset, cluster.getRandom().nextInt(3) > 0);
           } else {
             scheduleCommit();
@@ -155,13 +180,22 @@ final class CommittingClient {
     scheduleStep(this::fetchOffset);
     long minOffset = confirmedOffset;
     for (SimulatedBroker broker : cluster.getBrokers()) {
-      var topics = List.of(new OffsetFetchRequestTopics().setName(topic).setPartitionIndexes(List.of(0)));
-      OffsetFetchRequest request = OffsetFetchRequest.Builder.forTopicNames(
-          new OffsetFetchRequestData().setRequireStable(true).setGroups(List.of(new OffsetFetchRequestGroup().setGroupId(groupId).setTopics(topics))), false).build((short) 9);
+      var topics =
+          List.of(new OffsetFetchRequestTopics().setName(topic).setPartitionIndexes(List.of(0)));
+      OffsetFetchRequest request =
+          OffsetFetchRequest.Builder.forTopicNames(
+                  new OffsetFetchRequestData()
+                      .setRequireStable(true)
+                      .setGroups(
+                          List.of(
+                              new OffsetFetchRequestGroup().setGroupId(groupId).setTopics(topics))),
+                  false)
+              .build((short) 9);
       callBroker(
           broker,
           listener -> listener.getGroups().handleRequest(request),
-          response -> checkOffset(((OffsetFetchResponseData) response).groups().getFirst(), minOffset),
+          response ->
+              checkOffset(((OffsetFetchResponseData) response).groups().getFirst(), minOffset),
           () -> {});
     }
   }
@@ -175,8 +209,14 @@ final class CommittingClient {
       return;
     }
     fetchedOffset = partition.committedOffset();
-    if (!requestedOffsets.contains(fetchedOffset) || (fetchedOffset < minOffset && !unansweredOffsets.contains(fetchedOffset))) {
-      throw new Violation("committed positions", "%s has offset=%d, expected a committed offset of at least %d", groupId, fetchedOffset, minOffset);
+    if (!requestedOffsets.contains(fetchedOffset)
+        || (fetchedOffset < minOffset && !unansweredOffsets.contains(fetchedOffset))) {
+      throw new Violation(
+          "committed positions",
+          "%s has offset=%d, expected a committed offset of at least %d",
+          groupId,
+          fetchedOffset,
+          minOffset);
     }
     confirmedOffset = Math.max(confirmedOffset, fetchedOffset);
   }
@@ -184,14 +224,20 @@ final class CommittingClient {
   private boolean isSuccess(String operation, short errorCode) {
     Errors error = Errors.forCode(errorCode);
     cluster.getTrace().countPath("group." + operation + "." + error);
-    if (error == Errors.UNKNOWN_SERVER_ERROR || (!transactional && error != Errors.NONE && !(error.exception() instanceof RetriableException))) {
+    if (error == Errors.UNKNOWN_SERVER_ERROR
+        || (!transactional
+            && error != Errors.NONE
+            && !(error.exception() instanceof RetriableException))) {
       throw new Violation("no false error", "The %s of %s got %s", operation, groupId, error);
     }
     return error == Errors.NONE;
   }
 
   /** Starts the next commit if there is no response. */
-  private <T> void callCoordinator(String internalTopic, Function<SimulatedListener, CompletableFuture<T>> call, Consumer<T> onResponse) {
+  private <T> void callCoordinator(
+      String internalTopic,
+      Function<SimulatedListener, CompletableFuture<T>> call,
+      Consumer<T> onResponse) {
     int brokerId = connections.findLeaderId(getCoordinatorPartition(internalTopic));
     if (brokerId == Broker.NO_BROKER) {
       scheduleCommit();
@@ -200,10 +246,20 @@ final class CommittingClient {
     }
   }
 
-  private <T> void callBroker(SimulatedBroker broker, Function<SimulatedListener, CompletableFuture<T>> call, Consumer<T> onResponse, Runnable onFailure) {
+  private <T> void callBroker(
+      SimulatedBroker broker,
+      Function<SimulatedListener, CompletableFuture<T>> call,
+      Consumer<T> onResponse,
+      Runnable onFailure) {
     SimulatedProcess client = cluster.getClientProcess();
     client.onCompletion(
-        cluster.getNetwork().callProcess(client, broker.getProcess(), REQUEST_TIMEOUT_MS, () -> call.apply(broker.getListener())),
+        cluster
+            .getNetwork()
+            .callProcess(
+                client,
+                broker.getProcess(),
+                REQUEST_TIMEOUT_MS,
+                () -> call.apply(broker.getListener())),
         onResponse,
         _ -> onFailure.run());
   }

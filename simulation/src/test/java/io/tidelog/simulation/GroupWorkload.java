@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+
 /** Groups that commit and fetch offsets while their coordinators move. */
 final class GroupWorkload {
   private static final String TOPIC = "consumed";
-  private static final List<String> INTERNAL_TOPICS = List.of(Topic.CONSUMER_OFFSETS, Topic.TRANSACTION_STATE);
+  private static final List<String> INTERNAL_TOPICS =
+      List.of(Topic.CONSUMER_OFFSETS, Topic.TRANSACTION_STATE);
 
   private final SimulatedCluster cluster;
   private final List<CommittingClient> clients;
@@ -21,7 +23,11 @@ final class GroupWorkload {
     this.cluster = cluster;
     INTERNAL_TOPICS.forEach(name -> createTopic(name, CoordinatorTopic.PARTITION_COUNT));
     createTopic(TOPIC, 1);
-    clients = IntStream.range(0, 4).mapToObj(index -> new CommittingClient(cluster, "group-" + index, TOPIC, index % 2 == 1)).toList();
+    clients =
+        IntStream.range(0, 4)
+            .mapToObj(
+                index -> new CommittingClient(cluster, "group-" + index, TOPIC, index % 2 == 1))
+            .toList();
     moveCoordinators();
   }
 
@@ -32,7 +38,9 @@ final class GroupWorkload {
   }
 
   private void createTopic(String name, int partitionCount) {
-    cluster.getScheduler().awaitResult(cluster.createTopic(name, partitionCount, Map.of(), List.of()));
+    cluster
+        .getScheduler()
+        .awaitResult(cluster.createTopic(name, partitionCount, Map.of(), List.of()));
   }
 
   private void moveCoordinators() {
@@ -40,11 +48,16 @@ final class GroupWorkload {
       return;
     }
     SimulatedBroker target = cluster.drawElement(cluster.getBrokers());
-    TopicPartition name = cluster.drawElement(clients).getCoordinatorPartition(cluster.drawElement(INTERNAL_TOPICS));
-    long partitionId = TopicLookup.findPartitionId(target.getView(), name.topic(), name.partition());
+    TopicPartition name =
+        cluster.drawElement(clients).getCoordinatorPartition(cluster.drawElement(INTERNAL_TOPICS));
+    long partitionId =
+        TopicLookup.findPartitionId(target.getView(), name.topic(), name.partition());
     if (partitionId != TopicLookup.NO_PARTITION) {
-      cluster.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, target.getBrokerId())));
+      cluster.submitCommand(
+          new TopicCommand.ReassignPartitions(Map.of(partitionId, target.getBrokerId())));
     }
-    cluster.getClientProcess().scheduleMs(cluster.getRandom().nextLong(1000), this::moveCoordinators);
+    cluster
+        .getClientProcess()
+        .scheduleMs(cluster.getRandom().nextLong(1000), this::moveCoordinators);
   }
 }

@@ -1,9 +1,9 @@
 package io.tidelog.simulation;
 
-import io.tidelog.broker.group.EmbeddedGroups;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchService;
+import io.tidelog.broker.group.EmbeddedGroups;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.EmbeddedConnections;
 import io.tidelog.broker.network.ListenerResources;
@@ -33,8 +33,8 @@ final class SimulatedListener {
   private final EmbeddedTransactions transactions;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
 
-/** Null unless the cluster has groups. */
-private final EmbeddedGroups groups;
+  /** Null unless the cluster has groups. */
+  private final EmbeddedGroups groups;
 
   SimulatedListener(
       SimulatedCluster cluster,
@@ -53,7 +53,10 @@ private final EmbeddedGroups groups;
             settings,
             log,
             clock,
-            controller, (partitionId, marker, deduplicate) -> getGroups().getService().writeMarker(partitionId, marker, deduplicate), (brokerId, call) -> {
+            controller,
+            (partitionId, marker, deduplicate) ->
+                getGroups().getService().writeMarker(partitionId, marker, deduplicate),
+            (brokerId, call) -> {
               SimulatedBroker peer = cluster.getBroker(brokerId);
               return cluster
                   .getNetwork()
@@ -65,8 +68,11 @@ private final EmbeddedGroups groups;
                           call.apply(peer.getListener().transactions)
                               .<Object>thenApply(response -> response));
             });
-    groups = cluster.getConfiguration().hasGroups() ? new EmbeddedGroups(settings, log, clock, transactions.getOffsetCommitVerifier()) : null;
- var directory =
+    groups =
+        cluster.getConfiguration().hasGroups()
+            ? new EmbeddedGroups(settings, log, clock, transactions.getOffsetCommitVerifier())
+            : null;
+    var directory =
         new PartitionDirectory(
             log, broker.getBrokerId(), settings.getValue(ListenerSettings.PAUSE_MAX_MS));
     var traffic = new TrafficMetrics(metrics, directory, _ -> {});
@@ -97,9 +103,11 @@ private final EmbeddedGroups groups;
     return transactions;
   }
 
-  EmbeddedGroups getGroups() { return groups; }
+  EmbeddedGroups getGroups() {
+    return groups;
+  }
 
- void acceptChannel(EmbeddedChannel channel) {
+  void acceptChannel(EmbeddedChannel channel) {
     EmbeddedConnections.addConnection(channel, endpoints, resources, loop);
   }
 }

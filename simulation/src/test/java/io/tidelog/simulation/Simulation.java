@@ -13,15 +13,17 @@ import java.util.SplittableRandom;
  */
 final class Simulation {
   private static final int AGED_SEED_INTERVAL = 10;
- private static final int GROUP_SEED_INTERVAL = 50;
+  private static final int GROUP_SEED_INTERVAL = 50;
 
   private Simulation() {}
 
   /** Throws if an invariant is violated or a node fails. */
   static Trace runSeed(long seed) {
     var random = new SplittableRandom(seed);
-    if (seed % GROUP_SEED_INTERVAL == 5) { return runGroupCluster(random); }
- return seed % AGED_SEED_INTERVAL == 0 ? runAgedCluster(random) : runNewCluster(random);
+    if (seed % GROUP_SEED_INTERVAL == 5) {
+      return runGroupCluster(random);
+    }
+    return seed % AGED_SEED_INTERVAL == 0 ? runAgedCluster(random) : runNewCluster(random);
   }
 
   private static Trace runAgedCluster(SplittableRandom random) {
@@ -39,7 +41,9 @@ final class Simulation {
   }
 
   private static Trace runGroupCluster(SplittableRandom random) {
-    var cluster = new SimulatedCluster(random, ClusterConfiguration.drawConfiguration(random).toAged(random).withGroups());
+    var cluster =
+        new SimulatedCluster(
+            random, ClusterConfiguration.drawConfiguration(random).toAged(random).withGroups());
     var workload = new GroupWorkload(cluster);
     var faults = new FaultSchedule(cluster);
     cluster.getScheduler().runFor(random.nextLong(15_000, 30_000));

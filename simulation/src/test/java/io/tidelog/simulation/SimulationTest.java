@@ -23,7 +23,10 @@ class SimulationTest {
           "produce.OUT_OF_ORDER_SEQUENCE_NUMBER",
           "coordinator.INVALID_PRODUCER_ID_MAPPING",
           "coordinator.PRODUCER_FENCED",
-          "transaction.committed", "group.commit.NOT_COORDINATOR", "group.transaction.NONE", "group.offset.UNSTABLE_OFFSET_COMMIT",
+          "transaction.committed",
+          "group.commit.NOT_COORDINATOR",
+          "group.transaction.NONE",
+          "group.offset.UNSTABLE_OFFSET_COMMIT",
           "removed.by_retention",
           "removed.by_compaction",
           "removed.with_topic");

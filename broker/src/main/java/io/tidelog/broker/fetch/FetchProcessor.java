@@ -36,6 +36,9 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   private static final long COLD_RESULT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The size of a partition in the oldest version of the request. */
+  private static final int MIN_PARTITION_BYTES = 16;
+
   private final FetchService service;
   private final Connection connection;
   private final DataRequestAuthorizer guard;
@@ -68,6 +71,8 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
+    reader.checkElementCount(
+        Math.max(reader.getSizeBytes() / MIN_PARTITION_BYTES, session.getCandidates().size()));
     guard.beginRequest(version, reader);
     request.parseFields(
         version,

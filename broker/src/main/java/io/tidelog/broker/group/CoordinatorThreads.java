@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+
 /** Where Kafka's group coordinator runs. The simulation replaces the threads with its scheduler. */
 interface CoordinatorThreads extends AutoCloseable {
   /** Returns a serial executor whose tasks may block, for the start and for metadata updates. */

@@ -1,9 +1,8 @@
 package io.tidelog.broker.group;
 
-import io.tidelog.common.Scheduler;
-import java.util.concurrent.Executor;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
 import java.util.HashMap;
@@ -14,10 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
@@ -37,7 +33,7 @@ import org.apache.kafka.image.TopicImage;
  * because the coordinator blocks after a topic's deletion until its tombstones are durable.
  * Thread-safe.
  */
-final class GroupMetadataPublisher  {
+final class GroupMetadataPublisher {
   private static final long DELETION_RETRY_INTERVAL_MS = 2000;
 
   private final CompletableFuture<GroupCoordinator> coordinator;
@@ -56,7 +52,9 @@ final class GroupMetadataPublisher  {
   private Map<String, Map<String, String>> configsByGroup = Map.of();
 
   GroupMetadataPublisher(
-      CompletableFuture<GroupCoordinator> coordinator, Supplier<ClusterView> viewSupplier, Executor thread) {
+      CompletableFuture<GroupCoordinator> coordinator,
+      Supplier<ClusterView> viewSupplier,
+      Executor thread) {
     this.coordinator = coordinator;
     this.viewSupplier = viewSupplier;
     this.thread = thread;
@@ -65,10 +63,14 @@ final class GroupMetadataPublisher  {
 
   /** Periodically deletes the offsets that deleted topics have left behind. */
   void scheduleDeletions(Scheduler scheduler) {
-    scheduler.scheduleMs(DELETION_RETRY_INTERVAL_MS, () -> runTask(() -> {
-      deleteStaleOffsets();
-      scheduleDeletions(scheduler);
-    }));
+    scheduler.scheduleMs(
+        DELETION_RETRY_INTERVAL_MS,
+        () ->
+            runTask(
+                () -> {
+                  deleteStaleOffsets();
+                  scheduleDeletions(scheduler);
+                }));
   }
 
   /**
@@ -117,8 +119,6 @@ final class GroupMetadataPublisher  {
   void recordWriteFailure() {
     writeFailed = true;
   }
-
-  
 
   private void runTask(Runnable task) {
     propagateFailure(coordinator.thenRunAsync(task, thread));

@@ -6,7 +6,6 @@ import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.control.ShardTable;
 import io.tidelog.broker.limits.RateLimitedLogger;
-import io.tidelog.broker.limits.StallDetector;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.log.api.LeaderPartition;
@@ -45,7 +44,10 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   static final short DEDUPLICATED_MARKER = 2;
 
   private static final short UNCONDITIONAL_MARKER = 0;
-  private static final int OPERATIONS_PER_SHARD = 16;
+
+  /** Of one request. Other groups' events wait behind them in the coordinator's queues. */
+  private static final int MAX_CONCURRENT_OPERATION_COUNT = 32;
+
   private static final long CLOCK_POLL_INTERVAL_MS = 10;
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupService.class);
   private static final RateLimitedLogger CLIENT_LOGGER = new RateLimitedLogger(LOGGER);
@@ -69,10 +71,20 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       OffsetCommitVerifier verifier,
       Optional<Plugin<Authorizer>> authorizer,
       ClusterClock clock) {
-    this(settings, logAccess, verifier, clock, new KafkaCoordinatorThreads(brokerId, logAccess, authorizer));
+    this(
+        settings,
+        logAccess,
+        verifier,
+        clock,
+        new KafkaCoordinatorThreads(brokerId, logAccess, authorizer));
   }
 
-  GroupService(GroupSettings settings, LogAccess logAccess, OffsetCommitVerifier verifier, ClusterClock clock, CoordinatorThreads threads) {
+  GroupService(
+      GroupSettings settings,
+      LogAccess logAccess,
+      OffsetCommitVerifier verifier,
+      ClusterClock clock,
+      CoordinatorThreads threads) {
     this.logAccess = logAccess;
     this.threads = threads;
     Log log = logAccess.getLog();
@@ -84,14 +96,18 @@ public final class GroupService implements Log.Listener, AutoCloseable {
             log,
             CoordinatorTopic.GROUPS,
             partition -> new GroupShard(partition, coordinator.join()));
-    publisher = new GroupMetadataPublisher(coordinator, logAccess::getView, threads.getMetadataExecutor());
- publisher.scheduleDeletions(log.getScheduler());
+    publisher =
+        new GroupMetadataPublisher(coordinator, logAccess::getView, threads.getMetadataExecutor());
+    publisher.scheduleDeletions(log.getScheduler());
     offsetsLog = new OffsetsLog(logAccess, threads, shards::findShard, verifier, publisher);
     var time = new CoordinatorTime(clock);
-    log.getScheduler().onCompletion(
-        CompletableFuture.supplyAsync(() -> threads.startCoordinator(settings, offsetsLog, time), threads.getMetadataExecutor()),
-        started -> completeStart(started, time),
-        coordinator::completeExceptionally);
+    log.getScheduler()
+        .onCompletion(
+            CompletableFuture.supplyAsync(
+                () -> threads.startCoordinator(settings, offsetsLog, time),
+                threads.getMetadataExecutor()),
+            started -> completeStart(started, time),
+            coordinator::completeExceptionally);
     var _ =
         callWhenReady(
             () -> {
@@ -210,7 +226,8 @@ public final class GroupService implements Log.Listener, AutoCloseable {
                   getGroupId.apply(shardItems.getFirst()),
                   shard ->
                       Futures.mapInBatches(
-                              OPERATIONS_PER_SHARD,
+                              Math.ceilDiv(
+                                  MAX_CONCURRENT_OPERATION_COUNT, indexesByPartition.size()),
                               request.executor(),
                               shardItems,
                               item ->
@@ -327,7 +344,10 @@ public final class GroupService implements Log.Listener, AutoCloseable {
     if (time.isInitialized() || closed) {
       coordinator.complete(started);
     } else {
-      logAccess.getLog().getScheduler().scheduleMs(CLOCK_POLL_INTERVAL_MS, () -> completeStart(started, time));
+      logAccess
+          .getLog()
+          .getScheduler()
+          .scheduleMs(CLOCK_POLL_INTERVAL_MS, () -> completeStart(started, time));
     }
   }
 

@@ -1,19 +1,19 @@
 package io.tidelog.broker.group;
 
+import com.yammer.metrics.core.MetricsRegistry;
+import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.limits.StallDetector;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Supplier;
-import com.yammer.metrics.core.MetricsRegistry;
-import io.tidelog.broker.control.CoordinatorTopic;
-import io.tidelog.broker.limits.StallDetector;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metrics.Metrics;
@@ -41,7 +41,8 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
           Thread.ofPlatform().name("group-metadata").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  KafkaCoordinatorThreads(int brokerId, LogAccess logAccess, Optional<Plugin<Authorizer>> authorizer) {
+  KafkaCoordinatorThreads(
+      int brokerId, LogAccess logAccess, Optional<Plugin<Authorizer>> authorizer) {
     this.brokerId = brokerId;
     this.logAccess = logAccess;
     this.authorizer = authorizer;
@@ -73,7 +74,8 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
   }
 
   @Override
-  public GroupCoordinator startCoordinator(GroupSettings settings, OffsetsLog offsetsLog, Time time) {
+  public GroupCoordinator startCoordinator(
+      GroupSettings settings, OffsetsLog offsetsLog, Time time) {
     var metrics = new Metrics();
     GroupCoordinator coordinator =
         new GroupCoordinatorService.Builder(brokerId, settings.getCoordinatorConfig())

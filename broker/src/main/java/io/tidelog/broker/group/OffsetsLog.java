@@ -1,8 +1,5 @@
 package io.tidelog.broker.group;
 
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.message.DescribeQuorumResponseData.Listener;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,20 +13,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.Listener;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -56,7 +54,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   private static final int MAX_BATCH_SIZE_BYTES = 64 << 20;
 
   private final LogAccess logAccess;
-private final CoordinatorThreads threads;
+  private final CoordinatorThreads threads;
 
   private final IntFunction<@Nullable GroupShard> shardLookup;
   private final OffsetCommitVerifier verifier;
@@ -92,11 +90,14 @@ private final CoordinatorThreads threads;
   }
 
   OffsetsLog(
-      LogAccess logAccess, CoordinatorThreads threads, IntFunction<@Nullable GroupShard> shardLookup,
+      LogAccess logAccess,
+      CoordinatorThreads threads,
+      IntFunction<@Nullable GroupShard> shardLookup,
       OffsetCommitVerifier verifier,
       GroupMetadataPublisher publisher) {
     this.publisher = publisher;
-    this.logAccess = logAccess; this.threads = threads;
+    this.logAccess = logAccess;
+    this.threads = threads;
 
     this.shardLookup = shardLookup;
     this.verifier = verifier;
@@ -217,7 +218,8 @@ private final CoordinatorThreads threads;
       short transactionVersion) {
     try {
       while (true) {
-        OptionalLong endOffset = awaitLogThread(() -> appendBatch(topicPartition, guard, records, transactionVersion));
+        OptionalLong endOffset =
+            awaitLogThread(() -> appendBatch(topicPartition, guard, records, transactionVersion));
         if (endOffset.isPresent()) {
           return endOffset.getAsLong();
         }
@@ -285,8 +287,10 @@ private final CoordinatorThreads threads;
             shard.getPartition().getHighWatermark()));
   }
 
-  /** Returns the offset after the batch, which is not yet confirmed, or nothing if the WAL is full. */
- private OptionalLong appendBatch(
+  /**
+   * Returns the offset after the batch, which is not yet confirmed, or nothing if the WAL is full.
+   */
+  private OptionalLong appendBatch(
       TopicPartition topicPartition,
       VerificationGuard guard,
       MemoryRecords records,

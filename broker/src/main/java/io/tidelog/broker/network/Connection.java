@@ -2,6 +2,7 @@ package io.tidelog.broker.network;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -9,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.tidelog.broker.limits.RateLimitedLogger;
+import io.tidelog.broker.protocol.CostlyRequestException;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.common.Completions;
@@ -39,6 +41,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Requests other than Produce become objects that are several times larger. */
   private static final int MAX_CONTROL_REQUEST_BYTES = 16 << 20;
+
+  /** A larger request is received and processed on the isolation loop. */
+  public static final int MAX_INLINE_REQUEST_BYTES = 2 << 20;
+
+  /** How long after its last costly request a connection stays on the isolation loop. */
+  private static final long ISOLATION_NS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int MAX_PENDING_WEIGHT = 4096;
   private static final int MAX_READS_PER_EVENT = 8;
@@ -93,6 +101,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private long receiveStartNs;
   private boolean paused;
   private long resumeTimeNs;
+  private long costlyRequestNs;
 
   Connection(
       Channel channel,
@@ -247,6 +256,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     recentCost /= 2;
     processors.values().forEach(processor -> processor.onPeriodicCheck(nowNs));
     requestStartedSinceCheck = false;
+    NetworkLoop returnLoop = loop.getReturnLoop();
+    if (returnLoop != null && nowNs - costlyRequestNs > ISOLATION_NS) {
+      moveToLoop(returnLoop);
+    }
     if (nowNs - lastActiveNs > resources.idleTimeoutNs()
         && (pendingResponses.isEmpty() || output.isDraining())) {
       closeChannel("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
@@ -409,6 +422,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private void startRequests(ByteBuf source) {
     while (!closed && targetLoop == null) {
       int requiredBytes = getRequiredBytes(source);
+      if (requiredBytes > MAX_INLINE_REQUEST_BYTES && !enterIsolation()) {
+        return;
+      }
       if (source.readableBytes() < requiredBytes || (paused && !tryResume())) {
         return;
       }
@@ -427,13 +443,36 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         }
         return;
       }
-      PendingResponse response = startRequest(apiKey, reader);
+      PendingResponse response;
+      try {
+        response = startRequest(apiKey, reader);
+      } catch (CostlyRequestException e) {
+        enterIsolation();
+        return;
+      }
+      if (reader.isCostly()) {
+        enterIsolation();
+      }
       source.skipBytes(requiredBytes);
       pendingResponses.addLast(response);
       pendingWeight += response.getWeight();
       requestStartedSinceCheck = true;
       recentCost += REQUEST_COST + requiredBytes;
     }
+  }
+
+  /** Returns whether the connection is on the isolation loop, and otherwise begins its move. */
+  @CanIgnoreReturnValue
+  private boolean enterIsolation() {
+    costlyRequestNs = getTimeNs();
+    NetworkLoop isolationLoop = loop.getIsolationLoop();
+    if (isolationLoop.equals(loop)) {
+      return true;
+    }
+    targetLoop = isolationLoop;
+    pendingResponses.forEach(PendingResponse::endWait);
+    wakeUp();
+    return false;
   }
 
   private boolean tryResume() {

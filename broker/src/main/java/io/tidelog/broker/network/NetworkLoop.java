@@ -1,11 +1,14 @@
 package io.tidelog.broker.network;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Scheduler;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One network thread, and the connections that it serves. Confined to that thread, except where a
@@ -21,6 +24,8 @@ public final class NetworkLoop {
   private final Set<Connection> connections = new LinkedHashSet<>();
   private volatile int connectionCount;
   private boolean checkScheduled;
+  private @Nullable NetworkLoop isolationLoop;
+  private @Nullable NetworkLoop returnLoop;
 
   /** {@code scheduler} must run its tasks on {@code eventLoop}. */
   public NetworkLoop(int index, EventLoop eventLoop, Scheduler scheduler) {
@@ -52,6 +57,22 @@ public final class NetworkLoop {
   /** Applies {@code action} to each connection, in a later task. Thread-safe. */
   void forEachConnection(Consumer<Connection> action) {
     scheduler.execute(() -> List.copyOf(connections).forEach(action));
+  }
+
+  /** Makes this loop's connections move to {@code target} for costly requests. Precedes any use. */
+  void setIsolationLoop(NetworkLoop target) {
+    isolationLoop = target;
+    target.returnLoop = requireNonNullElse(target.returnLoop, this);
+    sharedBuffers.reader.refuseCostlyRequests();
+  }
+
+  NetworkLoop getIsolationLoop() {
+    return requireNonNullElse(isolationLoop, this);
+  }
+
+  /** Returns where connections without costly requests go, if this is the isolation loop. */
+  @Nullable NetworkLoop getReturnLoop() {
+    return returnLoop;
   }
 
   SharedBuffers getSharedBuffers() {

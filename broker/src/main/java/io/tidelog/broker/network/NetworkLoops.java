@@ -19,7 +19,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The paced event loops of the Kafka listener. The first one also runs the log. Only as many serve
- * connections as {@link LoopBalancer} finds necessary. Thread-safe.
+ * connections as {@link LoopBalancer} finds necessary. The last is the isolation loop, which serves
+ * only the connections that recently sent a request of megabytes or of thousands of partitions.
+ * Thread-safe.
  */
 public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
   private static final long BALANCE_INTERVAL_MS = 250;
@@ -31,8 +33,9 @@ public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
   public NetworkLoops(Settings settings, Pacer pacer) {
     super(
         Math.min(
-            settings.getValue(ListenerSettings.NETWORK_THREADS),
-            Math.max(2, Runtime.getRuntime().availableProcessors())),
+                settings.getValue(ListenerSettings.NETWORK_THREADS),
+                Math.max(2, Runtime.getRuntime().availableProcessors()))
+            + 1,
         new DefaultThreadFactory("network", true),
         PacedIoHandler.createFactory(pacer));
     threadIds = new AtomicLongArray(executorCount());
@@ -42,7 +45,9 @@ public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
       loops.add(new NetworkLoop(index, eventLoop, new EventLoopScheduler(eventLoop, new Object())));
       eventLoop.execute(() -> threadIds.set(index, Thread.currentThread().threadId()));
     }
-    balancer = new LoopBalancer(loops.size());
+    List<NetworkLoop> balancedLoops = loops.subList(0, loops.size() - 1);
+    balancedLoops.forEach(loop -> loop.setIsolationLoop(loops.getLast()));
+    balancer = new LoopBalancer(balancedLoops.size());
     getLogScheduler().scheduleMs(BALANCE_INTERVAL_MS, this::balanceLoops);
   }
 
@@ -72,7 +77,7 @@ public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
   }
 
   private void balanceLoops() {
-    var cpuTimesNs = new long[loops.size()];
+    var cpuTimesNs = new long[loops.size() - 1];
     Arrays.setAll(
         cpuTimesNs,
         index ->

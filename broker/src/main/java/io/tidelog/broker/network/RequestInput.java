@@ -18,6 +18,9 @@ final class RequestInput {
 
   private static final int GROWTH_FACTOR = 4;
 
+  /** Room for the bytes that TLS delivers together with the end of a request. */
+  private static final int TRAILING_BYTES = 512 << 10;
+
   private final MemoryBudget memory;
   private final ByteBufAllocator allocator;
   private @Nullable ByteBuf backlog;
@@ -48,7 +51,10 @@ final class RequestInput {
       return received;
     }
     if (received != backlog) {
-      if (backlog.writableBytes() < received.readableBytes()) {
+      if (backlog instanceof ReservedBuffer
+          && backlog.maxWritableBytes() >= received.readableBytes()) {
+        grownWithoutPermission |= backlog.writableBytes() < received.readableBytes();
+      } else if (backlog.writableBytes() < received.readableBytes()) {
         // These bytes have already been read, by TLS or after the client's FIN.
         // A Produce request may retain the old buffer, so its bytes must stay where they are.
         int sizeBytes = backlog.readableBytes() + received.readableBytes();
@@ -84,7 +90,9 @@ final class RequestInput {
       return true;
     }
     boolean incomplete = remainingBytes < requiredBytes;
-    if (source == backlog && (!incomplete || source.isWritable())) {
+    boolean needsReservation =
+        incomplete && isLarge(remainingBytes, requiredBytes) && !(source instanceof ReservedBuffer);
+    if (source == backlog && (!incomplete || source.isWritable()) && !needsReservation) {
       if (incomplete && grownWithoutPermission) {
         grownWithoutPermission = !memory.allowAllocation(this, 0);
       }
@@ -103,7 +111,7 @@ final class RequestInput {
         return false;
       }
     }
-    ByteBuf replacement = allocator.ioBuffer(capacity).writeBytes(source);
+    ByteBuf replacement = retainWithCapacity(source, capacity, requiredBytes);
     if (backlog != null) {
       backlog.release();
     }
@@ -121,6 +129,24 @@ final class RequestInput {
       updateUsage();
       memory.endOvercommit(this);
     }
+  }
+
+  /** Returns a buffer with the readable bytes of {@code source}, and room for {@code capacity}. */
+  private ByteBuf retainWithCapacity(ByteBuf source, int capacity, int requiredBytes) {
+    if (!isLarge(capacity, requiredBytes)) {
+      return allocator.ioBuffer(capacity).writeBytes(source);
+    }
+    if (source instanceof ReservedBuffer && source.readerIndex() == 0) {
+      return source.capacity(capacity).retain();
+    }
+    return ReservedBuffer.allocateBuffer(
+            capacity, Math.max(capacity, requiredBytes + TRAILING_BYTES))
+        .writeBytes(source);
+  }
+
+  /** An announced size alone reserves no addresses. */
+  private static boolean isLarge(int bufferedBytes, int requiredBytes) {
+    return requiredBytes > Connection.MAX_INLINE_REQUEST_BYTES && bufferedBytes >= TRAILING_BYTES;
   }
 
   private void updateUsage() {

@@ -47,11 +47,12 @@ final class ProduceRequest {
     transactionalId = reader.readNullableString();
     acks = reader.readShort();
     timeoutMs = reader.readInt();
-    for (int topicCount = reader.readCount(MAX_ENTRY_COUNT); topicCount > 0; topicCount--) {
+    int topicCount = reader.readCount(MAX_ENTRY_COUNT);
+    for (int topicIndex = 0; topicIndex < topicCount; topicIndex++) {
       WireTopic topic = topics.readTopic(reader, version);
-      for (int partitionCount = reader.readCount(MAX_ENTRY_COUNT - entryCount);
-          partitionCount > 0;
-          partitionCount--) {
+      int partitionCount = reader.readCount(MAX_ENTRY_COUNT - entryCount);
+      reader.checkElementCount(topicCount + entryCount + partitionCount);
+      for (; partitionCount > 0; partitionCount--) {
         int partitionIndex = reader.readInt();
         int sizeBytes = Math.max(0, reader.readLength());
         addEntry(topic)

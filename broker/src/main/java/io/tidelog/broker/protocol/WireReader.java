@@ -20,11 +20,16 @@ public final class WireReader {
   /** Only names beyond Kafka's limit of 249 characters can exceed this. */
   private static final int MAX_UNKNOWN_NAME_BYTES = 512 << 10;
 
+  /** The topics and partitions that a network loop processes in about a millisecond. */
+  public static final int MAX_INLINE_ELEMENT_COUNT = 4096;
+
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+  private boolean refusesCostlyRequests;
   private int startIndex;
   private int index;
   private int endIndex;
   private boolean flexible;
+  private boolean costly;
   private long taggedFieldCount;
   private int unknownTopicCount;
   private int unknownNameBytes;
@@ -36,6 +41,7 @@ public final class WireReader {
     index = startIndex;
     endIndex = startIndex + sizeBytes;
     flexible = false;
+    costly = false;
     taggedFieldCount = 0;
     unknownTopicCount = 0;
     unknownNameBytes = 0;
@@ -50,6 +56,30 @@ public final class WireReader {
           "The request's unknown topics exceed %d names or %d bytes"
               .formatted(MAX_UNKNOWN_TOPIC_COUNT, MAX_UNKNOWN_NAME_BYTES));
     }
+  }
+
+  /** Makes {@link #markAsCostly} throw for all later requests. */
+  public void refuseCostlyRequests() {
+    refusesCostlyRequests = true;
+  }
+
+  /** Calls {@link #markAsCostly} for a request with too many topics and partitions. */
+  public void checkElementCount(int elementCount) {
+    if (elementCount > MAX_INLINE_ELEMENT_COUNT) {
+      markAsCostly();
+    }
+  }
+
+  /** Throws {@link CostlyRequestException} unless the request is on the isolation loop. */
+  public void markAsCostly() {
+    if (refusesCostlyRequests) {
+      throw new CostlyRequestException();
+    }
+    costly = true;
+  }
+
+  public boolean isCostly() {
+    return costly;
   }
 
   /** Selects compact lengths and tagged fields for the following reads. */

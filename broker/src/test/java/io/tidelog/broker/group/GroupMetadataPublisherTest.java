@@ -16,14 +16,14 @@ class GroupMetadataPublisherTest {
     var coordinator = new CompletableFuture<GroupCoordinator>();
     var cause = new NoClassDefFoundError("assignor");
     var publisher = new GroupMetadataPublisher(coordinator, () -> ClusterView.EMPTY, Runnable::run);
-      publisher.schedulePublication();
-      coordinator.completeExceptionally(cause);
+    publisher.schedulePublication();
+    coordinator.completeExceptionally(cause);
 
-      assertEquals(
-          cause,
-          assertThrows(CompletionException.class, publisher.getFailure()::join)
-              .getCause()
-              .getCause());
-      assertFalse(publisher.getReadiness().isDone());
+    assertEquals(
+        cause,
+        assertThrows(CompletionException.class, publisher.getFailure()::join)
+            .getCause()
+            .getCause());
+    assertFalse(publisher.getReadiness().isDone());
   }
 }

@@ -138,9 +138,13 @@ class ConnectionMoveTest {
 
     @Override
     public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
+      reader.checkElementCount(correlationId % 101 == 0 ? 10_000 : 1);
       directRequestCount.addAndGet(connection.getSocket() == null ? 0 : 1);
+      if (reader.getSizeBytes() > Connection.MAX_INLINE_REQUEST_BYTES || correlationId % 101 == 0) {
+        assertEquals(loops.getLoops().getLast(), connection.getLoop());
+      }
       if (correlationId % 37 == 0) {
-        connection.moveToLoop(loops.getLoops().get(1 - connection.getLoop().getIndex()));
+        connection.moveToLoop(loops.getLoops().get(connection.getLoop().getIndex() == 0 ? 1 : 0));
       }
       byte[] request =
           ByteBufUtil.getBytes(reader.getBuffer(), reader.getStartIndex(), reader.getSizeBytes());

@@ -1,14 +1,8 @@
 package io.tidelog.broker.group;
 
-import org.apache.kafka.common.network.ClientInformation;
-import org.apache.kafka.common.network.ListenerName;
-import org.apache.kafka.common.requests.RequestContext;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
-import org.apache.kafka.common.security.auth.SecurityProtocol;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiRegistry;
-import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.ClusterClock;
@@ -16,29 +10,37 @@ import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.ScheduledGroupCoordinator;
+
 /** Gives the simulation a broker's {@link GroupService} and the handlers of its requests. */
 public final class EmbeddedGroups {
   private final ApiRegistry registry = new ApiRegistry();
-  
+
   private final Scheduler scheduler;
   private final GroupService service;
 
-  public EmbeddedGroups(Settings settings, Log log, ClusterClock clock, OffsetCommitVerifier verifier) {
+  public EmbeddedGroups(
+      Settings settings, Log log, ClusterClock clock, OffsetCommitVerifier verifier) {
     scheduler = log.getScheduler();
     var logAccess = new LogAccess(log, scheduler);
-    service = new GroupService(new GroupSettings(settings), logAccess, verifier, clock, new SingleThread(scheduler));
+    service =
+        new GroupService(
+            new GroupSettings(settings), logAccess, verifier, clock, new SingleThread(scheduler));
     log.addListener(logAccess);
     log.addListener(service);
     GroupApis.registerHandlers(registry, service, logAccess);
@@ -49,10 +51,27 @@ public final class EmbeddedGroups {
   }
 
   public CompletableFuture<ApiMessage> handleRequest(AbstractRequest body) {
-    var context = new RequestContext(new RequestHeader(body.apiKey(), body.version(), "", 0), "", InetAddress.getLoopbackAddress(), KafkaPrincipal.ANONYMOUS, new ListenerName(ClusterNodes.DEFAULT_LISTENER), SecurityProtocol.PLAINTEXT, ClientInformation.EMPTY, false);
-var request = new KafkaRequest(context, body, scheduler);
-    return registry.getRegistrations().get(body.apiKey()).handler().handleRequest(request)
-        .handle((response, failure) -> failure == null ? response : body.getErrorResponse(Errors.maybeUnwrapException(failure)).data());
+    var context =
+        new RequestContext(
+            new RequestHeader(body.apiKey(), body.version(), "", 0),
+            "",
+            InetAddress.getLoopbackAddress(),
+            KafkaPrincipal.ANONYMOUS,
+            new ListenerName(ClusterNodes.DEFAULT_LISTENER),
+            SecurityProtocol.PLAINTEXT,
+            ClientInformation.EMPTY,
+            false);
+    var request = new KafkaRequest(context, body, scheduler);
+    return registry
+        .getRegistrations()
+        .get(body.apiKey())
+        .handler()
+        .handleRequest(request)
+        .handle(
+            (response, failure) ->
+                failure == null
+                    ? response
+                    : body.getErrorResponse(Errors.maybeUnwrapException(failure)).data());
   }
 
   private record SingleThread(Scheduler scheduler) implements CoordinatorThreads {
@@ -62,12 +81,16 @@ var request = new KafkaRequest(context, body, scheduler);
     }
 
     @Override
-    public GroupCoordinator startCoordinator(GroupSettings settings, OffsetsLog offsetsLog, Time time) {
+    public GroupCoordinator startCoordinator(
+        GroupSettings settings, OffsetsLog offsetsLog, Time time) {
       GroupCoordinator coordinator =
           ScheduledGroupCoordinator.createCoordinator(
               settings.getCoordinatorConfig(),
-              new GroupConfigManager(settings.getCoordinatorConfig(), settings.getShareGroupConfig()),
-              offsetsLog, scheduler, time);
+              new GroupConfigManager(
+                  settings.getCoordinatorConfig(), settings.getShareGroupConfig()),
+              offsetsLog,
+              scheduler,
+              time);
       coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
       return coordinator;
     }

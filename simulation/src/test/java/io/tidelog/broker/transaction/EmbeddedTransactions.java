@@ -1,9 +1,9 @@
 package io.tidelog.broker.transaction;
 
-import io.tidelog.broker.group.OffsetCommitVerifier;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.group.OffsetCommitVerifier;
 import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
@@ -40,7 +40,12 @@ public final class EmbeddedTransactions {
   private final TransactionService service;
 
   public EmbeddedTransactions(
-      Settings settings, Log log, ClusterClock clock, ControllerClient client, OffsetsMarkerWriter offsetsWriter, Network network) {
+      Settings settings,
+      Log log,
+      ClusterClock clock,
+      ControllerClient client,
+      OffsetsMarkerWriter offsetsWriter,
+      Network network) {
     this.network = network;
     Scheduler scheduler = log.getScheduler();
     var logAccess = new LogAccess(log, scheduler);
@@ -48,22 +53,18 @@ public final class EmbeddedTransactions {
     var controller = new ControllerAccess(client, logAccess, scheduler, scheduler);
     service =
         new TransactionService(
-            settings,
-            logAccess,
-            scheduler,
-            clock,
-            controller,
-            this::bindMethod,
-            offsetsWriter);
+            settings, logAccess, scheduler, clock, controller, this::bindMethod, offsetsWriter);
   }
 
   public TransactionVerifier getVerifier() {
     return service.verifier;
   }
 
-  public OffsetCommitVerifier getOffsetCommitVerifier() { return service.verifier; }
+  public OffsetCommitVerifier getOffsetCommitVerifier() {
+    return service.verifier;
+  }
 
- public CompletableFuture<Answer> allocateProducer() {
+  public CompletableFuture<Answer> allocateProducer() {
     return toAnswer(service.coordinator.allocateProducer());
   }
 

@@ -24,6 +24,7 @@ import org.apache.kafka.server.share.persister.NoOpStatePersister;
 import org.apache.kafka.server.util.timer.Timer;
 import org.apache.kafka.server.util.timer.TimerTask;
 import org.apache.kafka.server.util.timer.TimerTaskEntry;
+
 /**
  * Kafka's group coordinator, with its events and timers on one {@link Scheduler}. It is in Kafka's
  * package because the public builder always starts threads.
@@ -36,12 +37,26 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
       GroupConfigManager groupConfigs,
       Timer timer,
       Time time) {
-    super(new LogContext(), config, runtime, metrics, groupConfigs, new NoOpStatePersister(), timer,
-        /* partitionMetadataClient= */ null, Optional.empty(), time);
+    super(
+        new LogContext(),
+        config,
+        runtime,
+        metrics,
+        groupConfigs,
+        new NoOpStatePersister(),
+        timer,
+        /* partitionMetadataClient= */ null,
+        Optional.empty(),
+        time);
   }
 
-  public static <L extends PartitionWriter & CoordinatorLoader<CoordinatorRecord>> GroupCoordinator createCoordinator(
-      GroupCoordinatorConfig config, GroupConfigManager groupConfigs, L log, Scheduler scheduler, Time time) {
+  public static <L extends PartitionWriter & CoordinatorLoader<CoordinatorRecord>>
+      GroupCoordinator createCoordinator(
+          GroupCoordinatorConfig config,
+          GroupConfigManager groupConfigs,
+          L log,
+          Scheduler scheduler,
+          Time time) {
     var registry = new Metrics();
     var metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), registry);
     var timer = new ScheduledTimer(scheduler);
@@ -53,7 +68,9 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
             .withPartitionWriter(log)
             .withLoader(log)
             .withCoordinatorShardBuilderSupplier(
-                () -> new GroupCoordinatorShard.Builder(config, groupConfigs).withAuthorizerPlugin(Optional.empty()))
+                () ->
+                    new GroupCoordinatorShard.Builder(config, groupConfigs)
+                        .withAuthorizerPlugin(Optional.empty()))
             .withWriteTimeout(Duration.ofMillis(config.offsetCommitTimeoutMs()))
             .withCoordinatorRuntimeMetrics(new GroupCoordinatorRuntimeMetrics(registry))
             .withCoordinatorMetrics(metrics)
@@ -71,7 +88,8 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
     super.onMetadataUpdate(new MetadataDelta.Builder().setImage(image).build(), image);
   }
 
-  private record ScheduledEvents(Scheduler scheduler, Deque<CoordinatorEvent> events) implements CoordinatorEventProcessor {
+  private record ScheduledEvents(Scheduler scheduler, Deque<CoordinatorEvent> events)
+      implements CoordinatorEventProcessor {
     @Override
     public void enqueueLast(CoordinatorEvent event) {
       events.addLast(event);
@@ -93,11 +111,13 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
     public void add(TimerTask task) {
       // A task counts as cancelled while it has no entry.
       var _ = new TimerTaskEntry(task, 0);
-      scheduler.scheduleMs(task.delayMs, () -> {
-        if (!task.isCancelled()) {
-          task.run();
-        }
-      });
+      scheduler.scheduleMs(
+          task.delayMs,
+          () -> {
+            if (!task.isCancelled()) {
+              task.run();
+            }
+          });
     }
 
     @Override
