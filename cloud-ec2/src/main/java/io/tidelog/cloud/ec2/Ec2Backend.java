@@ -70,7 +70,7 @@ public final class Ec2Backend implements VolumeBackend {
   }
 
   private static void verifyInstanceId(String hostId) {
-    if (!hostId.matches("i-[0-9a-f]+")) {
+    if (!hostId.matches("i-([0-9a-f]{8}|[0-9a-f]{17})")) {
       throw new ConfigurationException(
           "volume.backend=ec2 needs this machine's instance id in host.id, which is '"
               + hostId

@@ -1,8 +1,10 @@
 package io.tidelog.cloud.ec2;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.ec2.model.Ec2Exception;
@@ -10,6 +12,7 @@ import software.amazon.awssdk.services.ec2.model.Ec2Exception;
 /** Converts the failures of the EC2 API. */
 final class Ec2Errors {
   static final String VOLUME_NOT_FOUND = "InvalidVolume.NotFound";
+  static final String INSTANCE_NOT_FOUND = "InvalidInstanceID.NotFound";
 
   private Ec2Errors() {}
 
@@ -22,14 +25,16 @@ final class Ec2Errors {
     }
   }
 
-  /** Sends a request, and ignores the errors that its repetition can cause. */
-  static void sendRequest(Runnable request, String... toleratedCodes) {
+  /** Returns the response, or nothing if the error has one of {@code toleratedCodes}. */
+  @CanIgnoreReturnValue
+  static <T> Optional<T> sendRequest(Supplier<T> request, String... toleratedCodes) {
     try {
-      request.run();
+      return Optional.of(request.get());
     } catch (SdkException e) {
-      if (!List.of(toleratedCodes).contains(getCode(e))) {
-        throw convertError(e);
+      if (List.of(toleratedCodes).contains(getCode(e))) {
+        return Optional.empty();
       }
+      throw convertError(e);
     }
   }
 
@@ -40,8 +45,11 @@ final class Ec2Errors {
           case VOLUME_NOT_FOUND -> Kind.NOT_FOUND;
           case "RequestLimitExceeded" -> Kind.THROTTLED;
           case "AttachmentLimitExceeded",
+              "IncorrectInstanceState",
               "InvalidVolume.ZoneMismatch",
-              "InvalidInstanceID.NotFound",
+              "InvalidVolumeID.ZoneMismatch",
+              INSTANCE_NOT_FOUND,
+              "MaxIOPSLimitExceeded",
               "VolumeInUse",
               "VolumeLimitExceeded" ->
               Kind.REJECTED;

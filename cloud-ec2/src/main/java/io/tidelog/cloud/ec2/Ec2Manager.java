@@ -7,12 +7,15 @@ import io.tidelog.cloud.blocking.BlockingExecutor;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeManager;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import software.amazon.awssdk.services.ec2.Ec2Client;
 import software.amazon.awssdk.services.ec2.model.CreateVolumeRequest;
+import software.amazon.awssdk.services.ec2.model.CreateVolumeResponse;
 import software.amazon.awssdk.services.ec2.model.DescribeVolumesRequest;
 import software.amazon.awssdk.services.ec2.model.Filter;
 import software.amazon.awssdk.services.ec2.model.Instance;
@@ -34,7 +37,9 @@ final class Ec2Manager implements VolumeManager {
   static final String TOKEN_TAG = "tidelog:client-token";
 
   private static final long GIB = 1L << 30;
+  private static final int MIN_SIZE_GIB = 4;
   private static final int MAX_IOPS_PER_GIB = 1_000;
+  private static final int MAX_CREATE_ATTEMPT_COUNT = 16;
   private static final int PAGE_SIZE = 500;
   private static final int LETTER_COUNT = 26;
 
@@ -75,8 +80,9 @@ final class Ec2Manager implements VolumeManager {
         .submitCall(
             () ->
                 describeVolumes("tag:" + TOKEN_TAG, clientToken).stream()
+                    .filter(volume -> volume.state() != VolumeState.ERROR)
                     .map(Volume::volumeId)
-                    .findFirst()
+                    .min(Comparator.naturalOrder())
                     .orElseGet(() -> sendCreateVolume(clientToken, capacityBytes, getZone(hostId))))
         .thenCompose(
             volumeId ->
@@ -86,7 +92,10 @@ final class Ec2Manager implements VolumeManager {
                         "created",
                         volume ->
                             volume
-                                .filter(found -> found.state() != VolumeState.CREATING)
+                                .filter(
+                                    found ->
+                                        found.state() == VolumeState.AVAILABLE
+                                            || found.state() == VolumeState.IN_USE)
                                 .isPresent())
                     .thenApply(_ -> volumeId));
   }
@@ -146,6 +155,18 @@ final class Ec2Manager implements VolumeManager {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasVolume(String volumeId) {
+    return executor.submitCall(
+        () ->
+            sendRequest(
+                    () -> client.describeVolumes(request -> request.volumeIds(volumeId)),
+                    Ec2Errors.VOLUME_NOT_FOUND)
+                .filter(
+                    response -> response.volumes().stream().anyMatch(volume -> !isDeleted(volume)))
+                .isPresent());
+  }
+
+  @Override
   public boolean isZonal() {
     return true;
   }
@@ -156,6 +177,10 @@ final class Ec2Manager implements VolumeManager {
     executor.close();
   }
 
+  /**
+   * EC2 refuses a token for hours once its volume has failed or has been deleted, so each failure
+   * continues with the next of a fixed sequence of tokens. Every controller finds the same one.
+   */
   private String sendCreateVolume(String clientToken, long capacityBytes, String zone) {
     int sizeGib =
         Math.max(
@@ -168,16 +193,25 @@ final class Ec2Manager implements VolumeManager {
             .build();
     var request =
         CreateVolumeRequest.builder()
-            .clientToken(clientToken)
             .availabilityZone(zone)
             .volumeType(VolumeType.IO2)
-            .size(sizeGib)
+            .size(Math.max(sizeGib, MIN_SIZE_GIB))
             .iops(iops)
             .multiAttachEnabled(true)
             .encrypted(true)
-            .tagSpecifications(tags)
-            .build();
-    return callApi(() -> client.createVolume(request)).volumeId();
+            .tagSpecifications(tags);
+    for (int attempt = 0; attempt < MAX_CREATE_ATTEMPT_COUNT; attempt++) {
+      request.clientToken(clientToken + "." + attempt);
+      Optional<CreateVolumeResponse> response =
+          sendRequest(() -> client.createVolume(request.build()), "IdempotentParameterMismatch");
+      if (response.isPresent() && response.get().state() != VolumeState.ERROR) {
+        return response.get().volumeId();
+      }
+    }
+    throw new VolumeException(
+        Kind.REJECTED,
+        "%d volumes with clientToken=%s have failed in zone=%s. Check the access to the default KMS key of EBS"
+            .formatted(MAX_CREATE_ATTEMPT_COUNT, clientToken, zone));
   }
 
   /** The controller also creates the volume of a host that is gone, in order to delete it. */
@@ -205,6 +239,7 @@ final class Ec2Manager implements VolumeManager {
                         client.detachVolume(
                             request -> request.volumeId(volumeId).instanceId(hostId).force(forced)),
                     "InvalidAttachment.NotFound",
+                    Ec2Errors.INSTANCE_NOT_FOUND,
                     "IncorrectState"))
         .thenCompose(
             _ ->
@@ -253,11 +288,12 @@ final class Ec2Manager implements VolumeManager {
     return callApi(
         () ->
             client.describeVolumesPaginator(request).volumes().stream()
-                .filter(
-                    volume ->
-                        volume.state() != VolumeState.DELETING
-                            && volume.state() != VolumeState.DELETED)
+                .filter(volume -> !isDeleted(volume))
                 .toList());
+  }
+
+  private static boolean isDeleted(Volume volume) {
+    return volume.state() == VolumeState.DELETING || volume.state() == VolumeState.DELETED;
   }
 
   private static VolumeDescription toDescription(Volume volume) {

@@ -2,6 +2,7 @@ package io.tidelog.cloud.ec2;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.device.MemoryDevice;
 import io.tidelog.cloud.volume.VolumeBackend;
@@ -13,8 +14,11 @@ import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.Settings;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the AWS SDK against {@link MockEc2}, with static credentials. */
 class Ec2BackendTest extends VolumeBackendContract {
@@ -81,6 +85,34 @@ class Ec2BackendTest extends VolumeBackendContract {
     assertEquals(Set.of(volumeId), ec2.volumes.keySet());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"error", "deleting"})
+  void replacesAVolumeWhoseCreationFails(String failedState) {
+    ec2.creationFailures.add(failedState);
+
+    // The controller repeats a call that has not completed.
+    String secondId =
+        retryCall(
+            () ->
+                manager
+                    .createVolume("second", CAPACITY_BYTES, OWNER_HOST_ID)
+                    .orTimeout(1, TimeUnit.SECONDS));
+
+    assertTrue(ec2.creationFailures.isEmpty());
+    assertEquals("available", ec2.volumes.get(secondId).state().get());
+    assertEquals(secondId, manager.createVolume("second", CAPACITY_BYTES, OWNER_HOST_ID).join());
+  }
+
+  @Test
+  void detachesButDoesNotAttachATerminatedInstance() {
+    ec2.volumes.get(volumeId).stateByInstanceId().remove(STANDBY_HOST_ID);
+    ec2.terminatedInstanceIds.add(STANDBY_HOST_ID);
+    assertFails(Kind.REJECTED, manager.attachVolume(volumeId, STANDBY_HOST_ID));
+
+    ec2.zoneByInstanceId.remove(STANDBY_HOST_ID);
+    manager.detachVolume(volumeId, STANDBY_HOST_ID).join();
+  }
+
   @Test
   void completesAHungDetachmentOnceItIsForced() {
     ec2.detachmentsHang = true;
@@ -101,6 +133,9 @@ class Ec2BackendTest extends VolumeBackendContract {
     assertConfigurationError(
         "InvalidInstanceID.NotFound",
         () -> backend.openManager(settings.withValue(VolumeSettings.HOST_ID, "i-ffffffff"), null));
+    assertConfigurationError(
+        "AuthFailure",
+        () -> backend.openManager(settings.withValue(Ec2Settings.ACCESS_KEY, "wrong"), null));
     assertConfigurationError(
         "volume.ec2.region",
         () -> backend.openManager(settings.withValue(Ec2Settings.REGION, ""), null));

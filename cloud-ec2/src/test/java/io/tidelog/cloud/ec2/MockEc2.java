@@ -11,21 +11,29 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /**
- * The volume actions of the EC2 Query API, on loopback. An attachment or detachment is in progress
- * until DescribeVolumes has shown that once, and a listing has one volume per page.
+ * The volume actions of the EC2 Query API, on loopback. A creation, attachment, detachment or
+ * deletion is in progress until DescribeVolumes has shown that once, and a listing has one volume
+ * per page. journal/volume-back-ends.md has the source of each error code.
  */
 final class MockEc2 implements AutoCloseable {
   /** A volume, with the parameters of its CreateVolume request. */
   record MockVolume(
       Map<String, String> parameters,
+      AtomicReference<String> state,
       Map<String, String> stateByInstanceId,
       Map<String, String> deviceByInstanceId) {}
 
@@ -47,9 +55,15 @@ final class MockEc2 implements AutoCloseable {
   /** The number of further listings that are empty. */
   final AtomicInteger staleListingCount = new AtomicInteger();
 
+  /** The final states of the next creations, if not "available": "error" or "deleting". */
+  final Queue<String> creationFailures = new ConcurrentLinkedQueue<>();
+
+  final Set<String> terminatedInstanceIds = ConcurrentHashMap.newKeySet();
+
   volatile int maxAttachmentCount = 27;
   volatile boolean detachmentsHang;
 
+  private final Set<String> usedClientTokens = new HashSet<>();
   private final HttpServer server;
 
   MockEc2() {
@@ -83,6 +97,9 @@ final class MockEc2 implements AutoCloseable {
     int status = 200;
     String body;
     try {
+      requireCondition(
+          exchange.getRequestHeaders().getFirst("Authorization").contains("Credential=test/"),
+          "AuthFailure");
       body = toXml(parameters.get("Action") + "Response", executeAction(parameters));
     } catch (ApiException e) {
       status = e.getMessage().equals("RequestLimitExceeded") ? 503 : 400;
@@ -117,7 +134,8 @@ final class MockEc2 implements AutoCloseable {
               Boolean.parseBoolean(parameters.get("Force")));
       case "DeleteVolume" -> {
         requireCondition(getVolume(parameters).stateByInstanceId().isEmpty(), "VolumeInUse");
-        volumes.remove(parameters.get("VolumeId"));
+        requireCondition(!getVolume(parameters).state().get().equals("creating"), "IncorrectState");
+        getVolume(parameters).state().set("deleting");
         yield toXml("return", "true");
       }
       case "DescribeVolumes" -> describeVolumes(parameters);
@@ -128,16 +146,25 @@ final class MockEc2 implements AutoCloseable {
 
   private String createVolume(Map<String, String> parameters) {
     requireCondition(parameters.get("ClientToken").length() <= 64, "InvalidParameterValue");
+    int sizeGib = Integer.parseInt(parameters.get("Size"));
+    requireCondition(sizeGib >= 4, "InvalidParameterValue");
     requireCondition(
-        Integer.parseInt(parameters.get("Iops")) <= 1000 * Integer.parseInt(parameters.get("Size")),
-        "InvalidParameterValue");
+        parameters.get("VolumeType").equals("io2")
+            && Integer.parseInt(parameters.get("Iops")) <= 1000 * sizeGib,
+        "InvalidParameterCombination");
     String volumeId = "vol-%017x".formatted(parameters.get("ClientToken").hashCode());
+    requireCondition(
+        usedClientTokens.add(parameters.get("ClientToken")) || volumes.containsKey(volumeId),
+        "IdempotentParameterMismatch");
     MockVolume volume =
         volumes.computeIfAbsent(
             volumeId,
             _ ->
                 new MockVolume(
-                    parameters, new ConcurrentSkipListMap<>(), new ConcurrentHashMap<>()));
+                    parameters,
+                    new AtomicReference<>("creating"),
+                    new ConcurrentSkipListMap<>(),
+                    new ConcurrentHashMap<>()));
     requireCondition(volume.parameters().equals(parameters), "IdempotentParameterMismatch");
     devicesBySerial.computeIfAbsent(
         volumeId.replace("-", ""),
@@ -146,13 +173,16 @@ final class MockEc2 implements AutoCloseable {
                 32 << 20,
                 id ->
                     !volume.stateByInstanceId().getOrDefault(id, "attaching").equals("attaching")));
-    return toXml("volumeId", volumeId) + toXml("status", "creating");
+    return toXml("volumeId", volumeId) + toXml("status", volume.state().get());
   }
 
   private String attachVolume(MockVolume volume, String instanceId, String device) {
     requireCondition(
         getZone(instanceId).equals(volume.parameters().get("AvailabilityZone")),
         "InvalidVolume.ZoneMismatch");
+    requireCondition(!terminatedInstanceIds.contains(instanceId), "IncorrectInstanceState");
+    requireCondition(volume.state().get().equals("available"), "IncorrectState");
+    requireCondition(device.matches("/dev/(sd[b-z]|xvd[b-c][a-z])"), "InvalidParameterValue");
     requireCondition(
         !volume.stateByInstanceId().containsKey(instanceId)
             && (volume.stateByInstanceId().isEmpty()
@@ -166,6 +196,7 @@ final class MockEc2 implements AutoCloseable {
   }
 
   private String detachVolume(MockVolume volume, String instanceId, boolean forced) {
+    requireCondition(zoneByInstanceId.containsKey(instanceId), "InvalidInstanceID.NotFound");
     requireCondition(!volume.stateByInstanceId().isEmpty(), "IncorrectState");
     requireCondition(
         volume.stateByInstanceId().containsKey(instanceId), "InvalidAttachment.NotFound");
@@ -174,6 +205,11 @@ final class MockEc2 implements AutoCloseable {
   }
 
   private String describeVolumes(Map<String, String> parameters) {
+    if (parameters.containsKey("VolumeId.1")) {
+      requireCondition(!parameters.containsKey("MaxResults"), "InvalidParameterCombination");
+      requireCondition(volumes.containsKey(parameters.get("VolumeId.1")), "InvalidVolume.NotFound");
+      return toXml("volumeSet", describeVolume(parameters.get("VolumeId.1")));
+    }
     String filterName = parameters.get("Filter.1.Name");
     String filterValue = parameters.get("Filter.1.Value.1");
     return volumes.keySet().stream()
@@ -192,12 +228,13 @@ final class MockEc2 implements AutoCloseable {
 
   private String describeVolume(String volumeId) {
     Map<String, String> states = volumes.get(volumeId).stateByInstanceId();
+    AtomicReference<String> volumeState = volumes.get(volumeId).state();
     String item =
         toXml(
             "item",
             toXml("volumeId", volumeId),
             toXml("size", volumes.get(volumeId).parameters().get("Size")),
-            toXml("status", states.isEmpty() ? "available" : "in-use"),
+            toXml("status", states.isEmpty() ? volumeState.get() : "in-use"),
             toXml(
                 "attachmentSet",
                 toItems(states, (id, state) -> toXml("instanceId", id) + toXml("status", state))),
@@ -209,6 +246,11 @@ final class MockEc2 implements AutoCloseable {
                     toXml("value", getTag(volumeId, "Value")))));
     states.values().removeIf("detaching"::equals);
     states.replaceAll((_, state) -> state.equals("attaching") ? "attached" : state);
+    if (volumeState.get().equals("creating")) {
+      volumeState.set(Objects.requireNonNullElse(creationFailures.poll(), "available"));
+    } else if (volumeState.get().equals("deleting")) {
+      volumes.remove(volumeId);
+    }
     return item;
   }
 
