@@ -18,17 +18,20 @@ import java.util.TreeMap;
 
 /** One connection to a Ceph pool, which is the unit of blocklisting. Thread-safe; calls block. */
 final class RadosPool implements AutoCloseable {
-  /** The caches would acknowledge a write before the OSDs do, and hide another host's fence. */
   private static final Map<String, String> FIXED_OPTIONS =
-      Map.of(
-          "rbd_cache",
-          "false",
-          "rbd_plugins",
-          "",
-          "client_mount_timeout",
-          "15",
-          "rados_mon_op_timeout",
-          "30");
+      Map.ofEntries(
+          // The caches would acknowledge a write before the OSDs do, and hide another host's fence.
+          Map.entry("rbd_cache", "false"),
+          Map.entry("rbd_plugins", ""),
+          Map.entry("client_mount_timeout", "15"),
+          Map.entry("rados_mon_op_timeout", "30"),
+          // By default, a request to a silent OSD waits 10 to 15 s before it asks for a new OSD
+          // map.
+          Map.entry("objecter_tick_interval", "0.5"),
+          Map.entry("objecter_timeout", "1"),
+          // That map comes from one monitor, and a silent one is by default kept for 30 to 40 s.
+          Map.entry("mon_client_ping_interval", "1"),
+          Map.entry("mon_client_ping_timeout", "3"));
 
   final Ceph ceph;
   final MemorySegment context;
