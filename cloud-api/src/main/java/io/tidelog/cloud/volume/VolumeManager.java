@@ -23,9 +23,12 @@ public interface VolumeManager extends AutoCloseable {
    */
   CompletableFuture<String> createVolume(String clientToken, long capacityBytes);
 
-  /** Creates a volume that {@code hostId} can attach, which matters if volumes are zonal. */
+  /**
+   * Creates a volume for the writer of {@code placement}. A call with another placement, or on
+   * another manager, may create a second volume with the same {@code clientToken}.
+   */
   default CompletableFuture<String> createVolume(
-      String clientToken, long capacityBytes, String hostId) {
+      String clientToken, long capacityBytes, VolumePlacement placement) {
     return createVolume(clientToken, capacityBytes);
   }
 

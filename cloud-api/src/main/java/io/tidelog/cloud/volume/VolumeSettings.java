@@ -22,6 +22,12 @@ public final class VolumeSettings {
           null,
           "The RPC addresses of the volume service nodes, in the same order on every node. A volume id contains an index into this list, so only append to it.",
           Address::parseAddress);
+  public static final Setting<List<String>> SERVICE_ZONES =
+      Setting.ofList(
+          "volume.service.zones",
+          "",
+          "The zone of each node of volume.service.addresses, in the same order. A WAL is created on a node in its broker's node.zone, if there is one.",
+          zone -> zone);
   public static final Setting<String> HOST_ID =
       Setting.ofString(
           "host.id",

@@ -35,6 +35,7 @@ public abstract class VolumeBackendContract {
   protected static final long CAPACITY_BYTES = 24 << 20;
   protected static final String OWNER_HOST_ID = "i-0000000a";
   protected static final String STANDBY_HOST_ID = "i-0000000b";
+  protected static final VolumePlacement OWNER_PLACEMENT = new VolumePlacement(OWNER_HOST_ID);
 
   protected final String clientToken = "Contract_" + UUID.randomUUID() + "-1";
   protected VolumeManager manager;
@@ -55,7 +56,7 @@ public abstract class VolumeBackendContract {
     manager = openManager();
     ownerHost = openHost(OWNER_HOST_ID);
     standbyHost = openHost(STANDBY_HOST_ID);
-    volumeId = retryCall(() -> manager.createVolume(clientToken, CAPACITY_BYTES, OWNER_HOST_ID));
+    volumeId = retryCall(() -> manager.createVolume(clientToken, CAPACITY_BYTES, OWNER_PLACEMENT));
     owner = attachAndOpen(volumeId, ownerHost);
     standby = attachAndOpen(volumeId, standbyHost);
     fence = new FenceBlock(volumeId, 2 * BLOCK_SIZE_BYTES, 1);
@@ -171,7 +172,8 @@ public abstract class VolumeBackendContract {
 
   @Test
   void managesVolumesIdempotently() {
-    assertEquals(volumeId, manager.createVolume(clientToken, CAPACITY_BYTES, OWNER_HOST_ID).join());
+    assertEquals(
+        volumeId, manager.createVolume(clientToken, CAPACITY_BYTES, OWNER_PLACEMENT).join());
     manager.attachVolume(volumeId, OWNER_HOST_ID).join();
     standby.close();
     manager.detachVolume(volumeId, STANDBY_HOST_ID).join();

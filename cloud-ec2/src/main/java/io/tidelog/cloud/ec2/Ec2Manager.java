@@ -7,6 +7,7 @@ import io.tidelog.cloud.blocking.BlockingExecutor;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.cloud.volume.VolumePlacement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -69,12 +70,12 @@ final class Ec2Manager implements VolumeManager {
 
   @Override
   public CompletableFuture<String> createVolume(String clientToken, long capacityBytes) {
-    return createVolume(clientToken, capacityBytes, localHostId);
+    return createVolume(clientToken, capacityBytes, new VolumePlacement(localHostId));
   }
 
   @Override
   public CompletableFuture<String> createVolume(
-      String clientToken, long capacityBytes, String hostId) {
+      String clientToken, long capacityBytes, VolumePlacement placement) {
     // A repeated call finds the volume by its tag, even if the instance has been terminated since.
     return executor
         .submitCall(
@@ -83,7 +84,10 @@ final class Ec2Manager implements VolumeManager {
                     .filter(volume -> volume.state() != VolumeState.ERROR)
                     .map(Volume::volumeId)
                     .min(Comparator.naturalOrder())
-                    .orElseGet(() -> sendCreateVolume(clientToken, capacityBytes, getZone(hostId))))
+                    .orElseGet(
+                        () ->
+                            sendCreateVolume(
+                                clientToken, capacityBytes, getZone(placement.hostId()))))
         .thenCompose(
             volumeId ->
                 poller

@@ -60,7 +60,7 @@ class Ec2BackendTest extends VolumeBackendContract {
     assertFails(Kind.REJECTED, manager.attachVolume(volumeId, OTHER_ZONE_HOST_ID));
 
     ec2.maxAttachmentCount = 1;
-    String secondId = manager.createVolume("second", CAPACITY_BYTES, OWNER_HOST_ID).join();
+    String secondId = manager.createVolume("second", CAPACITY_BYTES, OWNER_PLACEMENT).join();
     assertFails(Kind.REJECTED, manager.attachVolume(secondId, OWNER_HOST_ID));
 
     ec2.maxAttachmentCount = 2;
@@ -81,7 +81,8 @@ class Ec2BackendTest extends VolumeBackendContract {
   void createsOneVolumePerTokenWhileListingsAreStale() {
     ec2.staleListingCount.set(3);
 
-    assertEquals(volumeId, manager.createVolume(clientToken, CAPACITY_BYTES, OWNER_HOST_ID).join());
+    assertEquals(
+        volumeId, manager.createVolume(clientToken, CAPACITY_BYTES, OWNER_PLACEMENT).join());
     assertEquals(Set.of(volumeId), ec2.volumes.keySet());
   }
 
@@ -95,12 +96,12 @@ class Ec2BackendTest extends VolumeBackendContract {
         retryCall(
             () ->
                 manager
-                    .createVolume("second", CAPACITY_BYTES, OWNER_HOST_ID)
+                    .createVolume("second", CAPACITY_BYTES, OWNER_PLACEMENT)
                     .orTimeout(1, TimeUnit.SECONDS));
 
     assertTrue(ec2.creationFailures.isEmpty());
     assertEquals("available", ec2.volumes.get(secondId).state().get());
-    assertEquals(secondId, manager.createVolume("second", CAPACITY_BYTES, OWNER_HOST_ID).join());
+    assertEquals(secondId, manager.createVolume("second", CAPACITY_BYTES, OWNER_PLACEMENT).join());
   }
 
   @Test

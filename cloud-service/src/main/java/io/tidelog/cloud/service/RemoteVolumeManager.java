@@ -1,13 +1,15 @@
 package io.tidelog.cloud.service;
 
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.cloud.volume.VolumePlacement;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** The management API of the volume service. The client token selects a new volume's node. */
+/** The management API of the volume service. */
 public class RemoteVolumeManager implements VolumeManager {
   private static final long SHORT_CALL_TIMEOUT_MS = 8_000;
 
@@ -15,6 +17,7 @@ public class RemoteVolumeManager implements VolumeManager {
   private static final long LONG_CALL_TIMEOUT_MS = 660_000;
 
   private final VolumeRouter router;
+  private final NodeSelector selector;
 
   public RemoteVolumeManager(Settings settings, RpcClient client) {
     this(
@@ -23,11 +26,13 @@ public class RemoteVolumeManager implements VolumeManager {
             address ->
                 request ->
                     client.callMethod(
-                        address, VolumeRequest.METHOD, request, getTimeoutMs(request))));
+                        address, VolumeRequest.METHOD, request, getTimeoutMs(request))),
+        settings.getValue(VolumeSettings.SERVICE_ZONES));
   }
 
-  RemoteVolumeManager(VolumeRouter router) {
+  RemoteVolumeManager(VolumeRouter router, List<String> zones) {
     this.router = router;
+    selector = new NodeSelector(router.getChannels().size(), zones);
   }
 
   static long getTimeoutMs(VolumeRequest request) {
@@ -39,7 +44,18 @@ public class RemoteVolumeManager implements VolumeManager {
 
   @Override
   public CompletableFuture<String> createVolume(String clientToken, long capacityBytes) {
-    int nodeIndex = selectNodeIndex(clientToken, router.getChannels().size());
+    return createOnNode(selector.selectNodeIndex(clientToken), clientToken, capacityBytes);
+  }
+
+  @Override
+  public CompletableFuture<String> createVolume(
+      String clientToken, long capacityBytes, VolumePlacement placement) {
+    return createOnNode(
+        selector.selectNodeIndex(clientToken, placement), clientToken, capacityBytes);
+  }
+
+  private CompletableFuture<String> createOnNode(
+      int nodeIndex, String clientToken, long capacityBytes) {
     var request =
         new VolumeRequest.CreateVolume(
             clientToken, VolumeRouter.formatIdPrefix(nodeIndex), capacityBytes);
@@ -47,16 +63,6 @@ public class RemoteVolumeManager implements VolumeManager {
         .getChannels()
         .get(nodeIndex)
         .callService(request, VolumeResponse.Created.class, VolumeResponse.Created::volumeId);
-  }
-
-  /**
-   * Depends only on the token, so that a retry reaches the same node. Tokens that end in
-   * consecutive numbers go to the nodes in turn; a hash would give some nodes twice their share.
-   */
-  static int selectNodeIndex(String clientToken, int nodeCount) {
-    String suffix = clientToken.substring(clientToken.lastIndexOf('-') + 1);
-    return Math.floorMod(
-        suffix.matches("\\d{1,18}") ? Long.parseLong(suffix) : clientToken.hashCode(), nodeCount);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tidelog.controller.mirror;
 
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.cloud.volume.VolumePlacement;
 import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
 import io.tidelog.controller.backup.BackupStore;
@@ -38,7 +39,7 @@ public record MirrorContext(
                         TaskScope.CLOUD_TIMEOUT_MS,
                         () ->
                             volumeManager.createVolume(
-                                token, capacityBytes, volumeHost.getHostId())))
+                                token, capacityBytes, new VolumePlacement(volumeHost.getHostId()))))
             .toList();
     return Completions.awaitAll(volumeIds)
         .thenApply(

@@ -52,6 +52,10 @@ final class SlowVolumeServices {
     return volumeNumbers;
   }
 
+  Set<String> getAvoidedServiceIds() {
+    return Set.copyOf(expiryMsByServiceId.keySet());
+  }
+
   private boolean isAvoided(String volumeId) {
     return expiryMsByServiceId.containsKey(manager.getServiceId(volumeId));
   }

@@ -79,7 +79,7 @@ public final class Supervisor implements AutoCloseable {
     degradations = new DegradationManager(context, detector, loads, takeovers, slowServices);
     wals = new WalManager(context, detector, takeovers, slowServices);
     followers = new FollowerPlanner(context);
-    volumeDriver = new VolumeDriver(context, volumeManager);
+    volumeDriver = new VolumeDriver(context, volumeManager, slowServices);
     volumePlanner =
         new VolumePlanner(
             context, detector, volumeDriver, new StandbyZones(context, volumeManager.isZonal()));

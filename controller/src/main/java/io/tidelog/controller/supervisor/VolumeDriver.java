@@ -3,6 +3,7 @@ package io.tidelog.controller.supervisor;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.cloud.volume.VolumePlacement;
 import io.tidelog.common.Completions;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Volume;
@@ -76,6 +77,7 @@ final class VolumeDriver {
 
   private final LeaderContext context;
   private final VolumeManager manager;
+  private final SlowVolumeServices slowServices;
   private final long attachTimeoutMs;
 
   private final Map<CallKey, Operation> operations = new HashMap<>();
@@ -85,9 +87,10 @@ final class VolumeDriver {
   private int remainingCallCount = MAX_CALLS_PER_TICK;
   private long optionalAttachTimeMs = Long.MIN_VALUE;
 
-  VolumeDriver(LeaderContext context, VolumeManager manager) {
+  VolumeDriver(LeaderContext context, VolumeManager manager, SlowVolumeServices slowServices) {
     this.context = context;
     this.manager = manager;
+    this.slowServices = slowServices;
     attachTimeoutMs = context.settings.getValue(SupervisorSettings.ATTACH_TIMEOUT_MS);
   }
 
@@ -217,7 +220,7 @@ final class VolumeDriver {
               .createVolume(
                   getClientTokenPrefix(context.getFleet()) + volumeNumber,
                   volume.capacityBytes(),
-                  hostId)
+                  getPlacement(hostId))
               .thenApply(id -> new SupervisorCommand.RecordVolumeId(volumeNumber, id));
       case ATTACH ->
           manager
@@ -239,6 +242,12 @@ final class VolumeDriver {
           ignoreMissingVolume(manager.deleteVolume(volumeId))
               .thenApply(_ -> new SupervisorCommand.RemoveVolume(volumeNumber));
     };
+  }
+
+  private VolumePlacement getPlacement(String hostId) {
+    String zone =
+        context.getFleet().getHostBrokers(hostId).stream().map(Broker::zone).findFirst().orElse("");
+    return new VolumePlacement(hostId, zone, slowServices.getAvoidedServiceIds());
   }
 
   /** A volume's client token is this prefix and its volumeNumber. */

@@ -50,7 +50,8 @@ public final class FakeVolumeService extends RemoteVolumeManager {
                           result.completeExceptionally(
                               new TimeoutException("No response to " + request)));
                   return result;
-                })));
+                })),
+        List.of());
     this.scheduler = scheduler;
     this.random = random;
     this.node = node;
