@@ -5,6 +5,7 @@ import io.tidelog.broker.admin.CreateTopicsHandler;
 import io.tidelog.broker.admin.DescribeQuorumHandler;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.CoordinatorStateSampler;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.group.GroupApis;
@@ -21,6 +22,7 @@ import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.log.api.Log;
+import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
@@ -41,6 +43,7 @@ public final class ControlPlane implements AutoCloseable {
   // The memory limits of the requests in progress bound its queue.
   private final Executor executor = stallDetector.monitorExecutor(thread);
   private final GroupService groups;
+  private final CoordinatorStateSampler stateSampler;
 
   /**
    * Fills {@code registry}, adds handlers to {@code rpcServer} and listens to {@code log}, which
@@ -81,6 +84,11 @@ public final class ControlPlane implements AutoCloseable {
             security.getAccessControl().getPlugin(),
             clock);
 
+    stateSampler =
+        new CoordinatorStateSampler(
+            settings.getValue(NodeSettings.NODE_ID),
+            log,
+            Math.max(groupSettings.getMaxStateBytes(), GroupSettings.getDefaultStateBytes()));
     log.addListener(logAccess);
     log.addListener(groups);
     AdminApis.registerHandlers(
@@ -106,6 +114,10 @@ public final class ControlPlane implements AutoCloseable {
   /** Returns a future that fails if the group coordinator cannot start or continue. */
   public CompletableFuture<Void> getFailure() {
     return groups.getFailure();
+  }
+
+  public CoordinatorState getCoordinatorState() {
+    return stateSampler.getState();
   }
 
   /** Returns whether a thread does not return from a task. */

@@ -26,7 +26,7 @@ public final class GroupSettings {
 
   public GroupSettings(Settings settings) {
     long configuredBytes = settings.getValue(ControlSettings.OFFSETS_STATE_MAX_BYTES);
-    maxStateBytes = configuredBytes == 0 ? HeapShare.getBytes(8) : configuredBytes;
+    maxStateBytes = configuredBytes == 0 ? getDefaultStateBytes() : configuredBytes;
     Map<String, Object> properties = new HashMap<>();
     for (Setting<Integer> setting :
         List.of(
@@ -75,7 +75,11 @@ public final class GroupSettings {
     return Collections.unmodifiableMap(values);
   }
 
-  long getMaxStateBytes() {
+  public static long getDefaultStateBytes() {
+    return HeapShare.getBytes(8);
+  }
+
+  public long getMaxStateBytes() {
     return maxStateBytes;
   }
 

@@ -3,6 +3,7 @@ package io.tidelog.controller.supervisor;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
+import io.tidelog.metadata.state.CoordinatorCapacity;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -81,7 +82,10 @@ final class Autoscaler {
     double demand =
         Math.max(
             loads.getTotalLoad().divideByUnit(loads.getBrokerCapacity()).computeMaxMagnitude(),
-            capacities.computeBrokerDemand());
+            Math.max(
+                capacities.computeBrokerDemand(),
+                new CoordinatorCapacity(context.getFleet(), context.getPartitions())
+                    .computeBrokerDemand()));
     int demandWithHeadroom = clampBrokerCount(demand * SCALE_DOWN_HEADROOM);
     recentDemands.removeIf(
         earlier ->

@@ -2,6 +2,7 @@ package io.tidelog.controller.supervisor;
 
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Degradation;
+import io.tidelog.metadata.state.CoordinatorCapacity;
 import io.tidelog.metadata.state.Placement;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,12 @@ final class FleetWarnings {
       warnings.add(
           "After another failure, the brokers would have memory for %d of the %d partitions."
               .formatted(capacityAfterFailure, partitionCount));
+    }
+    var coordinators = new CoordinatorCapacity(context.getFleet(), context.getPartitions());
+    if (coordinators.computeUsableBytes(brokers) < coordinators.getTotalBytes()) {
+      warnings.add(
+          "The active brokers have memory for %d of the %d bytes of groups, offsets and transactional ids. Start more brokers."
+              .formatted(coordinators.computeUsableBytes(brokers), coordinators.getTotalBytes()));
     }
     if (!silentBrokers.isEmpty()) {
       warnings.add(

@@ -1,6 +1,7 @@
 package io.tidelog.metadata.protocol;
 
 import io.tidelog.common.codec.Tag;
+import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Volume;
 import java.util.List;
@@ -53,6 +54,10 @@ public sealed interface SupervisorCommand extends Command {
    */
   @Tag(407)
   record BeginHandoffs(List<Move> moves) implements SupervisorCommand {}
+
+  /** Replaces the recorded sizes of coordinator state, and the brokers' capacities for it. */
+  @Tag(440)
+  record RecordCoordinatorState(CoordinatorState state) implements SupervisorCommand {}
 
   /** A change of a partition's owner. */
   record Move(long partitionId, long sourceWalEpoch, long targetWalEpoch) {}

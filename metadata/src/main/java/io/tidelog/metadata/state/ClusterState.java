@@ -200,6 +200,8 @@ public final class ClusterState {
           new WalTransitions(tables).assignRecoverer(assign);
       case SupervisorCommand.AssignFollowers assign ->
           new WalTransitions(tables).assignFollowers(assign.brokerEpochByWalEpoch());
+      case SupervisorCommand.RecordCoordinatorState record ->
+          tables.partitions.setCoordinatorState(record.state());
       case SupervisorCommand.RemoveWal(long walEpoch) ->
           new WalTransitions(tables).removeWal(walEpoch);
     }

@@ -48,6 +48,7 @@ final class HandoffTransitions {
           && target != null
           && target.phase() == Wal.Phase.OPEN
           && target.walEpoch() != source.walEpoch()
+          && new CoordinatorCapacity(fleet, partitions).allowsMove(move)
           && (new Placement(tables).getFreeCount(target) > 0
               || tables.topics.isInternalPartition(move.partitionId()))) {
         int leaderEpoch = partitions.getRow(move.partitionId()).lastLeaderEpoch() + 1;

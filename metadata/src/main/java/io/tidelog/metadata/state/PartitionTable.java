@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Attempt;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
@@ -44,6 +45,8 @@ public final class PartitionTable {
   private final Map<IndexKey, Set<Long>> index = new HashMap<>();
   private final Map<Long, Integer> pinnedBrokerIds = new TreeMap<>();
 
+  private CoordinatorState coordinatorState = CoordinatorState.EMPTY;
+
   PartitionTable(ChangeTracker changes, FleetTable fleet) {
     this.changes = changes;
     this.fleet = fleet;
@@ -80,6 +83,14 @@ public final class PartitionTable {
   /** Returns the broker of each manually reassigned partition. */
   public Map<Long, Integer> getPinnedBrokerIds() {
     return Collections.unmodifiableMap(pinnedBrokerIds);
+  }
+
+  public CoordinatorState getCoordinatorState() {
+    return coordinatorState;
+  }
+
+  void setCoordinatorState(CoordinatorState state) {
+    coordinatorState = state;
   }
 
   Row getRow(long partitionId) {

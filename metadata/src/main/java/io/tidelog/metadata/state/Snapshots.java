@@ -5,6 +5,7 @@ import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Stored;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.state.HistoryState;
+import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.Topic;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -25,7 +26,8 @@ final class Snapshots {
       long version,
       FleetTable.Snapshot fleet,
       TopicTable.Snapshot topics,
-      Map<Long, Integer> pinnedBrokerIds) {}
+      Map<Long, Integer> pinnedBrokerIds,
+      CoordinatorState coordinatorState) {}
 
   @Stored("snapshot-topic-rows")
   record TopicRows(List<PartitionTable.Row> rows) {}
@@ -48,7 +50,8 @@ final class Snapshots {
                 tables.changes.getVersion(),
                 tables.fleet.createSnapshot(),
                 tables.topics.createSnapshot(),
-                tables.partitions.getPinnedBrokerIds())));
+                tables.partitions.getPinnedBrokerIds(),
+                tables.partitions.getCoordinatorState())));
     for (Topic topic : tables.topics.getTopics()) {
       writeRecord(output, ROWS_CODEC.encodeValue(new TopicRows(tables.getRows(topic))));
     }
@@ -72,6 +75,7 @@ final class Snapshots {
     tables.fleet.loadSnapshot(header.fleet());
     tables.topics.loadSnapshot(header.topics());
     header.pinnedBrokerIds().forEach(tables.partitions::pinPartition);
+    tables.partitions.setCoordinatorState(header.coordinatorState());
     for (int index = 0; index < header.topics().topics().size(); index++) {
       ROWS_CODEC.decodeValue(readRecord(input)).rows().forEach(tables.partitions::loadRow);
     }

@@ -1,0 +1,14 @@
+package io.tidelog.metadata.model;
+
+import java.util.Map;
+
+/**
+ * The stored size of the groups, offsets and transactional ids, and the brokers' room for them.
+ *
+ * @param sizeBytesByPartitionId omits the internal partitions whose state is small
+ * @param capacityBytesByBrokerId omits the brokers whose capacity is not yet known
+ */
+public record CoordinatorState(
+    Map<Long, Long> sizeBytesByPartitionId, Map<Integer, Long> capacityBytesByBrokerId) {
+  public static final CoordinatorState EMPTY = new CoordinatorState(Map.of(), Map.of());
+}
