@@ -1,44 +1,93 @@
 package io.tidelog.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A WAL during one holder epoch of this broker. Confined to the log's thread. */
-sealed interface HeldWal permits WriterWal, RecoveredWal {
-  long TICK_MS = 250;
+abstract sealed class HeldWal implements WalOpener.Listener, TailManager.Holder permits WriterWal, RecoveredWal {
+  static final long TICK_MS = 250;
+
+  private static final Logger LOG = LoggerFactory.getLogger(HeldWal.class);
+
+  final LogContext context;
+  final Wal wal;
+  final TailTable tails = new TailTable();
+  final WalOpener opener;
+
+  /** Present once the WAL is activated. */
+  @Nullable TailManager tailManager;
+
+  HeldWal(LogContext context, Wal wal) {
+    this.context = context;
+    this.wal = wal;
+    opener = new WalOpener(context, wal, this);
+  }
 
   /** Returns the WAL as it was granted to this holder. */
-  Wal getWal();
+  Wal getWal() {
+    return wal;
+  }
 
   /** Starts to reserve the volume and, for a recoverer, to read it. */
-  void openWal();
+  abstract void openWal();
 
   /** Becomes ready if the volume and the view allow it, and returns whether it did so now. */
-  boolean tryActivateWal();
+  abstract boolean tryActivateWal();
 
   /** Returns whether the tails follow the view. */
-  boolean isReady();
+  boolean isReady() {
+    return tailManager != null && !isClosed();
+  }
 
-  List<WalTail> getAllTails();
+  @Override
+  public boolean isClosed() {
+    return opener.isClosed();
+  }
 
-  long sumOverTails(ToLongFunction<WalTail> getValue);
+  List<WalTail> getAllTails() {
+    return tails.getAllTails();
+  }
+
+  abstract long sumOverTails(ToLongFunction<WalTail> getValue);
 
   /** See {@link TailManager#reconcilePartition}. The WAL must be ready. */
-  void reconcilePartition(long partitionId, @Nullable Partition partition);
+  abstract void reconcilePartition(long partitionId, @Nullable Partition partition);
 
   /** See {@link TailManager#finishReconciliation}. The WAL must be ready. */
-  void finishReconciliation();
+  abstract void finishReconciliation();
 
   /** Runs every {@link #TICK_MS} while the WAL is ready. */
-  void runTick();
+  abstract void runTick();
 
   /** The WAL must be ready. */
-  CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request);
+  abstract CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request);
 
   /** Discards everything. {@code fenced} tells that another holder may have the partitions. */
-  void close(boolean fenced);
+  void close(boolean fenced) {
+    if (!isClosed()) {
+      LOG.info("Closing walEpoch={}, fenced={}", wal.walEpoch(), fenced);
+      opener.close();
+      onClosed(tails.removeAllTails(), fenced);
+    }
+  }
+
+  /** Runs once, at the end of {@link #close}. */
+  void onClosed(List<WalTail> removedTails, boolean fenced) {}
+
+  @Override
+  public void onSuperseded() {
+    close(true);
+  }
+
+  TailManager getTailManager() {
+    return requireNonNull(tailManager);
+  }
 }

@@ -24,38 +24,25 @@ import org.slf4j.LoggerFactory;
  * runs in {@link #runContained}, calls nothing outside this WAL synchronously, and on an exception
  * closes only this WAL.
  */
-final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Holder {
+final class RecoveredWal extends HeldWal {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveredWal.class);
 
-  private final LogContext context;
-  private final Wal wal;
 
-  private final TailTable tails = new TailTable();
-  private final WalOpener opener;
 
   private final LogContext containedContext;
 
   private SegmentSource segments = new LostTails();
-  private @Nullable TailManager tailManager;
 
   /** The view version from which the tails are known to match the view. */
   private long readyVersion = Long.MAX_VALUE;
 
   RecoveredWal(LogContext context, Wal wal) {
-    this.context = context;
-    this.wal = wal;
-
-    opener = new WalOpener(context, wal, this);
+    super(context, wal);
     containedContext = new LogContext(context, this::runContained);
   }
 
   @Override
-  public Wal getWal() {
-    return wal;
-  }
-
-  @Override
-  public void openWal() {
+  void openWal() {
     if (wal.isLost()) {
       readyVersion = 0;
     } else {
@@ -64,7 +51,7 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
   }
 
   @Override
-  public boolean tryActivateWal() {
+  boolean tryActivateWal() {
     if (tailManager != null || isClosed() || context.getView().version() < readyVersion) {
       return false;
     }
@@ -80,47 +67,32 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
   }
 
   @Override
-  public boolean isReady() {
-    return tailManager != null && !isClosed();
-  }
-
-  @Override
-  public boolean isClosed() {
-    return opener.isClosed();
-  }
-
-  @Override
   public boolean isWritable() {
     return false;
   }
 
   @Override
-  public List<WalTail> getAllTails() {
-    return tails.getAllTails();
-  }
-
-  @Override
-  public long sumOverTails(ToLongFunction<WalTail> getValue) {
+  long sumOverTails(ToLongFunction<WalTail> getValue) {
     return callContained(() -> tails.sumOverTails(getValue), () -> 0L);
   }
 
   @Override
-  public void reconcilePartition(long partitionId, @Nullable Partition partition) {
+  void reconcilePartition(long partitionId, @Nullable Partition partition) {
     runContained(() -> getTailManager().reconcilePartition(partitionId, partition));
   }
 
   @Override
-  public void finishReconciliation() {
+  void finishReconciliation() {
     runContained(getTailManager()::finishReconciliation);
   }
 
   @Override
-  public void runTick() {
+  void runTick() {
     runContained(getTailManager()::maintainBacklog);
   }
 
   @Override
-  public CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request) {
+  CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request) {
     TailReader reader = getTailManager().getReader();
     return callContained(
         () ->
@@ -131,15 +103,6 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
               case PeerRequest.SearchTail search -> reader.searchTail(search);
             },
         () -> PeerResponse.refuseRequest("walEpoch=%d is corrupt", wal.walEpoch()));
-  }
-
-  @Override
-  public void close(boolean fenced) {
-    if (!isClosed()) {
-      LOG.info("Closing walEpoch={}, fenced={}", wal.walEpoch(), fenced);
-      opener.close();
-      tails.removeAllTails();
-    }
   }
 
   @Override
@@ -157,11 +120,6 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
         error -> opener.retryStep(() -> onReserved(volume), error));
   }
 
-  @Override
-  public void onSuperseded() {
-    close(true);
-  }
-
   /** Only an operator may declare the volume lost. */
   @Override
   public void onVolumeMissing() {}
@@ -174,10 +132,6 @@ final class RecoveredWal implements HeldWal, WalOpener.Listener, TailManager.Hol
   /** The volume is deleted as a whole. */
   @Override
   public void trimSegments(long number) {}
-
-  private TailManager getTailManager() {
-    return requireNonNull(tailManager);
-  }
 
   private void commitEnd(BlockVolume volume, WalRecovery.Result recovered) {
     context.submitUntilDecided(

@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A WAL that this broker writes, until its volume fails or it is retired or fenced. */
-final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder {
+final class WriterWal extends HeldWal {
   private static final Logger LOG = LoggerFactory.getLogger(WriterWal.class);
   private static final int TICKS_PER_SECOND = (int) (1000 / TICK_MS);
 
@@ -29,28 +29,20 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
    */
   private static final int MAX_STALLED_TICK_COUNT = 20 * TICKS_PER_SECOND;
 
-  private final LogContext context;
-  private final Wal wal;
   private final CommitTracker commitTracker;
 
-  private final TailTable tails = new TailTable();
-  private final WalOpener opener;
   private final HandoffReceiver handoffReceiver;
   private final long stallTickCount;
 
   private @Nullable WalAppender appender;
   private @Nullable SegmentLoader segmentLoader;
-  private @Nullable TailManager tailManager;
   private boolean writable;
   private boolean retired;
   private long tickCount;
 
   WriterWal(LogContext context, Wal wal, CommitTracker commitTracker) {
-    this.context = context;
-    this.wal = wal;
+    super(context, wal);
     this.commitTracker = commitTracker;
-
-    opener = new WalOpener(context, wal, this);
     handoffReceiver = new HandoffReceiver(context, tails);
     stallTickCount = context.getSetting(LogSettings.STALL_TIMEOUT_MS) / TICK_MS;
   }
@@ -70,17 +62,12 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   }
 
   @Override
-  public Wal getWal() {
-    return wal;
-  }
-
-  @Override
-  public void openWal() {
+  void openWal() {
     opener.openVolume();
   }
 
   @Override
-  public boolean tryActivateWal() {
+  boolean tryActivateWal() {
     if (appender == null || tailManager != null || isClosed()) {
       return false;
     }
@@ -91,42 +78,27 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   }
 
   @Override
-  public boolean isReady() {
-    return tailManager != null && !isClosed();
-  }
-
-  @Override
-  public boolean isClosed() {
-    return opener.isClosed();
-  }
-
-  @Override
   public boolean isWritable() {
     return writable;
   }
 
   @Override
-  public List<WalTail> getAllTails() {
-    return tails.getAllTails();
-  }
-
-  @Override
-  public long sumOverTails(ToLongFunction<WalTail> getValue) {
+  long sumOverTails(ToLongFunction<WalTail> getValue) {
     return tails.sumOverTails(getValue);
   }
 
   @Override
-  public void reconcilePartition(long partitionId, @Nullable Partition partition) {
+  void reconcilePartition(long partitionId, @Nullable Partition partition) {
     getTailManager().reconcilePartition(partitionId, partition);
   }
 
   @Override
-  public void finishReconciliation() {
+  void finishReconciliation() {
     getTailManager().finishReconciliation();
   }
 
   @Override
-  public void runTick() {
+  void runTick() {
     boolean newSecond = ++tickCount % TICKS_PER_SECOND == 0;
     getTailManager().maintainBacklog();
     if (writable) {
@@ -160,7 +132,7 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   }
 
   @Override
-  public CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request) {
+  CompletableFuture<PeerResponse> handlePeerRequest(PeerRequest request) {
     return switch (request) {
       case PeerRequest.TransferStates transfer when writable ->
           handoffReceiver.receiveStates(transfer, getAppender().getCheckpointer());
@@ -172,13 +144,8 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   }
 
   @Override
-  public void close(boolean fenced) {
-    if (isClosed()) {
-      return;
-    }
-    LOG.info("Closing walEpoch={}, fenced={}", wal.walEpoch(), fenced);
-    opener.close();
-    tails.removeAllTails().forEach(context.effects::addChangedTail);
+  void onClosed(List<WalTail> removedTails, boolean fenced) {
+    removedTails.forEach(context.effects::addChangedTail);
     stopWrites(fenced);
     if (appender != null) {
       appender.trimSegments(Long.MAX_VALUE);
@@ -208,11 +175,6 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   }
 
   @Override
-  public void onSuperseded() {
-    close(true);
-  }
-
-  @Override
   public void onVolumeMissing() {
     if (!retired) {
       context.submitCommand(new BrokerCommand.RetireWal(wal.walEpoch(), true), _ -> {});
@@ -232,10 +194,6 @@ final class WriterWal implements HeldWal, WalOpener.Listener, TailManager.Holder
   @Override
   public void trimSegments(long number) {
     getAppender().trimSegments(number);
-  }
-
-  private TailManager getTailManager() {
-    return requireNonNull(tailManager);
   }
 
   /**
