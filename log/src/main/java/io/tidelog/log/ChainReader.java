@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +83,7 @@ final class ChainReader {
           read ->
               completeRead(
                   result,
-                  read,
+                  advanceToLostRange(read, link.endOffset()),
                   recent.stream()
                       .filter(aborted -> aborted.markerOffset() >= read.nextOffset())
                       .toList()),
@@ -106,6 +107,19 @@ final class ChainReader {
                 recent),
         () -> readLink(offset, endOffset, maxBytes, result),
         result);
+  }
+
+  /** A read stops at a lost range, so no later batch moves a consumer past compacted offsets. */
+  private ReadResult advanceToLostRange(ReadResult read, long endOffset) {
+    if (read.batches().isReadable()
+        || partition.getLostRanges().stream().noneMatch(range -> range.startOffset() == endOffset)) {
+      return read;
+    }
+    read.batches().release();
+    return new ReadResult(
+        RecordBatches.createEmptyBatch(endOffset - 1, endOffset, RecordBatch.NO_PARTITION_LEADER_EPOCH),
+        endOffset,
+        List.of());
   }
 
   private static void completeRead(

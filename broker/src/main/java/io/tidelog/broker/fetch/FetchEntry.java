@@ -64,6 +64,9 @@ final class FetchEntry {
   long logStartOffset;
   int recordBytes;
 
+  /** The start of the lost range at which reads stop, or Long.MAX_VALUE. */
+  long firstLostOffset = Long.MAX_VALUE;
+
   /** Where the recordBytes are: in coldResult if there is one, and otherwise in hotRange. */
   @Nullable ReadResult coldResult;
 

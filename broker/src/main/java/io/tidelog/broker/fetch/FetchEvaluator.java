@@ -10,6 +10,10 @@ import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.LostRange;
 import java.util.List;
+import java.util.Comparator;
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.LostRangeTracker;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -76,10 +80,15 @@ final class FetchEvaluator {
       setError(entry, epochError);
       return false;
     }
+    LostRange lostRange = findNextLostRange(entry, partition.getLostRanges());
+    entry.firstLostOffset = lostRange == null ? Long.MAX_VALUE : lostRange.startOffset();
     if (entry.fetchOffset < entry.logStartOffset
         || entry.fetchOffset > entry.highWatermark
-        || followsLostRecord(entry, partition.getLostRanges())) {
+        || entry.fetchOffset >= entry.firstLostOffset) {
       if (ownershipConfirmed) {
+        if (lostRange != null && lostRange.containsOffset(entry.fetchOffset)) {
+          connection.getClient().getLostRanges().recordError(entry.partitionId, lostRange);
+        }
         setError(entry, Errors.OFFSET_OUT_OF_RANGE);
       } else {
         startOwnershipCheck(entry);
@@ -105,7 +114,7 @@ final class FetchEvaluator {
   }
 
   long getEndOffset(FetchEntry entry) {
-    return request.readCommitted ? entry.lastStableOffset : entry.highWatermark;
+    return Math.min(entry.firstLostOffset, request.readCommitted ? entry.lastStableOffset : entry.highWatermark);
   }
 
   /** Starts a read unless one is running, one has just failed, or memory is short. */
@@ -163,10 +172,23 @@ final class FetchEvaluator {
     return entry.topic.getUnknownPartitionError(view, request.version);
   }
 
-  private static boolean followsLostRecord(FetchEntry entry, List<LostRange> ranges) {
-    return !ranges.isEmpty()
-        && entry.fetchOffset > entry.logStartOffset
-        && ranges.stream().anyMatch(range -> range.followsLostRecord(entry.fetchOffset));
+  /** Returns the first range that ends after the fetch offset and that the client may not read. */
+  private @Nullable LostRange findNextLostRange(FetchEntry entry, List<LostRange> ranges) {
+    if (ranges.isEmpty()) {
+      return null;
+    }
+    ClientState client = connection.getClient();
+    LostRangeTracker tracker = client.getLostRanges();
+    // Other libraries may reset to the timestamp of their last record.
+    boolean resetsToLogStart = client.isJavaClient() || client.isLibrdkafkaClient();
+    tracker.recordFetch(
+        entry.partitionId,
+        entry.fetchOffset,
+        resetsToLogStart ? LostRange.skipLostOffsets(ranges, entry.logStartOffset) : Long.MAX_VALUE);
+    return ranges.stream()
+        .filter(range -> range.endOffset() > entry.fetchOffset && !tracker.isReadable(entry.partitionId, range))
+        .min(Comparator.comparingLong(LostRange::startOffset))
+        .orElse(null);
   }
 
   private static void setError(FetchEntry entry, Errors error) {

@@ -8,6 +8,9 @@ import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.log.api.ReadablePartition;
 import java.util.ArrayList;
 import java.util.List;
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.metadata.model.LostRange;
+import io.tidelog.metadata.model.Topic;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.IsolationLevel;
@@ -71,7 +74,7 @@ public final class ListOffsetsHandler implements ApiHandler {
                   topic.name(),
                   partition.partitionIndex(),
                   partition.currentLeaderEpoch(),
-                  leader -> findOffset(leader, timestamp, readCommitted)));
+                  leader -> findOffset(leader, timestamp, readCommitted, request.client())));
           results.add(result);
         }
       }
@@ -96,8 +99,8 @@ public final class ListOffsetsHandler implements ApiHandler {
             });
   }
 
-  private static CompletableFuture<TimestampedOffset> findOffset(
-      ReadablePartition leader, long timestamp, boolean readCommitted) {
+  private CompletableFuture<TimestampedOffset> findOffset(
+      ReadablePartition leader, long timestamp, boolean readCommitted, ClientState client) {
     long endOffset = readCommitted ? leader.getLastStableOffset() : leader.getHighWatermark();
     if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
       var search = timestamp >= 0 ? leader.findOffset(timestamp) : leader.findMaxTimestamp();
@@ -117,10 +120,30 @@ public final class ListOffsetsHandler implements ApiHandler {
               endOffset, -1, endOffset == leader.getHighWatermark() ? leader.getLeaderEpoch() : 0);
     } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
         || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
-      // Clients order positions by epoch first, so the epoch must not exceed that of the next
-      // record.
-      value = new TimestampedOffset(leader.getLogStartOffset(), -1, 0);
+      long offset = findEarliestOffset(leader, client);
+      value = new TimestampedOffset(offset, -1, getEarliestLeaderEpoch(leader, offset));
     }
     return CompletableFuture.completedFuture(value);
+  }
+
+  /** A consumer of a compacted topic may rebuild a table after a reset, and needs every key. */
+  private long findEarliestOffset(ReadablePartition leader, ClientState client) {
+    long offset = LostRange.skipLostOffsets(leader.getLostRanges(), leader.getLogStartOffset());
+    Topic topic = directory.getLog().getView().findTopic(leader.getPartitionId());
+    return leader.getLostRanges().isEmpty() || topic == null || topic.mayBeCompacted()
+        ? offset
+        : client.getLostRanges().redirectReset(leader.getPartitionId(), offset);
+  }
+
+  /**
+   * Clients order positions by epoch first, so the result does not exceed the epoch of the record at
+   * {@code offset}. With the epoch of an earlier lost range, they would detect a truncation.
+   */
+  private static int getEarliestLeaderEpoch(ReadablePartition leader, long offset) {
+    return leader.getLostRanges().stream()
+        .filter(range -> range.endOffset() <= offset)
+        .mapToInt(range -> range.leaderEpoch() + 1)
+        .max()
+        .orElse(0);
   }
 }

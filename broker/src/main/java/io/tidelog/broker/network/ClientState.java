@@ -27,6 +27,7 @@ public final class ClientState {
 
   private final InetSocketAddress address;
   private final String listenerName;
+  private final LostRangeTracker lostRanges = new LostRangeTracker();
   private final AtomicBoolean refreshPending = new AtomicBoolean();
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private volatile ClientInformation information = ClientInformation.EMPTY;
@@ -44,6 +45,10 @@ public final class ClientState {
   ClientState(InetSocketAddress address, String listenerName) {
     this.address = address;
     this.listenerName = listenerName;
+  }
+
+  public LostRangeTracker getLostRanges() {
+    return lostRanges;
   }
 
   public String getListenerName() {

@@ -135,7 +135,7 @@ final class DispatchedRequest {
                 throw new RejectedExecutionException("The request's connection has closed");
               }
               executor.submitContinuation(tenant, () -> runStep(task));
-            });
+            }, client);
     var _ =
         CompletableFuture.completedFuture(request)
             .thenCompose(_ -> handler.handleRequest(request, client))

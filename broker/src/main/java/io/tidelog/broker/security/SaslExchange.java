@@ -129,7 +129,7 @@ final class SaslExchange extends ByteToMessageDecoder {
       return Unpooled.buffer().writeInt(challenge.length).writeBytes(challenge);
     }
     RequestCodec.ParsedRequest parsed = RequestCodec.parseRequest(frame, client, MAX_FIELD_COUNT);
-    var request = new KafkaRequest(parsed.context(), parsed.body(), Runnable::run);
+    var request = new KafkaRequest(parsed.context(), parsed.body(), Runnable::run, client);
     ResponseBody body;
     try {
       body = answerRequest(request);

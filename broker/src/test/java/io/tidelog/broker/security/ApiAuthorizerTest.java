@@ -316,7 +316,7 @@ class ApiAuthorizerTest {
         context,
         context.parseRequest(MessageUtil.toByteBufferAccessor(data, (short) version).buffer())
             .request,
-        Runnable::run);
+        Runnable::run, null);
   }
 
   private static CompletableFuture<ApiMessage> failTest(KafkaRequest request) {

@@ -1,22 +1,32 @@
 package io.tidelog.metadata.model;
 
+import java.util.List;
+
 /**
- * The offsets of a tail whose WAL an operator has declared lost. They hold {@code markerCount}
- * abort markers, and then one batch without records.
+ * The offsets of a tail whose WAL an operator has declared lost. They hold abort
+ * markers, and then one batch without records.
  */
-public record LostRange(int leaderEpoch, long startOffset, long endOffset, int markerCount) {
+public record LostRange(int leaderEpoch, long startOffset, long endOffset) {
   public static LostRange of(Tail tail) {
     return new LostRange(
         tail.leaderEpoch(),
         tail.startOffset(),
         tail.endOffset() == Tail.OPEN_END
             ? tail.startOffset() + Wal.LOST_OFFSET_COUNT
-            : tail.endOffset(),
-        tail.listTransactionsToAbort().size());
+            : tail.endOffset());
   }
 
-  /** Returns whether only a consumer that has read lost records can be at {@code offset}. */
-  public boolean followsLostRecord(long offset) {
-    return offset > startOffset + markerCount && offset < endOffset;
+  /** Returns the first offset from {@code offset} on that none of {@code ranges} contains. */
+  public static long skipLostOffsets(List<LostRange> ranges, long offset) {
+    for (LostRange range : ranges) {
+      if (range.containsOffset(offset)) {
+        return skipLostOffsets(ranges, range.endOffset);
+      }
+    }
+    return offset;
+  }
+
+  public boolean containsOffset(long offset) {
+    return offset >= startOffset && offset < endOffset;
   }
 }

@@ -22,6 +22,6 @@ class TailTest {
     Tail sealed = openTail.withEnd(20, List.of(spanning, new OpenTransaction(3, (short) 0, 11)));
 
     assertEquals(List.of(succeeded, ended), sealed.listTransactionsToAbort());
-    assertEquals(new LostRange(0, 10, 20, 2), LostRange.of(sealed));
+    assertEquals(new LostRange(0, 10, 20), LostRange.of(sealed));
   }
 }

@@ -61,7 +61,7 @@ public final class EmbeddedGroups {
             SecurityProtocol.PLAINTEXT,
             ClientInformation.EMPTY,
             false);
-    var request = new KafkaRequest(context, body, scheduler);
+    var request = new KafkaRequest(context, body, scheduler, null);
     return registry
         .getRegistrations()
         .get(body.apiKey())

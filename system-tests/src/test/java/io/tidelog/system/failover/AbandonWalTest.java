@@ -15,6 +15,14 @@ import io.tidelog.tools.client.ConsumerClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.HashMap;
+import java.nio.charset.StandardCharsets;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.config.ConfigResource;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -86,25 +94,62 @@ class AbandonWalTest {
       var truncation =
           assertThrows(LogTruncationException.class, () -> KafkaClients.pollRecords(consumer, 1));
       assertEquals(1, truncation.divergentOffsets().get(partition).offset());
-      consumer.seek(partition, 1);
-      assertEquals("next", KafkaClients.pollRecords(consumer, 1).getFirst().value());
       for (Library library : Library.values()) {
-        try (ConsumerClient client =
-            RecordingProducer.loadLibrary(library)
-                .createConsumer(
-                    Map.of(
-                        "bootstrap.servers",
-                        fixture.cluster.getBootstrap(),
-                        "group.id",
-                        "readers"))) {
-          client.assignPositions(Map.of(partition, 2L));
-          assertThrows(
-              KafkaException.class,
-              () -> {
-                while (client.pollRecords(Duration.ofMillis(100)).isEmpty()) {}
-              });
+        for (long offset = 0; offset <= 2; offset++) {
+          List<String> prefix = offset == 0 ? List.of("kept") : List.of();
+          try (ConsumerClient client = createConsumer(fixture, library, null, offset)) {
+            List<String> values = new ArrayList<>();
+            var error = assertThrows(KafkaException.class, () -> pollUntil(client, "next", values));
+            assertTrue(error.getMessage().contains("out of range"), error::toString);
+            assertEquals(prefix, values);
+          }
+          try (ConsumerClient client = createConsumer(fixture, library, "earliest", offset)) {
+            List<String> values = new ArrayList<>();
+            pollUntil(client, "next", values);
+            assertEquals(prefix, values.subList(0, values.indexOf("next")));
+          }
+        }
+        try (ConsumerClient client = createConsumer(fixture, library, "latest", 1)) {
+          do {
+            sendRecord(fixture, "later");
+          } while (client.pollRecords(Duration.ofMillis(200)).isEmpty());
         }
       }
+    }
+  }
+
+  @Test
+  void replaysACompactedTopicOnceAndStartsAfterALostBeginning() throws Exception {
+    try (var fixture = new FailoverFixture(3, Map.of());
+        var admin = Admin.create(Map.of("bootstrap.servers", fixture.cluster.getBootstrap()))) {
+      fixture.restoreBrokers();
+      var _ = fixture.createTopic(TOPIC, 1, 0);
+      var _ = fixture.createTopic("unuploaded", 1, 2);
+      var compact = new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), OpType.SET);
+      admin
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, TOPIC), List.of(compact)))
+          .all()
+          .get();
+      sendRecord(fixture, "kept");
+      fixture.moveTopic(TOPIC, 2);
+      fixture.setObjectStoreAvailable(false);
+      sendRecord(fixture, "lost");
+
+      abandonWalOfBroker2(fixture);
+      sendRecord(fixture, "next");
+
+      for (Library library : Library.values()) {
+        try (ConsumerClient client = createConsumer(fixture, library, "earliest", 0)) {
+          List<String> values = new ArrayList<>();
+          pollUntil(client, "next", values);
+          assertEquals(List.of("kept", "kept", "next"), values);
+        }
+      }
+      var partition = new TopicPartition("unuploaded", 0);
+      assertEquals(
+          Wal.LOST_OFFSET_COUNT,
+          admin.listOffsets(Map.of(partition, OffsetSpec.earliest())).partitionResult(partition).get().offset());
     }
   }
 
@@ -163,6 +208,27 @@ class AbandonWalTest {
     }
   }
 
+  /** Without a {@code resetPolicy}, the consumer reports an offset that is out of range. */
+  private static ConsumerClient createConsumer(
+      FailoverFixture fixture, Library library, String resetPolicy, long offset) {
+    Map<String, Object> config =
+        new HashMap<>(Map.of("bootstrap.servers", fixture.cluster.getBootstrap(), "group.id", "readers"));
+    if (resetPolicy != null) {
+      config.put("auto.offset.reset", resetPolicy);
+    }
+    ConsumerClient client = RecordingProducer.loadLibrary(library).createConsumer(config);
+    client.assignPositions(Map.of(new TopicPartition(TOPIC, 0), offset));
+    return client;
+  }
+
+  private static void pollUntil(ConsumerClient client, String lastValue, List<String> values) {
+    while (!values.contains(lastValue)) {
+      client.pollRecords(Duration.ofMillis(100)).values().stream()
+          .flatMap(List::stream)
+          .forEach(record -> values.add(StandardCharsets.UTF_8.decode(record.value()).toString()));
+    }
+  }
+
   @CanIgnoreReturnValue
   private static Wal abandonWalOfBroker2(FailoverFixture fixture) {
     Wal wal = fixture.getWal(2).wal();
@@ -186,7 +252,7 @@ class AbandonWalTest {
   private static void sendRecord(FailoverFixture fixture, String value)
       throws ExecutionException, InterruptedException {
     try (var producer = KafkaClients.createProducer(fixture.cluster.getBootstrap(), Map.of())) {
-      producer.send(new ProducerRecord<>(TOPIC, value)).get();
+      producer.send(new ProducerRecord<>(TOPIC, value, value)).get();
     }
   }
 

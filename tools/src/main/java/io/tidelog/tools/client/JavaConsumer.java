@@ -30,7 +30,8 @@ final class JavaConsumer implements ConsumerClient {
 
   JavaConsumer(Map<String, Object> config) {
     var fullConfig = new HashMap<>(config);
-    fullConfig.putAll(Map.of("enable.auto.commit", false, "auto.offset.reset", "none"));
+    fullConfig.put("enable.auto.commit", false);
+    fullConfig.putIfAbsent("auto.offset.reset", "none");
     consumer =
         new KafkaConsumer<>(fullConfig, new ByteBufferDeserializer(), new ByteBufferDeserializer());
   }

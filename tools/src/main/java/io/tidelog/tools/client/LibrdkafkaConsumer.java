@@ -48,7 +48,8 @@ final class LibrdkafkaConsumer implements ConsumerClient {
   LibrdkafkaConsumer(Librdkafka library, Map<String, Object> config) {
     this.library = library;
     var fullConfig = new HashMap<>(config);
-    fullConfig.putAll(Map.of("enable.auto.commit", false, "auto.offset.reset", "error"));
+    fullConfig.put("enable.auto.commit", false);
+    fullConfig.putIfAbsent("auto.offset.reset", "error");
     client = library.createClient(true, EVENT_REBALANCE, fullConfig);
     library.callChecked("poll_set_consumer", client);
     queue = library.callPointer("queue_get_consumer", client);
