@@ -14,6 +14,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.LongArrayList;
@@ -32,6 +34,11 @@ public final class Version1Migration {
    * begins with a varint of at least -1 or with a variant's hash code, and never with this byte.
    */
   static final int CURRENT_FIRST_BYTE = 0x0B;
+
+  private static final int CURRENT_LAST_BYTE = 0x0C;
+  private static final int LEADER_TERM_FIELD = 1;
+  private static final int ACTION_FIELD = 4;
+  private static final int APPLY_COMMAND_TAG = 1;
 
   /** Parses the listing when the first version 1 value is read. */
   private static final class Released {
@@ -60,6 +67,51 @@ public final class Version1Migration {
     return bytes.length == 0 || bytes[0] == CURRENT_FIRST_BYTE
         ? bytes
         : Released.MIGRATION.transcodeValue(formatName, bytes);
+  }
+
+  /**
+   * Returns the current encoding of a controller log entry. A version 1 entry is only a command,
+   * which becomes an action of the leader of {@code raftTerm}.
+   */
+  public static byte[] upgradeLogEntry(byte[] entry, long raftTerm) {
+    if (entry[0] != FormatVersion.OLDEST) {
+      return entry;
+    }
+    var result = new ByteArrayOutputStream();
+    var output = CodedOutputStream.newInstance(result);
+    try {
+      output.writeRawByte(FormatVersion.CURRENT);
+      output.writeTag(RecordCodec.ROOT_FIELD, WireFormat.WIRETYPE_START_GROUP);
+      output.writeSInt64(LEADER_TERM_FIELD, raftTerm);
+      output.writeTag(ACTION_FIELD, WireFormat.WIRETYPE_START_GROUP);
+      output.writeTag(APPLY_COMMAND_TAG, WireFormat.WIRETYPE_START_GROUP);
+      // A root value and the action's first component are both field 1.
+      output.writeRawBytes(upgradeValue("command", Arrays.copyOfRange(entry, 1, entry.length)));
+      output.writeTag(APPLY_COMMAND_TAG, WireFormat.WIRETYPE_END_GROUP);
+      output.writeTag(ACTION_FIELD, WireFormat.WIRETYPE_END_GROUP);
+      output.writeTag(RecordCodec.ROOT_FIELD, WireFormat.WIRETYPE_END_GROUP);
+      output.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return result.toByteArray();
+  }
+
+  /**
+   * Returns a controller snapshot that starts with {@code magic} and the length-prefixed header of
+   * the mirror. A version 1 snapshot has neither, and gets a header without fields.
+   */
+  public static byte[] upgradeControllerSnapshot(byte[] snapshot, int magic) {
+    if (ByteBuffer.wrap(snapshot).getInt() == magic) {
+      return snapshot;
+    }
+    byte[] header = {CURRENT_FIRST_BYTE, CURRENT_LAST_BYTE};
+    return ByteBuffer.allocate(2 * Integer.BYTES + header.length + snapshot.length)
+        .putInt(magic)
+        .putInt(header.length)
+        .put(header)
+        .put(snapshot)
+        .array();
   }
 
   /** Returns the current encoding of a version 1 value. */

@@ -53,18 +53,12 @@ record LogEntry(long leaderTerm, long proposalId, long confirmedIndex, Action ac
     return ByteBuffer.allocate(1 + content.length).put(FormatVersion.CURRENT).put(content).array();
   }
 
-  /** {@code raftTerm} is the leaderTerm of a version 1 entry, which has only a command. */
-  static LogEntry decodeEntry(byte[] data, long raftTerm) {
-    byte[] content = Arrays.copyOfRange(data, 1, data.length);
-    if (data[0] == FormatVersion.OLDEST) {
-      return new LogEntry(
-          raftTerm, 0, 0, new ApplyCommand(RecordCodec.of(Command.class).decodeValue(content)));
-    }
+  static LogEntry decodeEntry(byte[] data) {
     checkState(
         data[0] == FormatVersion.CURRENT,
         "A log entry has formatVersion=%d, expected %d; upgrade this controller",
         data[0],
         FormatVersion.CURRENT);
-    return CODEC.decodeValue(content);
+    return CODEC.decodeValue(Arrays.copyOfRange(data, 1, data.length));
   }
 }

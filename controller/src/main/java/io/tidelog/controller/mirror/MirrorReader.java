@@ -79,7 +79,7 @@ final class MirrorReader {
   }
 
   private void applyFrame(MirrorFrame frame) {
-    state.addEntry(frame.index(), LogEntry.decodeEntry(frame.entry(), 0), frame.entry());
+    state.addEntry(frame.index(), LogEntry.decodeEntry(frame.entry()), frame.entry());
     state.confirmEntries(frame.index());
     if (state.getAppliedCursor().pair().equals(frame.start().pair())) {
       replayNextFrame();

@@ -4,6 +4,7 @@ import io.tidelog.metadata.state.ClusterState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import io.tidelog.common.codec.Version1Migration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,7 @@ public final class MirroredLog implements AutoCloseable {
 
   /** Adds the next entry that Raft has committed. */
   public void addCommittedEntry(long term, long index, byte[] data) {
-    LogEntry entry = LogEntry.decodeEntry(data, term);
+    LogEntry entry = LogEntry.decodeEntry(Version1Migration.upgradeLogEntry(data, term));
     if (entry.leaderTerm() == term) {
       Optional<MirrorFrame> frame = state.addEntry(index, entry, data);
       if (leader != null) {

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import io.tidelog.common.codec.Version1Migration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -196,14 +197,12 @@ final class MirroredState {
     return encodeState(List.of());
   }
 
-  void loadSnapshot(byte[] snapshot) throws IOException {
+  void loadSnapshot(byte[] storedSnapshot) throws IOException {
+    byte[] snapshot = Version1Migration.upgradeControllerSnapshot(storedSnapshot, SNAPSHOT_MAGIC);
     var buffer = ByteBuffer.wrap(snapshot);
-    var header = new SnapshotHeader(0, null, null, 0, List.of(), List.of());
-    if (buffer.getInt(0) == SNAPSHOT_MAGIC) {
-      byte[] headerBytes = new byte[buffer.position(Integer.BYTES).getInt()];
-      buffer.get(headerBytes);
-      header = HEADER_CODEC.decodeValue(headerBytes);
-    }
+    byte[] headerBytes = new byte[buffer.position(Integer.BYTES).getInt()];
+    buffer.get(headerBytes);
+    SnapshotHeader header = HEADER_CODEC.decodeValue(headerBytes);
     applier.loadSnapshot(Arrays.copyOfRange(snapshot, buffer.position(), snapshot.length));
     appliedIndex = Math.max(header.appliedIndex(), getClusterState().getVersion());
     generation = header.generation();
@@ -213,7 +212,7 @@ final class MirroredState {
     retiredVolumeIds.addAll(header.retiredVolumeIds());
     unconfirmedEntries.clear();
     for (StoredEntry stored : header.unconfirmedEntries()) {
-      addEntry(stored.index(), LogEntry.decodeEntry(stored.data(), 0), stored.data());
+      addEntry(stored.index(), LogEntry.decodeEntry(stored.data()), stored.data());
     }
   }
 
