@@ -11,11 +11,13 @@ public final class ManualScheduler implements Scheduler {
   private record Task(long dueTimeNs, long sequence, Runnable action) {}
 
   private static final long INITIAL_WALL_TIME_MS = 1_800_000_000_000L;
+  private static final int MAX_SIMULTANEOUS_TASK_COUNT = 10_000_000;
 
   private final TreeSet<Task> tasks =
       new TreeSet<>(Comparator.comparingLong(Task::dueTimeNs).thenComparingLong(Task::sequence));
   private long timeNs;
   private long nextSequence;
+  private int simultaneousTaskCount;
 
   @Override
   public long getTimeNs() {
@@ -44,6 +46,7 @@ public final class ManualScheduler implements Scheduler {
     long deadlineNs = timeNs + TimeUnit.MILLISECONDS.toNanos(durationMs);
     while (runNextTask(deadlineNs)) {}
     timeNs = deadlineNs;
+    simultaneousTaskCount = 0;
   }
 
   /** Runs tasks until {@code condition} holds, and fails if that takes over {@code timeoutMs}. */
@@ -67,6 +70,11 @@ public final class ManualScheduler implements Scheduler {
       return false;
     }
     Task task = tasks.pollFirst();
+    simultaneousTaskCount = task.dueTimeNs() == timeNs ? simultaneousTaskCount + 1 : 0;
+    if (simultaneousTaskCount > MAX_SIMULTANEOUS_TASK_COUNT) {
+      throw new AssertionError(
+          "Livelock: taskCount=%d at timeNs=%d".formatted(simultaneousTaskCount, timeNs));
+    }
     timeNs = task.dueTimeNs();
     task.action().run();
     return true;

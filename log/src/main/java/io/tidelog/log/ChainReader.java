@@ -112,12 +112,14 @@ final class ChainReader {
   /** A read stops at a lost range, so no later batch moves a consumer past compacted offsets. */
   private ReadResult advanceToLostRange(ReadResult read, long endOffset) {
     if (read.batches().isReadable()
-        || partition.getLostRanges().stream().noneMatch(range -> range.startOffset() == endOffset)) {
+        || partition.getLostRanges().stream()
+            .noneMatch(range -> range.startOffset() == endOffset)) {
       return read;
     }
     read.batches().release();
     return new ReadResult(
-        RecordBatches.createEmptyBatch(endOffset - 1, endOffset, RecordBatch.NO_PARTITION_LEADER_EPOCH),
+        RecordBatches.createEmptyBatch(
+            endOffset - 1, endOffset, RecordBatch.NO_PARTITION_LEADER_EPOCH),
         endOffset,
         List.of());
   }

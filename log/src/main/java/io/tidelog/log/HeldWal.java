@@ -12,7 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A WAL during one holder epoch of this broker. Confined to the log's thread. */
-abstract sealed class HeldWal implements WalOpener.Listener, TailManager.Holder permits WriterWal, RecoveredWal {
+abstract sealed class HeldWal implements WalOpener.Listener, TailManager.Holder
+    permits WriterWal, RecoveredWal {
   static final long TICK_MS = 250;
 
   private static final Logger LOG = LoggerFactory.getLogger(HeldWal.class);

@@ -1,14 +1,11 @@
 package io.tidelog.log;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.wal.WalLayout;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -26,8 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RecoveredWal extends HeldWal {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveredWal.class);
-
-
 
   private final LogContext containedContext;
 

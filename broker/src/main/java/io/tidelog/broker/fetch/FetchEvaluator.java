@@ -2,20 +2,20 @@ package io.tidelog.broker.fetch;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.network.LostRangeTracker;
 import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.security.DataRequestAuthorizer;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.LostRange;
-import java.util.List;
 import java.util.Comparator;
-import io.tidelog.broker.network.ClientState;
-import io.tidelog.broker.network.LostRangeTracker;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a Fetch response says about a partition, and starts the ownership checks and cold
@@ -114,7 +114,9 @@ final class FetchEvaluator {
   }
 
   long getEndOffset(FetchEntry entry) {
-    return Math.min(entry.firstLostOffset, request.readCommitted ? entry.lastStableOffset : entry.highWatermark);
+    return Math.min(
+        entry.firstLostOffset,
+        request.readCommitted ? entry.lastStableOffset : entry.highWatermark);
   }
 
   /** Starts a read unless one is running, one has just failed, or memory is short. */
@@ -156,9 +158,13 @@ final class FetchEvaluator {
    * A former owner has a stale end offset, and its OFFSET_OUT_OF_RANGE would reset the consumer.
    */
   private void startOwnershipCheck(FetchEntry entry) {
-    if (entry.ownershipCheck == null || !entry.ownershipCheck.getNow(true)) {
+    if (entry.ownershipCheck == null) {
       entry.ownershipCheck = directory.getLog().confirmOwnership();
       var _ = entry.ownershipCheck.thenRun(connection::wakeUp);
+    } else if (!entry.ownershipCheck.getNow(true)) {
+      // Without a WAL the check fails at once, so repeating it here would be a busy loop.
+      entry.ownershipCheck = null;
+      setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
     }
   }
 
@@ -184,9 +190,14 @@ final class FetchEvaluator {
     tracker.recordFetch(
         entry.partitionId,
         entry.fetchOffset,
-        resetsToLogStart ? LostRange.skipLostOffsets(ranges, entry.logStartOffset) : Long.MAX_VALUE);
+        resetsToLogStart
+            ? LostRange.skipLostOffsets(ranges, entry.logStartOffset)
+            : Long.MAX_VALUE);
     return ranges.stream()
-        .filter(range -> range.endOffset() > entry.fetchOffset && !tracker.isReadable(entry.partitionId, range))
+        .filter(
+            range ->
+                range.endOffset() > entry.fetchOffset
+                    && !tracker.isReadable(entry.partitionId, range))
         .min(Comparator.comparingLong(LostRange::startOffset))
         .orElse(null);
   }

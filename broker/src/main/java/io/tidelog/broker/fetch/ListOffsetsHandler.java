@@ -1,16 +1,16 @@
 package io.tidelog.broker.fetch;
 
 import io.tidelog.broker.network.ApiHandler;
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.common.Completions;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.log.api.ReadablePartition;
-import java.util.ArrayList;
-import java.util.List;
-import io.tidelog.broker.network.ClientState;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Topic;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.IsolationLevel;
@@ -136,8 +136,8 @@ public final class ListOffsetsHandler implements ApiHandler {
   }
 
   /**
-   * Clients order positions by epoch first, so the result does not exceed the epoch of the record at
-   * {@code offset}. With the epoch of an earlier lost range, they would detect a truncation.
+   * Clients order positions by epoch first, so the result does not exceed the epoch of the record
+   * at {@code offset}. With the epoch of an earlier lost range, they would detect a truncation.
    */
   private static int getEarliestLeaderEpoch(ReadablePartition leader, long offset) {
     return leader.getLostRanges().stream()

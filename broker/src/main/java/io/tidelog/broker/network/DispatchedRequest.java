@@ -135,7 +135,8 @@ final class DispatchedRequest {
                 throw new RejectedExecutionException("The request's connection has closed");
               }
               executor.submitContinuation(tenant, () -> runStep(task));
-            }, client);
+            },
+            client);
     var _ =
         CompletableFuture.completedFuture(request)
             .thenCompose(_ -> handler.handleRequest(request, client))

@@ -9,7 +9,8 @@ import org.apache.kafka.common.requests.RequestContext;
  *
  * @param executor runs the request's further steps one at a time, charged to its tenant
  */
-public record KafkaRequest(RequestContext context, AbstractRequest body, Executor executor, ClientState client) {
+public record KafkaRequest(
+    RequestContext context, AbstractRequest body, Executor executor, ClientState client) {
   public <T extends AbstractRequest> T getBody(Class<T> type) {
     return type.cast(body);
   }

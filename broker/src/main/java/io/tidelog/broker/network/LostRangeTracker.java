@@ -13,7 +13,8 @@ import java.util.Set;
 /// would reach the range again, so its reset has one of two results:
 ///
 /// - [#redirectReset] moves it to the end of the range, without a replay.
-/// - If the reset is not redirected, [#recordFetch] sees the rewind, and the range becomes readable.
+/// - If the reset is not redirected, [#recordFetch] sees the rewind, and the range becomes
+///   readable.
 ///
 /// A repeated Fetch alone has neither result, because a client can discard a prefetched error.
 public final class LostRangeTracker {

@@ -316,7 +316,8 @@ class ApiAuthorizerTest {
         context,
         context.parseRequest(MessageUtil.toByteBufferAccessor(data, (short) version).buffer())
             .request,
-        Runnable::run, null);
+        Runnable::run,
+        null);
   }
 
   private static CompletableFuture<ApiMessage> failTest(KafkaRequest request) {

@@ -1,10 +1,10 @@
 package io.tidelog.controller.mirror;
 
+import io.tidelog.common.codec.Version1Migration;
 import io.tidelog.metadata.state.ClusterState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import io.tidelog.common.codec.Version1Migration;
 import org.jspecify.annotations.Nullable;
 
 /**

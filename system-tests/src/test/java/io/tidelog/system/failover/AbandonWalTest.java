@@ -12,24 +12,24 @@ import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.failover.RecordingProducer.Library;
 import io.tidelog.tools.client.ConsumerClient;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashMap;
-import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.config.ConfigResource;
-import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 
 /** The operator's command for a broker and a volume that are both gone. */
@@ -149,7 +149,11 @@ class AbandonWalTest {
       var partition = new TopicPartition("unuploaded", 0);
       assertEquals(
           Wal.LOST_OFFSET_COUNT,
-          admin.listOffsets(Map.of(partition, OffsetSpec.earliest())).partitionResult(partition).get().offset());
+          admin
+              .listOffsets(Map.of(partition, OffsetSpec.earliest()))
+              .partitionResult(partition)
+              .get()
+              .offset());
     }
   }
 
@@ -212,7 +216,8 @@ class AbandonWalTest {
   private static ConsumerClient createConsumer(
       FailoverFixture fixture, Library library, String resetPolicy, long offset) {
     Map<String, Object> config =
-        new HashMap<>(Map.of("bootstrap.servers", fixture.cluster.getBootstrap(), "group.id", "readers"));
+        new HashMap<>(
+            Map.of("bootstrap.servers", fixture.cluster.getBootstrap(), "group.id", "readers"));
     if (resetPolicy != null) {
       config.put("auto.offset.reset", resetPolicy);
     }

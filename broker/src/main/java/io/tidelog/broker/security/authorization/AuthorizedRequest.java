@@ -165,7 +165,9 @@ record AuthorizedRequest(
     return Futures.captureApiException(
             () ->
                 handler
-                    .handleRequest(new KafkaRequest(request.context(), body, request.executor(), request.client()))
+                    .handleRequest(
+                        new KafkaRequest(
+                            request.context(), body, request.executor(), request.client()))
                     .thenApply(ApiMessage.class::cast))
         .exceptionally(
             failure -> body.getErrorResponse(0, Errors.maybeUnwrapException(failure)).data());
