@@ -156,6 +156,7 @@ public final class BrokerNode implements Node {
     monitor =
         new BrokerMonitor(
             settings,
+            scheduler,
             rpcLoop.next(),
             rpcServer,
             this::getView,

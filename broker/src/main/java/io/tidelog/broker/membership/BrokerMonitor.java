@@ -12,14 +12,19 @@ import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.util.Collection;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Measures the {@link BrokerHealth} that heartbeats report, on its own thread. Thread-safe. */
 public final class BrokerMonitor implements AutoCloseable {
   private static final long INTERVAL_MS = 500;
+  private static final int PROBED_CONNECTION_COUNT = 16;
 
   private final EventLoopGroup monitorLoop = Transport.createGroup("monitor", 1);
   private final Scheduler scheduler = new EventLoopScheduler(monitorLoop.next(), new Object());
+  private final TaskDelayProbe taskDelays = new TaskDelayProbe();
+  private final Executor logExecutor;
   private final PeerPathProber peers;
   private final Collection<Channel> clientChannels;
   private final PrometheusRegistry metrics;
@@ -28,6 +33,7 @@ public final class BrokerMonitor implements AutoCloseable {
   /** {@code clientChannels} is a live, thread-safe view of the Kafka connections. */
   public BrokerMonitor(
       Settings settings,
+      Executor logExecutor,
       EventLoop rpcLoop,
       RpcServer rpcServer,
       Supplier<ClusterView> viewSupplier,
@@ -35,12 +41,14 @@ public final class BrokerMonitor implements AutoCloseable {
       PrometheusRegistry metrics) {
     this.clientChannels = clientChannels;
     this.metrics = metrics;
+    this.logExecutor = logExecutor;
     peers = new PeerPathProber(settings, rpcLoop, rpcServer, viewSupplier);
   }
 
   /** Requires that the metrics of the log and of the listener are registered. */
   public void startMonitoring() {
     peers.startProbes();
+    scheduler.execute(this::probeThreads);
     scheduler.execute(
         () -> {
           CounterSample first = CounterSample.takeSample(metrics);
@@ -58,6 +66,17 @@ public final class BrokerMonitor implements AutoCloseable {
     Transport.closeGroup(monitorLoop);
   }
 
+  private void probeThreads() {
+    scheduler.scheduleMs(TaskDelayProbe.INTERVAL_MS, this::probeThreads);
+    taskDelays.sendProbe(
+        Stream.concat(
+            Stream.of(logExecutor),
+            clientChannels.stream()
+                .limit(PROBED_CONNECTION_COUNT)
+                .map(Channel::eventLoop)
+                .distinct()));
+  }
+
   /** Each measurement covers two intervals, which is the time between two reports. */
   private void scheduleSample(CounterSample windowStart, CounterSample previous) {
     scheduler.scheduleMs(
@@ -67,6 +86,7 @@ public final class BrokerMonitor implements AutoCloseable {
           health =
               sample.computeHealth(
                   windowStart,
+                  taskDelays.computeMeanDelayMs(),
                   peers.getRoundTripMsByPeerId(),
                   ClientPathSampler.measureRoundTrips(clientChannels));
           scheduleSample(previous, sample);

@@ -35,9 +35,10 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
                     .anyMatch(name::startsWith)));
   }
 
-  /** Returns the rates and latencies since {@code previous}, with the given round-trip times. */
+  /** Returns the rates and latencies since {@code previous}, with the other given measurements. */
   BrokerHealth computeHealth(
       CounterSample previous,
+      int taskDelayMs,
       Map<Integer, Integer> roundTripMsByPeerId,
       Map<Integer, Integer> roundTripMsByClientHash) {
     double elapsedSeconds = (timeNs - previous.timeNs) / 1e9;
@@ -58,6 +59,7 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
             100),
         computeMinLatencyMs(latency.getClassicBuckets(), previousLatency.getClassicBuckets()),
         (int) (1000 * (latency.getSum() - previousLatency.getSum()) / Math.max(1, produceCount)),
+        taskDelayMs,
         sumCounter(LOG_EVENTS, point -> "flush_failed".equals(point.getLabels().get("event"))),
         roundTripMsByPeerId,
         roundTripMsByClientHash);

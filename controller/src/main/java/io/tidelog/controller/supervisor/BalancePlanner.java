@@ -69,6 +69,11 @@ final class BalancePlanner {
     DRAIN_ONLY,
     /** Only as many as bring the outliers near their share. */
     CORRECTION,
+    /**
+     * Those that a full plan gives to the WALs without partitions. A target with a negative
+     * walEpoch reserves the share of a broker that has no WAL yet.
+     */
+    EMPTY_TARGETS,
     FULL
   }
 
@@ -142,7 +147,7 @@ final class BalancePlanner {
         fillTargets(item);
       } else if (passIndex < PASS_COUNT) {
         improvePlacement(item);
-      } else if (item.owner != item.origin) {
+      } else if (item.owner != item.origin && isInScope(item.owner)) {
         moves.add(new Move(item.partitionId, item.origin.walEpoch, item.owner.walEpoch));
       }
     }
@@ -164,6 +169,7 @@ final class BalancePlanner {
   /** Returns the largest change that the plan makes to any target, as a fraction of the mean. */
   double computeMaxLoadChange() {
     return targets.stream()
+        .filter(this::isInScope)
         .mapToDouble(
             wal ->
                 wal.load
@@ -171,6 +177,12 @@ final class BalancePlanner {
                     .computeMaxMagnitude())
         .max()
         .orElse(0);
+  }
+
+  private boolean isInScope(WalLoad target) {
+    return scope != Scope.EMPTY_TARGETS
+        || (target.walEpoch > 0
+            && requireNonNull(initialLoadsByWalEpoch.get(target.walEpoch)).partitions() == 0);
   }
 
   /** Adds the WAL's movable partitions in a pseudo-random order, and returns their count. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.FleetTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
@@ -34,8 +35,11 @@ final class Balancer {
 
   private static final long REJECTED_PLAN_DELAY_MS = 15_000;
 
-  /** The longest that a plan waits for joining brokers, so that partitions move only once. */
-  private static final long MAX_JOIN_DELAY_MS = 30_000;
+  /** The longest that a full plan waits for joining brokers, so that partitions move only once. */
+  private static final long MAX_JOIN_DELAY_MS = 60_000;
+
+  /** The time after the last registration or fill at which empty targets get their final share. */
+  private static final long FILL_DELAY_MS = 2_000;
 
   /** The wait ends earlier if the targets have not changed for this time. */
   private static final long JOIN_TIMEOUT_MS = 5_000;
@@ -61,6 +65,8 @@ final class Balancer {
   private long targetChangeTimeMs = NEVER;
 
   private long lastTargetChangeTimeMs;
+  private int activeBrokerCount;
+  private long nextFillTimeMs;
   private long imbalanceDeadlineMs = NEVER;
 
   Balancer(
@@ -102,8 +108,14 @@ final class Balancer {
     if (planning
         || targets.isEmpty()
         || !queue.isIdle()
-        || !targetWals.stream().allMatch(detector::isHolderResponsive)
-        || (draining.isEmpty() && !isPlanDue(imbalance, nowMs))) {
+        || !targetWals.stream().allMatch(detector::isHolderResponsive)) {
+      return;
+    }
+    if (draining.isEmpty() && !isPlanDue(imbalance, nowMs)) {
+      if (targetChangeTimeMs != NEVER && nowMs >= nextFillTimeMs) {
+        nextFillTimeMs = nowMs + FILL_DELAY_MS;
+        fillEmptyTargets(targetWals);
+      }
       return;
     }
     boolean resizing = !draining.isEmpty() || targetChangeTimeMs != NEVER;
@@ -126,7 +138,32 @@ final class Balancer {
         imbalance);
   }
 
+  /** Overlaps a growth's moves with the attachments of the brokers that are still joining. */
+  private void fillEmptyTargets(List<Wal> targetWals) {
+    List<Wal> wals = excludeFailingTargets(targetWals, attempts::hasTargetFailedRecently);
+    boolean takingOver =
+        context.getFleet().getWals().stream()
+            .anyMatch(wal -> !wal.isWritable() && context.getOwnedCount(wal) > 0);
+    if (!takingOver && wals.stream().anyMatch(wal -> context.getOwnedCount(wal) == 0)) {
+      List<WalLoad> targets = new ArrayList<>(capacities.createTargets(wals));
+      for (int index = targetWals.size(); index < activeBrokerCount; index++) {
+        targets.add(new WalLoad(-index, 1, Long.MAX_VALUE));
+      }
+      planning = true;
+      runPlanner(
+          new BalancePlanner(
+              context, loads, targets, List.of(), BalancePlanner.Scope.EMPTY_TARGETS),
+          List.of(),
+          null);
+    }
+  }
+
   private void trackTargetChanges(List<Wal> targetWals, long nowMs) {
+    int brokerCount = context.getFleet().getActiveBrokers().size();
+    if (brokerCount != activeBrokerCount) {
+      activeBrokerCount = brokerCount;
+      nextFillTimeMs = nowMs + FILL_DELAY_MS;
+    }
     Map<Long, Double> weights =
         targetWals.stream()
             .collect(

@@ -39,13 +39,26 @@ final class DegradationDetector {
   /** From this utilization, the CPU and not the volume explains slow writes. */
   private static final int SATURATED_CPU_PERCENT = 80;
 
+  /**
+   * A write needs several iterations of the broker's event loops. Up to this multiple of their task
+   * delay, busy threads and not the volume explain its latency.
+   */
+  private static final int MAX_WRITE_ITERATION_COUNT = 30;
+
+  /** Reports are 1 s apart, plus up to one heartbeat interval. */
+  private static final long REPORT_WINDOW_MS = 1_200;
+
   private static final double MIN_EXPECTED_BATCHES_PER_SECOND = 5;
 
   /** The time in which every client follows a move; kafka-go caches its metadata for 6 s. */
   private static final long CLIENT_ARRIVAL_TIMEOUT_MS = 6_000;
 
-  /** {@code reportTimeMs} is the time of the broker's report that shows the cause. */
-  record Symptom(Cause cause, long reportTimeMs) {}
+  /** The latest reports show the cause from {@code startTimeMs} to {@code endTimeMs}. */
+  record Symptom(Cause cause, long startTimeMs, long endTimeMs) {
+    boolean isNetworkFault() {
+      return cause == Cause.CLIENT_NETWORK || cause == Cause.PEER_NETWORK;
+    }
+  }
 
   /** {@code wal} is the broker's OPEN WAL, and {@code utilization} its smoothed load. */
   private record Sample(
@@ -53,6 +66,7 @@ final class DegradationDetector {
 
   private final LeaderContext context;
   private final LoadTracker loads;
+  private final Map<Integer, Symptom> symptoms = new HashMap<>();
   private final Set<Long> reachedWalEpochs = new HashSet<>();
   private final Map<Long, Long> trafficExpectedMsByWalEpoch = new HashMap<>();
 
@@ -61,8 +75,24 @@ final class DegradationDetector {
     this.loads = loads;
   }
 
-  /** Returns the symptom of each running broker that has one, by brokerId. */
-  Map<Integer, Symptom> findSymptoms() {
+  @Nullable Symptom findSymptom(int brokerId) {
+    return symptoms.get(brokerId);
+  }
+
+  int getSymptomCount() {
+    return symptoms.size();
+  }
+
+  /** Returns whether the broker's threads are busy enough to cause writes of {@code latencyMs}. */
+  boolean isCpuBound(Broker broker, long latencyMs) {
+    LoadTracker.Report report = loads.findReport(broker);
+    return report != null
+        && (report.health().cpuPercent() >= SATURATED_CPU_PERCENT
+            || latencyMs <= (long) MAX_WRITE_ITERATION_COUNT * report.health().taskDelayMs());
+  }
+
+  /** Must be called on every tick. */
+  void updateSymptoms() {
     reachedWalEpochs.removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     trafficExpectedMsByWalEpoch
         .keySet()
@@ -82,7 +112,7 @@ final class DegradationDetector {
         timesMsByPeerId.values().stream().flatMap(List::stream).sorted().toList();
     int peerBaselineMs = peerTimesMs.isEmpty() ? 0 : peerTimesMs.get(peerTimesMs.size() / 4);
     List<Sample> producing = samples.stream().filter(this::hasLatency).toList();
-    Map<Integer, Symptom> symptoms = new HashMap<>();
+    symptoms.clear();
     for (Sample sample : samples) {
       Cause cause;
       if (hasSlowPeerPaths(sample, timesMsByPeerId, peerBaselineMs)) {
@@ -94,10 +124,24 @@ final class DegradationDetector {
         cause = findLatencyCause(sample, producing);
       }
       if (cause != null) {
-        symptoms.put(sample.broker().brokerId(), new Symptom(cause, sample.report().timeMs()));
+        symptoms.put(sample.broker().brokerId(), createSymptom(cause, sample.report()));
       }
     }
-    return symptoms;
+  }
+
+  /**
+   * A minimum latency covers the report's whole window, and retransmission timeouts most of it.
+   * Slow peer paths are in the reports of several brokers, so they count until now.
+   */
+  private Symptom createSymptom(Cause cause, LoadTracker.Report report) {
+    long endTimeMs = cause == Cause.PEER_NETWORK ? context.getTimeMs() : report.timeMs();
+    boolean coversWindow =
+        cause == Cause.SLOW_VOLUME
+            || (cause == Cause.CLIENT_NETWORK
+                && holdsForMajority(
+                    report.health().roundTripMsByClientHash().values(),
+                    timeMs -> timeMs == BrokerHealth.MAX_ROUND_TRIP_MS));
+    return new Symptom(cause, endTimeMs - (coversWindow ? REPORT_WINDOW_MS : 0), endTimeMs);
   }
 
   private List<Sample> collectSamples() {
@@ -137,13 +181,15 @@ final class DegradationDetector {
   }
 
   /**
-   * Requires both directions: only its peers see a paused broker as slow, and only it sees dead
-   * peers.
+   * Requires both directions, since only this broker sees dead peers as slow. An overdue report
+   * counts as a slow outgoing path.
    */
-  private static boolean hasSlowPeerPaths(
+  private boolean hasSlowPeerPaths(
       Sample sample, Map<Integer, List<Integer>> timesMsByPeerId, int baselineMs) {
     Predicate<Integer> isSlowPath = timeMs -> isSlow(timeMs, baselineMs, ROUND_TRIP_MARGIN_MS);
-    return holdsForMajority(sample.report().health().roundTripMsByPeerId().values(), isSlowPath)
+    return (context.getTimeMs() - sample.report().timeMs() > REPORT_WINDOW_MS
+            || holdsForMajority(
+                sample.report().health().roundTripMsByPeerId().values(), isSlowPath))
         && holdsForMajority(
             timesMsByPeerId.getOrDefault(sample.broker().brokerId(), List.of()), isSlowPath);
   }
@@ -197,7 +243,7 @@ final class DegradationDetector {
     if (!hasLatency(sample)) {
       return null;
     }
-    if (sample.report().health().cpuPercent() < SATURATED_CPU_PERCENT
+    if (!isCpuBound(sample.broker(), sample.report().health().minProduceLatencyMs())
         && isLatencyOutlier(
             sample, producing, BrokerHealth::minProduceLatencyMs, MIN_LATENCY_MARGIN_MS)) {
       return Cause.SLOW_VOLUME;

@@ -8,7 +8,6 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Degradation.Cause;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.HashMap;
@@ -36,6 +35,18 @@ final class DegradationManager {
   private static final long MAX_EVACUATION_MS = 80_000;
 
   private static final long MAX_REFILL_INTERVAL_MS = 640_000;
+
+  /** The time after an increase in which a volume that cannot carry it becomes slow. */
+  private static final long SATURATION_DELAY_MS = 20_000;
+
+  /** Writers detect a stall on ticks of 250 ms, so all report a common one within this time. */
+  private static final long STALL_COMPARISON_DELAY_MS = 400;
+
+  /** A new leader has no reports yet, and receives retries from stalls that have ended. */
+  private static final long STALL_HANDLING_DELAY_MS = 2_000;
+
+  /** The default of the brokers' wal.stall.timeout.ms. */
+  private static final long STALL_LATENCY_MS = 1_500;
 
   private record BrokerKey(int brokerId) {}
 
@@ -66,28 +77,30 @@ final class DegradationManager {
   private final SlowVolumeServices slowServices;
   private final DegradationDetector detector;
   private final FleetSlowdown slowdown;
+  private final SlowWalPolicy slowWals;
+  private final long stallHandlingStartMs;
   private final long confirmationMs;
   private final Map<Integer, Timers> timersByBrokerId = new HashMap<>();
-  private Map<Integer, Symptom> symptoms = Map.of();
 
   DegradationManager(
       LeaderContext context,
       FailureDetector failures,
       LoadTracker loads,
+      DegradationDetector detector,
       TakeoverPlanner takeovers,
       SlowVolumeServices slowServices) {
     this.context = context;
     this.failures = failures;
     this.takeovers = takeovers;
     this.slowServices = slowServices;
-    detector = new DegradationDetector(context, loads);
+    this.detector = detector;
     slowdown = new FleetSlowdown(context, loads);
+    slowWals = new SlowWalPolicy(context, slowdown, slowServices);
+    stallHandlingStartMs = context.getTimeMs() + STALL_HANDLING_DELAY_MS;
     confirmationMs = 2L * context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);
   }
 
-  /**
-   * Must be called when a WAL is retired for being slow, whether its writer or this class asked.
-   */
+  /** Must be called when a WAL is retired for being slow. */
   void onSlowWalRetired(long walEpoch) {
     Wal wal = requireNonNull(context.getFleet().findWal(walEpoch));
     slowServices.recordSlowWal(wal);
@@ -95,66 +108,87 @@ final class DegradationManager {
     context.scheduleMs(0, () -> setWeight(writer, Cause.SLOW_VOLUME, MIN_WEIGHT_PERCENT));
   }
 
-  /** Returns whether a writer's request to retire its slow WAL should be submitted. */
-  boolean admitRetirement(long walEpoch) {
-    Wal wal = context.getFleet().findWal(walEpoch);
-    return wal == null || slowdown.admitRetirement(wal.holderBrokerId());
+  /** Records a writer's report of a stall, which it repeats every second while the stall lasts. */
+  void onStallReported(long walEpoch) {
+    slowdown.recordStall(walEpoch);
+    if (context.getTimeMs() >= stallHandlingStartMs) {
+      context.scheduleMs(STALL_COMPARISON_DELAY_MS, () -> handleStall(walEpoch));
+    }
   }
 
   void reconcileDegradations() {
     long nowMs = context.getTimeMs();
     slowdown.updateObservations();
-    symptoms = detector.findSymptoms();
+    detector.updateSymptoms();
     timersByBrokerId.keySet().removeIf(brokerId -> context.getFleet().findBroker(brokerId) == null);
     for (Broker broker : context.getFleet().getBrokers()) {
-      // A symptom continues across a fence, which a lossy network may cause first.
-      if (!broker.isRunning() || context.isPending(new BrokerKey(broker.brokerId()))) {
+      if (context.isPending(new BrokerKey(broker.brokerId()))) {
         continue;
       }
       Timers timers = getTimers(broker);
-      Symptom symptom = symptoms.get(broker.brokerId());
+      Symptom symptom = detector.findSymptom(broker.brokerId());
       if (symptom == null) {
         timers.symptomStartMs = null;
       } else {
         timers.stepStartMs = nowMs;
-        timers.symptomStartMs = requireNonNullElse(timers.symptomStartMs, symptom.reportTimeMs());
-        if (symptom.reportTimeMs() - timers.symptomStartMs >= confirmationMs
+        timers.symptomStartMs = requireNonNullElse(timers.symptomStartMs, symptom.startTimeMs());
+        if (symptom.endTimeMs() - timers.symptomStartMs >= confirmationMs
             && !broker.isEvacuated()) {
-          reduceLoad(broker, symptom.cause(), timers);
+          reduceLoad(broker, symptom, timers);
         }
       }
-      if (broker.degradation() != null) {
+      if (broker.isRunning() && broker.degradation() != null) {
         restoreLoad(broker, broker.degradation(), timers);
       }
     }
   }
 
+  /** The writer's network or its busy threads may be the cause, which a new volume would keep. */
+  private void handleStall(long walEpoch) {
+    Wal wal = context.getFleet().findWal(walEpoch);
+    if (wal == null || !wal.isWritable()) {
+      return;
+    }
+    Broker writer = context.getFleet().getHolder(wal);
+    Symptom symptom = detector.findSymptom(writer.brokerId());
+    if (symptom != null && symptom.isNetworkFault() && canEvacuate(writer)) {
+      reduceLoad(writer, symptom, getTimers(writer));
+    } else if (!context.isPending(new BrokerKey(writer.brokerId()))
+        && (!detector.isCpuBound(writer, STALL_LATENCY_MS) || !slowdown.hasProgress(wal))) {
+      slowWals.retireIfUseful(wal);
+    }
+  }
+
   /** A handoff needs the network, so a broker with a network fault is fenced and taken over. */
-  private void reduceLoad(Broker broker, Cause cause, Timers timers) {
-    if (cause == Cause.CLIENT_NETWORK || cause == Cause.PEER_NETWORK) {
+  private void reduceLoad(Broker broker, Symptom symptom, Timers timers) {
+    Cause cause = symptom.cause();
+    if (symptom.isNetworkFault()) {
       if (canEvacuate(broker)) {
         timers.evacuationMs =
             Math.clamp(2 * timers.evacuationMs, STEP_INTERVAL_MS, MAX_EVACUATION_MS);
         setWeight(broker, cause, 0);
       }
-    } else if (context.getTimeMs() >= timers.nextReductionMs && !slowdown.isFleetSlow()) {
+      return;
+    }
+    long nowMs = context.getTimeMs();
+    if (nowMs < timers.nextReductionMs) {
+      return;
+    }
+    long increaseAgeMs =
+        timers.increaseTimeMs == null ? Long.MAX_VALUE : nowMs - timers.increaseTimeMs;
+    // A volume that was fast until the last increase is saturated, and so would a new one be.
+    if (cause == Cause.SLOW_VOLUME && increaseAgeMs > SATURATION_DELAY_MS) {
+      slowWals.retireIfUseful(requireNonNull(context.getFleet().findOpenWal(broker.brokerId())));
+    } else if (!slowdown.isFleetSlow()) {
       if (timers.increaseTimeMs != null) {
-        boolean recurring = context.getTimeMs() - timers.increaseTimeMs < MAX_REFILL_INTERVAL_MS;
         timers.refillIntervalMs =
-            recurring
+            increaseAgeMs < MAX_REFILL_INTERVAL_MS
                 ? Math.min(MAX_REFILL_INTERVAL_MS, 2 * timers.refillIntervalMs)
                 : STEP_INTERVAL_MS;
         timers.increaseTimeMs = null;
       }
-      if (cause == Cause.SLOW_VOLUME) {
-        timers.nextReductionMs = context.getTimeMs() + confirmationMs;
-        context.submitCommand(
-            new BrokerCommand.RetireSlowWal(
-                requireNonNull(context.getFleet().findOpenWal(broker.brokerId())).walEpoch()));
-      } else {
-        timers.nextReductionMs = context.getTimeMs() + STEP_INTERVAL_MS;
-        setWeight(broker, cause, Math.max(MIN_WEIGHT_PERCENT, (int) (50 * broker.getWeight())));
-      }
+      timers.nextReductionMs = nowMs + STEP_INTERVAL_MS;
+      setWeight(broker, cause, Math.max(MIN_WEIGHT_PERCENT, (int) (50 * broker.getWeight())));
     }
   }
 
@@ -168,7 +202,7 @@ final class DegradationManager {
                 other -> other.isEvacuated() || context.isPending(new BrokerKey(other.brokerId())))
             .count();
     Wal wal = fleet.findOpenWal(broker.brokerId());
-    return 2 * symptoms.size() <= brokers.size()
+    return 2 * detector.getSymptomCount() <= brokers.size()
         && evacuatedCount < Math.max(1, brokers.size() / 3)
         && (wal == null || fleet.getStandbys(wal).stream().anyMatch(this::isHealthy))
         && context
@@ -183,7 +217,7 @@ final class DegradationManager {
   private boolean isHealthy(Broker broker) {
     return failures.isResponsive(broker)
         && !broker.isEvacuated()
-        && !symptoms.containsKey(broker.brokerId());
+        && detector.findSymptom(broker.brokerId()) == null;
   }
 
   private void restoreLoad(Broker broker, Degradation degradation, Timers timers) {

@@ -1,14 +1,14 @@
 package io.tidelog.controller.supervisor;
 
-import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Wal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Recognizes that over two thirds of the brokers write slowly. The cause is then an overload or the
- * storage as a whole, and replacing WALs would only add handoffs to it. Confined to the
- * supervisor's scheduler.
+ * Tracks which WALs write slowly. If over two thirds do, the cause is an overload or the storage as
+ * a whole, and replacing WALs would only add handoffs to it. Confined to the supervisor's
+ * scheduler.
  */
 final class FleetSlowdown {
   private static final int SLOW_LATENCY_MS = 250;
@@ -18,50 +18,68 @@ final class FleetSlowdown {
 
   private final LeaderContext context;
   private final LoadTracker loads;
-  private final Map<Integer, Long> slowTimeMsByBrokerId = new HashMap<>();
-  private final Map<Integer, Long> progressTimeMsByBrokerId = new HashMap<>();
+  private final Map<Long, Long> slowTimeMsByWalEpoch = new HashMap<>();
+  private final Map<Long, Long> progressTimeMsByWalEpoch = new HashMap<>();
+
+  /** Since when some WAL has completed a request in every WINDOW_MS. */
+  private long fleetProgressStartMs;
 
   FleetSlowdown(LeaderContext context, LoadTracker loads) {
     this.context = context;
     this.loads = loads;
+    fleetProgressStartMs = context.getTimeMs();
   }
 
   /** Must be called on every tick. */
   void updateObservations() {
-    for (Broker broker : context.getFleet().getActiveBrokers()) {
-      LoadTracker.Report report = loads.findReport(broker);
-      if (report != null && report.health().produceRequestsPerSecond() > 0) {
-        progressTimeMsByBrokerId.put(broker.brokerId(), report.timeMs());
+    for (Wal wal : context.getFleet().getTargetWals()) {
+      LoadTracker.Report report = loads.findReport(context.getFleet().getHolder(wal));
+      if (report != null
+          && report.health().produceRequestsPerSecond() > 0
+          && context.getOwnedCount(wal) > 0) {
+        progressTimeMsByWalEpoch.put(wal.walEpoch(), report.timeMs());
         if (report.health().meanProduceLatencyMs() >= SLOW_LATENCY_MS) {
-          slowTimeMsByBrokerId.merge(broker.brokerId(), report.timeMs(), Math::max);
+          slowTimeMsByWalEpoch.merge(wal.walEpoch(), report.timeMs(), Math::max);
         }
       }
     }
     long minTimeMs = context.getTimeMs() - WINDOW_MS;
-    slowTimeMsByBrokerId.values().removeIf(timeMs -> timeMs < minTimeMs);
-    progressTimeMsByBrokerId.values().removeIf(timeMs -> timeMs < minTimeMs);
+    slowTimeMsByWalEpoch.values().removeIf(timeMs -> timeMs < minTimeMs);
+    progressTimeMsByWalEpoch.values().removeIf(timeMs -> timeMs < minTimeMs);
+    if (progressTimeMsByWalEpoch.isEmpty()) {
+      fleetProgressStartMs = context.getTimeMs();
+    }
+  }
+
+  void recordStall(long walEpoch) {
+    slowTimeMsByWalEpoch.put(walEpoch, context.getTimeMs());
+  }
+
+  boolean isSlow(Wal wal) {
+    return slowTimeMsByWalEpoch.containsKey(wal.walEpoch());
+  }
+
+  boolean hasProgress(Wal wal) {
+    return progressTimeMsByWalEpoch.containsKey(wal.walEpoch());
+  }
+
+  /** Returns whether the WAL completes requests and is not slow. */
+  boolean isFast(Wal wal) {
+    return hasProgress(wal) && !isSlow(wal);
   }
 
   boolean isFleetSlow() {
-    List<Broker> brokers = context.getFleet().getActiveBrokers();
-    return slowTimeMsByBrokerId.size() > 1
-        && 3
-                * brokers.stream()
-                    .filter(broker -> slowTimeMsByBrokerId.containsKey(broker.brokerId()))
-                    .count()
-            > 2L * brokers.size();
+    List<Wal> wals = context.getFleet().getTargetWals();
+    long slowCount = wals.stream().filter(this::isSlow).count();
+    return slowCount > 1 && 3 * slowCount > 2L * wals.size();
   }
 
-  /**
-   * Records that a writer reports a stall, and returns whether its WAL may be retired. In a slow
-   * fleet, that requires that it has completed no request for WINDOW_MS while another broker does.
-   */
-  boolean admitRetirement(int brokerId) {
+  /** Returns whether the WAL has completed no request for WINDOW_MS, while other WALs have. */
+  boolean isStuck(Wal wal) {
     long nowMs = context.getTimeMs();
-    slowTimeMsByBrokerId.put(brokerId, nowMs);
-    return !isFleetSlow()
-        || (!progressTimeMsByBrokerId.containsKey(brokerId)
-            && progressTimeMsByBrokerId.values().stream()
-                .anyMatch(timeMs -> nowMs - timeMs < WINDOW_MS / 2));
+    return !hasProgress(wal)
+        && nowMs - fleetProgressStartMs >= WINDOW_MS / 2
+        && progressTimeMsByWalEpoch.values().stream()
+            .anyMatch(timeMs -> nowMs - timeMs < WINDOW_MS / 2);
   }
 }

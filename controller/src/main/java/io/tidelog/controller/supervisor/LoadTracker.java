@@ -51,6 +51,9 @@ final class LoadTracker {
   private final Map<Long, Load> loadsByWalEpoch = new HashMap<>();
   private final Map<Long, Report> reportsByBrokerEpoch = new HashMap<>();
 
+  /** The sum of the WALs' loads would count a moved partition twice until its source reports. */
+  private Load estimateSum = Load.ZERO;
+
   LoadTracker(LeaderContext context) {
     this.context = context;
     Settings settings = context.settings;
@@ -112,12 +115,11 @@ final class LoadTracker {
         .withPartitions(context.getPartitions().getOwnedIds(walEpoch).size());
   }
 
-  /** Returns the load of the WALs that own partitions. */
+  /** Returns the load of all partitions. */
   Load getTotalLoad() {
-    return context.getFleet().getWals().stream()
-        .map(wal -> getWalLoad(wal.walEpoch()))
-        .filter(load -> load.partitions() > 0)
-        .reduce(Load.ZERO, Load::addLoad);
+    return estimateSum
+        .raiseTo(Load.ZERO)
+        .withPartitions(context.getPartitions().getPartitionCount());
   }
 
   /** Returns the load that one broker should carry. */
@@ -173,6 +175,10 @@ final class LoadTracker {
       estimates
           .keySet()
           .removeIf(partitionId -> context.getPartitions().findPartition(partitionId) == null);
+      estimateSum =
+          estimates.values().stream()
+              .map(estimate -> estimate.load)
+              .reduce(Load.ZERO, Load::addLoad);
     }
   }
 
@@ -188,12 +194,13 @@ final class LoadTracker {
         estimate.ownerReportCount++;
       } else {
         estimate.sampleCount = Math.min(estimate.sampleCount + 1, SMOOTHING_SAMPLE_COUNT);
-        estimate.load =
-            estimate.load.addLoad(
-                samples
-                    .getOrDefault(partitionId, Load.IDLE_PARTITION)
-                    .subtractLoad(estimate.load)
-                    .multiplyByFactor(1.0 / estimate.sampleCount));
+        Load change =
+            samples
+                .getOrDefault(partitionId, Load.IDLE_PARTITION)
+                .subtractLoad(estimate.load)
+                .multiplyByFactor(1.0 / estimate.sampleCount);
+        estimate.load = estimate.load.addLoad(change);
+        estimateSum = estimateSum.addLoad(change);
       }
       total = total.addLoad(estimate.load);
     }

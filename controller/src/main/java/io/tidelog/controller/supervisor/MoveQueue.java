@@ -45,15 +45,21 @@ final class MoveQueue {
 
   private final LeaderContext context;
   private final FailureDetector detector;
+  private final DegradationDetector symptoms;
   private final AttemptMonitor attempts;
   private final int movesPerBroker;
   private final Map<Long, Deque<Move>> manualMovesBySource = new TreeMap<>();
   private final Map<Long, Deque<Move>> plannedMovesBySource = new TreeMap<>();
   private final Map<Move, Retry> retriesByManualMove = new HashMap<>();
 
-  MoveQueue(LeaderContext context, FailureDetector detector, AttemptMonitor attempts) {
+  MoveQueue(
+      LeaderContext context,
+      FailureDetector detector,
+      DegradationDetector symptoms,
+      AttemptMonitor attempts) {
     this.context = context;
     this.detector = detector;
+    this.symptoms = symptoms;
     this.attempts = attempts;
     movesPerBroker = context.settings.getValue(SupervisorSettings.MOVES_PER_BROKER);
   }
@@ -195,7 +201,8 @@ final class MoveQueue {
         return false;
       }
       return !planned
-          || !context.getPartitions().getPinnedBrokerIds().containsKey(move.partitionId())
+          || (!context.getPartitions().getPinnedBrokerIds().containsKey(move.partitionId())
+              && symptoms.findSymptom(target.holderBrokerId()) == null)
           || context
               .getFleet()
               .isHolderInPhase(

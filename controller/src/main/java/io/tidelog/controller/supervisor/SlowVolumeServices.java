@@ -32,6 +32,10 @@ final class SlowVolumeServices {
         manager.getServiceId(wal.volumeId()), context.getTimeMs() + AVOIDANCE_MS);
   }
 
+  boolean hasSameService(Wal first, Wal second) {
+    return manager.getServiceId(first.volumeId()).equals(manager.getServiceId(second.volumeId()));
+  }
+
   /** Returns the numbers of the released volumes: none unless an OPEN WAL is on another service. */
   Set<Long> releaseSlowSpares() {
     expiryMsByServiceId.values().removeIf(expiryMs -> expiryMs <= context.getTimeMs());

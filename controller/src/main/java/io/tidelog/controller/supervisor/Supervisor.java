@@ -73,10 +73,12 @@ public final class Supervisor implements AutoCloseable {
     events = new EventLog(context);
     attempts = new AttemptMonitor(context, events);
     capacities = new CapacityEstimator(context, loads);
-    takeovers = new TakeoverPlanner(context, detector, loads, attempts, capacities);
+    var symptoms = new DegradationDetector(context, loads);
+    takeovers = new TakeoverPlanner(context, detector, symptoms, loads, attempts, capacities);
     recoveries = new RecoveryManager(context, detector, takeovers);
     var slowServices = new SlowVolumeServices(context, volumeManager);
-    degradations = new DegradationManager(context, detector, loads, takeovers, slowServices);
+    degradations =
+        new DegradationManager(context, detector, loads, symptoms, takeovers, slowServices);
     wals = new WalManager(context, detector, takeovers, slowServices);
     followers = new FollowerPlanner(context);
     volumeDriver = new VolumeDriver(context, volumeManager, slowServices);
@@ -84,7 +86,7 @@ public final class Supervisor implements AutoCloseable {
         new VolumePlanner(
             context, detector, volumeDriver, new StandbyZones(context, volumeManager.isZonal()));
     volumeAuditor = new VolumeAuditor(context, volumeManager);
-    moveQueue = new MoveQueue(context, detector, attempts);
+    moveQueue = new MoveQueue(context, detector, symptoms, attempts);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities);
     deletions = new TopicDeletionMonitor(context);
     autoscaler = new Autoscaler(context, detector, loads, capacities, provisioner);
@@ -121,15 +123,16 @@ public final class Supervisor implements AutoCloseable {
 
   /** Returns the answer to a broker's command that should not be submitted, or null. */
   public @Nullable CommandResult findRefusal(Command command) {
-    return command instanceof BrokerCommand.RetireSlowWal(long walEpoch)
-            && !degradations.admitRetirement(walEpoch)
-        ? new CommandResult(
-            CommandResult.Status.UNAVAILABLE,
-            "walEpoch=" + walEpoch + " is kept because most WALs are slow",
-            state.getVersion(),
-            0,
-            List.of())
-        : null;
+    if (!(command instanceof BrokerCommand.RetireSlowWal(long walEpoch))) {
+      return null;
+    }
+    degradations.onStallReported(walEpoch);
+    return new CommandResult(
+        CommandResult.Status.UNAVAILABLE,
+        "The leader retires walEpoch=" + walEpoch + " itself, if the other WALs are faster",
+        state.getVersion(),
+        0,
+        List.of());
   }
 
   /** Must be called for each command, before the next one is applied. */
@@ -151,6 +154,10 @@ public final class Supervisor implements AutoCloseable {
         fleetChanged = true;
       }
       case BrokerCommand.RetireSlowWal(long walEpoch) -> {
+        degradations.onSlowWalRetired(walEpoch);
+        fleetChanged = true;
+      }
+      case BrokerCommand.RetireWal(long walEpoch, boolean failed) when !failed -> {
         degradations.onSlowWalRetired(walEpoch);
         fleetChanged = true;
       }

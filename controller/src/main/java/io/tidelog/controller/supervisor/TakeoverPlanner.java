@@ -48,6 +48,7 @@ final class TakeoverPlanner {
 
   private final LeaderContext context;
   private final FailureDetector detector;
+  private final DegradationDetector symptoms;
   private final LoadTracker loads;
   private final AttemptMonitor attempts;
   private final CapacityEstimator capacities;
@@ -60,12 +61,14 @@ final class TakeoverPlanner {
   TakeoverPlanner(
       LeaderContext context,
       FailureDetector detector,
+      DegradationDetector symptoms,
       LoadTracker loads,
       AttemptMonitor attempts,
       CapacityEstimator capacities) {
     this.capacities = capacities;
     this.context = context;
     this.detector = detector;
+    this.symptoms = symptoms;
     this.loads = loads;
     this.attempts = attempts;
   }
@@ -138,7 +141,10 @@ final class TakeoverPlanner {
   private int computeRank(WalLoad target) {
     Wal wal = requireNonNull(context.getFleet().findWal(target.walEpoch));
     return (attempts.isTargetBackedOff(target.walEpoch) ? 4 : 0)
-        + (attempts.hasTargetFailedRecently(target.walEpoch) ? 2 : 0)
+        + (attempts.hasTargetFailedRecently(target.walEpoch)
+                || symptoms.findSymptom(wal.holderBrokerId()) != null
+            ? 2
+            : 0)
         + (context.getFleet().isHolderInPhase(wal, Broker.Phase.ACTIVE) ? 0 : 1);
   }
 

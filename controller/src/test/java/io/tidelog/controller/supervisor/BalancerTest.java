@@ -200,7 +200,7 @@ class BalancerTest {
   }
 
   @Test
-  void growsFrom30To120BrokersAndShrinksBackWithinOneMinuteEach() {
+  void growsFrom30To120BrokersAndShrinksBackWithin40SecondsEach() {
     var fleet = new SimulatedFleet(1, 30, Map.of());
     IntStream.range(0, 1500).forEach(index -> fleet.createTopic(index < 1000 ? 27 : 26));
     fleet.bytesPerSecondByPartitionId = id -> 4.7e6 / PartitionIds.getTopicNumber(id);
@@ -208,15 +208,15 @@ class BalancerTest {
 
     IntStream.range(30, 120).forEach(fleet::startBroker);
     long growthMs = fleet.runUntil(() -> isBalanced(fleet, 120));
-    assertTrue(growthMs <= 60_000, () -> "growthMs=" + growthMs);
+    assertTrue(growthMs <= 40_000, () -> "growthMs=" + growthMs);
     fleet.runUntil(fleet::isSettled);
     fleet.drainBrokers(IntStream.range(30, 120).boxed().toList());
     long shrinkMs = fleet.runUntil(() -> isBalanced(fleet, 30));
-    assertTrue(shrinkMs <= 60_000, () -> "shrinkMs=" + shrinkMs);
+    assertTrue(shrinkMs <= 40_000, () -> "shrinkMs=" + shrinkMs);
   }
 
   @Test
-  void balancesBytesOfSparseAndBatchedTrafficInOnePlanWhileBrokersJoinInTurn() {
+  void balancesBytesOfSparseAndBatchedTrafficWithFewMovesWhileBrokersJoinInTurn() {
     var fleet = new SimulatedFleet(1, 30, Map.of("volume.attach.hangs.per.thousand", "0"));
     IntStream.range(0, 1500).forEach(index -> fleet.createTopic(index < 1000 ? 27 : 26));
     fleet.bytesPerSecondByPartitionId = id -> 226e3 / PartitionIds.getTopicNumber(id);
@@ -228,7 +228,10 @@ class BalancerTest {
       fleet.startBroker(brokerId);
       fleet.scheduler.runFor(200);
     }
-    fleet.scheduler.runFor(22_000);
+    fleet.scheduler.runFor(8_000);
+    assertTrue(fleet.state.getFleet().getTargetWals().size() < 120);
+    assertEquals(333, fleet.getPartitionCount(30), 33);
+    fleet.scheduler.runFor(14_000);
     assertTrue(fleet.computeImbalance() < 0.08, () -> "imbalance=" + fleet.computeImbalance());
     assertTrue(fleet.committedMoveCount < 34_000, () -> "moveCount=" + fleet.committedMoveCount);
   }

@@ -146,6 +146,60 @@ class DegradationTest {
     assertTrue(refillMs >= 30_000, "refillMs=" + refillMs);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 600", "30, 600", "30, 3000"})
+  void retiresAllWalsOfAFailingVolumeServiceTogether(int brokerCount, int latencyMs) {
+    SimulatedFleet fleet = createLoadedFleet(brokerCount);
+    String slowServiceId = fleet.getServiceId(fleet.getWal(0).volumeId());
+    Predicate<Wal> isSlow = wal -> fleet.getServiceId(wal.volumeId()).equals(slowServiceId);
+    fleet.writeLatencyMsByWal = wal -> isSlow.test(wal) ? latencyMs : 1;
+
+    fleet.scheduler.runFor(3_000);
+
+    assertTrue(fleet.isAvailable());
+    assertEquals(
+        List.of(), fleet.state.getFleet().getTargetWals().stream().filter(isSlow).toList());
+  }
+
+  @Test
+  void keepsTheWalOfABrokerWhoseBusyThreadsDelayItsWrites() {
+    SimulatedFleet fleet = createLoadedFleet(4);
+    Wal busyWal = fleet.getWal(1);
+    fleet.getBroker(1).taskDelayMs = 200;
+    fleet.writeLatencyMsByWal = wal -> wal.equals(busyWal) ? 2_000 : 1;
+
+    fleet.scheduler.runFor(8_000);
+
+    assertEquals(busyWal, fleet.getWal(1));
+    assertEquals(new Degradation(Cause.SLOW_REQUESTS, 50), fleet.getDegradation(1));
+  }
+
+  @Test
+  void evacuatesALossyBrokerWhoseReportsDoNotArrive() {
+    SimulatedFleet fleet = createLoadedFleet(4);
+    setRoundTrips(fleet.getBroker(1), 200, 200);
+    fleet.getBroker(1).cutOffFromController = true;
+
+    fleet.scheduler.runFor(3_500);
+
+    assertEquals(new Degradation(Cause.PEER_NETWORK, 0), fleet.getDegradation(1));
+  }
+
+  @Test
+  void replacesAWalOnlyOnceIfEveryVolumeOfItsHostSaturates() {
+    SimulatedFleet fleet = createLoadedFleet(6);
+    fleet.writeLatencyMsByWal =
+        wal ->
+            wal.holderBrokerId() == 1 && fleet.getPartitionCount(1) > 0.7 * SHARE_COUNT ? 200 : 1;
+    fleet.scheduler.runFor(20_000);
+    Wal secondWal = fleet.getWal(1);
+
+    fleet.scheduler.runFor(600_000);
+
+    assertEquals(secondWal.walEpoch(), fleet.getWal(1).walEpoch());
+    assertEquals(new Degradation(Cause.SLOW_VOLUME, 50), fleet.getDegradation(1));
+  }
+
   @Test
   void takesLoadFromCongestedBrokersUntilTheyRecover() {
     SimulatedFleet fleet = createLoadedFleet(6);

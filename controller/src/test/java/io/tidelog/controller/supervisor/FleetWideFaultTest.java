@@ -67,19 +67,13 @@ class FleetWideFaultTest {
   }
 
   @Test
-  void replacesFewWalsWhileAllVolumesStall() {
-    List<Long> walEpochs =
-        fleet.state.getFleet().getTargetWals().stream().map(Wal::walEpoch).toList();
+  void replacesNoWalWhileAllVolumesStall() {
     fleet.volumesStalled = true;
     fleet.scheduler.runFor(60_000);
-    assertTrue(
-        BROKER_COUNT - 3
-            <= fleet.state.getFleet().getTargetWals().stream()
-                .map(Wal::walEpoch)
-                .filter(walEpochs::contains)
-                .count());
     fleet.volumesStalled = false;
-    assertTrue(fleet.runUntil(fleet::isAvailable) <= 2_000);
+    fleet.scheduler.runFor(20_000);
+    assertEquals(0, fleet.committedMoveCount);
+    assertTrue(fleet.isAvailable());
     assertEquals(0, fleet.fencedCount);
   }
 }

@@ -47,6 +47,9 @@ final class SimulatedBroker {
   /** Added to its mean Produce latency. */
   int congestionMs;
 
+  /** The time for which a task waits for its busy threads. */
+  int taskDelayMs;
+
   /** The WAL whose volume completes no write, or 0. */
   long volumeStalledWalEpoch;
 
@@ -162,6 +165,7 @@ final class SimulatedBroker {
             (int) Math.min(100, 100 * bytesPerSecond / maxBytesPerSecond),
             latencyMs,
             latencyMs + congestionMs,
+            taskDelayMs,
             fleet.failedUploadCount,
             measurePeerRoundTrips(),
             hasClients ? Map.of(1, clientRoundTripMs) : Map.of()));

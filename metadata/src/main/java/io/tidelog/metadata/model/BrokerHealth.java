@@ -8,6 +8,7 @@ import java.util.Map;
  * @param requestsPerSecond Produce requests and Fetch responses
  * @param cpuPercent the CPU time of the process, as a percentage of its cores
  * @param minProduceLatencyMs a lower bound of the fastest Produce request; 0 without a request
+ * @param taskDelayMs the mean time for which a task waits for the threads of the data path
  * @param failedUploadCount since the start of the process
  * @param roundTripMsByPeerId for the brokers that this broker probes
  * @param roundTripMsByClientHash for a sample of the client hosts with traffic, by a hash of their
@@ -19,11 +20,12 @@ public record BrokerHealth(
     int cpuPercent,
     int minProduceLatencyMs,
     int meanProduceLatencyMs,
+    int taskDelayMs,
     long failedUploadCount,
     Map<Integer, Integer> roundTripMsByPeerId,
     Map<Integer, Integer> roundTripMsByClientHash) {
   public static final BrokerHealth UNMEASURED =
-      new BrokerHealth(0, 0, 0, 0, 0, 0, Map.of(), Map.of());
+      new BrokerHealth(0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of());
 
   /** The highest reported round-trip time, which is also that of a path that delivers nothing. */
   public static final int MAX_ROUND_TRIP_MS = 1_000;

@@ -3,6 +3,7 @@ package io.tidelog.tools.failover;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.metadata.model.Broker;
@@ -10,6 +11,8 @@ import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.tools.harness.VirtualNetwork;
@@ -69,6 +72,9 @@ final class DegradedNodeScenario implements Scenario {
               new SupervisorCommand.SetDegradation(broker.brokerId(), broker.brokerEpoch(), null));
     }
     harness.waitUntilSettled(options.brokerCount);
+    if (fault == PartialFault.SLOW_VOLUMES) {
+      returnWalsToService(harness);
+    }
     Map<Long, Integer> brokerIds = new HashMap<>();
     for (long partitionId : Measurements.listLoadedPartitions(harness)) {
       brokerIds.put(partitionId, brokerIds.size() % options.brokerCount);
@@ -109,6 +115,27 @@ final class DegradedNodeScenario implements Scenario {
     measureRefill(harness, figures);
   }
 
+  /** Replaces the controller leader, which avoids the service, and then WALs until half use it. */
+  private void returnWalsToService(ClusterHarness harness) {
+    harness.getCluster().getNodes(Role.CONTROLLER).forEach(LocalNode::killProcess);
+    harness.getCluster().startCluster();
+    LocalNode service = fault.listNodes(harness).getLast();
+    for (int brokerId = 0; brokerId < options.brokerCount; brokerId++) {
+      Wal wal = harness.findWritableWal(brokerId).orElseThrow().wal();
+      while (isOnNode(wal, service) != (brokerId >= options.brokerCount / 2)) {
+        harness.getAdmin().submitCommand(new BrokerCommand.RetireWal(wal.walEpoch(), true));
+        harness.waitUntilSettled(options.brokerCount);
+        wal = harness.findWritableWal(brokerId).orElseThrow().wal();
+      }
+    }
+  }
+
+  private static boolean isOnNode(Wal wal, LocalNode node) {
+    return node.getId().role() == Role.VOLUME_SERVICE
+        ? wal.volumeId().startsWith("vol-" + node.getId().id() + "-")
+        : wal.holderBrokerId() == node.getId().id();
+  }
+
   private static void measureRefill(ClusterHarness harness, Figures figures) {
     long startTimeNs = System.nanoTime();
     for (int percent : List.of(10, 40, 85)) {
@@ -130,15 +157,9 @@ final class DegradedNodeScenario implements Scenario {
   }
 
   /** A revoked WAL has another holder, but its partitions still wait for the node's takeover. */
-  private int countPartitions(ClusterHarness harness, LocalNode node) {
-    int nodeId = node.getId().id();
+  private static int countPartitions(ClusterHarness harness, LocalNode node) {
     return harness.getAdmin().describeCluster().wals().stream()
-        .filter(
-            status ->
-                !status.wal().isWritable()
-                    || (fault == PartialFault.SLOW_VOLUMES
-                        ? status.wal().volumeId().startsWith("vol-" + nodeId + "-")
-                        : status.wal().holderBrokerId() == nodeId))
+        .filter(status -> !status.wal().isWritable() || isOnNode(status.wal(), node))
         .mapToInt(WalStatus::partitionCount)
         .sum();
   }

@@ -24,7 +24,7 @@ final class FleetFaultScenario implements Scenario {
   private final Duration faultDuration;
   private final PartialFault fault;
   private @Nullable VirtualNetwork network;
-  private List<Wal> initialWals = List.of();
+  private List<Long> initialWalEpochs = List.of();
 
   FleetFaultScenario(ScenarioOptions options, PartialFault fault) {
     this.fault = fault;
@@ -62,7 +62,7 @@ final class FleetFaultScenario implements Scenario {
   @Override
   public void prepareRun(ClusterHarness harness) {
     harness.waitUntilSettled(brokerCount);
-    initialWals = listWals(harness);
+    initialWalEpochs = listWritableWalEpochs(harness);
   }
 
   @Override
@@ -77,16 +77,20 @@ final class FleetFaultScenario implements Scenario {
 
   @Override
   public void finishRun(ClusterHarness harness, BenchResult result, Figures figures) {
-    List<Wal> wals = listWals(harness);
+    List<Long> walEpochs = listWritableWalEpochs(harness);
     figures.addFigure(
         "WALs retired or revoked",
-        (double) initialWals.stream().filter(wal -> !wals.contains(wal)).count());
+        (double) initialWalEpochs.stream().filter(epoch -> !walEpochs.contains(epoch)).count());
     figures.addFigure(
         "longest write pause beyond the fault, ms",
         Math.max(0, result.longestPauseMs().write() - (double) faultDuration.toMillis()));
   }
 
-  private static List<Wal> listWals(ClusterHarness harness) {
-    return harness.getAdmin().describeCluster().wals().stream().map(WalStatus::wal).toList();
+  private static List<Long> listWritableWalEpochs(ClusterHarness harness) {
+    return harness.getAdmin().describeCluster().wals().stream()
+        .map(WalStatus::wal)
+        .filter(Wal::isWritable)
+        .map(Wal::walEpoch)
+        .toList();
   }
 }
