@@ -1,5 +1,7 @@
 package io.tidelog.tools.faults;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
@@ -16,11 +18,13 @@ import java.util.stream.Collectors;
 
 /**
  * Moves every partition of a cluster without clients, and counts the bytes that the router delivers
- * to brokers meanwhile. A copy of the history would be among them, whatever its source.
+ * to brokers meanwhile. A copy of the history would be among them, whatever its source. The reads of maintenance jobs, which start on their own schedule, are subtracted.
  */
 record IdleMove(SandboxCluster cluster, ClientTrace trace) {
   /** Longer than the flush and the compaction that follow the last write, or a move. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
+
+  private static final Duration MAX_READ_DURATION = Duration.ofMillis(300);
 
   void moveAllPartitions() {
     try (var admin = new ClusterAdmin(cluster.getCluster().getClientSettings())) {
@@ -31,7 +35,7 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
               .flatMap(topic -> topic.partitions().stream())
               .toList();
       int brokerCount = cluster.getNodes(Role.BROKER).size();
-      long startBytes = countReceivedBytes();
+      long startBytes = countBytesWithoutMaintenance();
       admin.submitCommand(
           new TopicCommand.ReassignPartitions(
               partitions.stream()
@@ -47,13 +51,35 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
             return partitions.stream().allMatch(partition -> hasMoved(partition, current));
           });
       Polling.sleepFor(SETTLING_DURATION);
-      trace.addEvent(new Event.IdleMove(partitions.size(), countReceivedBytes() - startBytes));
+      
+      trace.addEvent(new Event.IdleMove(partitions.size(), countBytesWithoutMaintenance() - startBytes));
     }
   }
 
   private static boolean hasMoved(Partition previous, ClusterView view) {
     Partition current = view.findPartition(previous.partitionId());
     return current == null || current.leaderEpoch() > previous.leaderEpoch();
+  }
+
+  /** Reads the interfaces' counters while no job reads, since a job counts only completed reads. */
+  private long countBytesWithoutMaintenance() {
+    var result = new AtomicLong();
+    Polling.waitUntil(
+        "no maintenance job reads objects",
+        Workload.PROGRESS_TIMEOUT,
+        () -> {
+          long maintenanceBytes = countMaintenanceBytes();
+          result.set(countReceivedBytes() - maintenanceBytes);
+          Polling.sleepFor(MAX_READ_DURATION);
+          return countMaintenanceBytes() == maintenanceBytes;
+        });
+    return result.get();
+  }
+
+  private long countMaintenanceBytes() {
+    return (long) cluster.getNodes(Role.BROKER).stream()
+        .mapToDouble(node -> ClusterHarness.sumMetric(node, "tidelog_history_object_bytes_total", "\"maintenance\"", "\"get\""))
+        .sum();
   }
 
   private long countReceivedBytes() {
