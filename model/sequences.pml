@@ -12,8 +12,8 @@
                  flight, and continues from the oldest batch.
      LIBRDKAFKA  Like DRAINING, but the former leader's thread decrements the in-flight count before
                  it returns a batch to the queue. That lasts at most two rounds of attempts.
-     STALLED     Like LIBRDKAFKA without that bound. Checked only if the next sequence is known, and
-                 only for the order of records: no rule that ever resumes a producer does better.
+     STALLED     Like LIBRDKAFKA without that bound. The overtaken batch may fail, but is never
+                 acknowledged without being stored, nor stored out of order.
 
    Each WITHOUT_* macro removes one guard. */
 
@@ -26,7 +26,8 @@
 
 mtype = { JAVA, DRAINING, LIBRDKAFKA, STALLED };
 mtype = { UNSENT, IN_FLIGHT, REQUEUING, QUEUED, FINISHED };
-mtype = { SUCCESS, RETRIABLE, OUT_OF_ORDER, UNKNOWN };
+/* RESUMED is DUPLICATE_SEQUENCE_NUMBER with an offset: a success of that batch alone. */
+mtype = { SUCCESS, RESUMED, RETRIABLE, OUT_OF_ORDER, UNKNOWN };
 
 /* A request is a sequence, and a response adds the outcome. The index is the broker. */
 chan requests[2] = [BATCH_COUNT] of { byte };
@@ -45,6 +46,7 @@ byte dropped = NONE;
 bit owner;
 byte next_sequence;
 bit stored[BATCH_COUNT];
+bit resumed;
 
 /* The tracker of each connection. A round_count of 0 means that it has no entry. */
 byte round_count[2];
@@ -127,9 +129,11 @@ inline check_sequence() {
   if
   :: stored[sequence] -> outcome = SUCCESS
   :: !stored[sequence] && (sequence == next_sequence || MAY_RESUME) ->
-     /* No record is reordered, and none is lost to librdkafka's implicit acknowledgement. */
+     resumed = resumed || (next_sequence == NONE && sequence > 0);
+     /* No record is reordered, and only a stalled client's can be skipped. */
      for (cursor : 0 .. BATCH_COUNT - 1) {
-       assert(cursor >= sequence || stored[cursor] || cursor == dropped)
+       assert(cursor <= sequence || !stored[cursor]);
+       assert(cursor >= sequence || stored[cursor] || cursor == dropped || (client == STALLED && resumed))
      };
      stored[sequence] = true;
      next_sequence = sequence + 1;
@@ -156,7 +160,11 @@ inline record_outcome(b) {
      /* The rule delays a producer only briefly. */
      refusal_count = refusal_count + (sequence == oldest_sequence && !is_requeuing);
      assert(refusal_count <= 3)
-  :: outcome == SUCCESS -> remove_entry(b); refusal_count = 0
+  :: outcome == SUCCESS ->
+#ifndef WITHOUT_RESUMED_OUTCOME
+     outcome = (resumed -> RESUMED : SUCCESS);
+#endif
+     remove_entry(b); refusal_count = 0
   :: else ->
      /* A sequence error reports a real gap. */
      assert(dropped < sequence || client == STALLED)
@@ -192,7 +200,12 @@ proctype run_connection(bit b) {
        nempty(responses[b]) ->
        responses[b]?sequence, outcome;
        if
-       :: outcome == SUCCESS -> phase[sequence] = FINISHED; in_flight_count--
+       :: outcome == SUCCESS || outcome == RESUMED ->
+          /* With SUCCESS, librdkafka also acknowledges the earlier batches in its queue. */
+          for (cursor : 0 .. BATCH_COUNT - 1) {
+            assert(outcome == RESUMED || cursor >= sequence || phase[cursor] != QUEUED || stored[cursor])
+          };
+          phase[sequence] = FINISHED; in_flight_count--
        :: outcome == RETRIABLE -> requeue_batch(b)
        :: else
        fi
