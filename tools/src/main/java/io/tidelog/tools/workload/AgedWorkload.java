@@ -162,7 +162,10 @@ public final class AgedWorkload {
   /** A purge leaves a sequence gap, which librdkafka closes only after a sequence error. */
   private void sendAfterPurge(TopicPartition partition) throws InterruptedException {
     String name = "purging-" + context.allocateValueId();
-    try (var producer = context.createProducer(librdkafka, name, Map.of("linger.ms", 500))) {
+    // A timeout within the limit of a move would be fatal here before librdkafka 2.3.
+    int timeoutMs = Workload.LONG_REQUEST_TIMEOUT_MS;
+    var config = Map.of("linger.ms", 500, "request.timeout.ms", timeoutMs, "socket.timeout.ms", timeoutMs);
+    try (var producer = context.createProducer(librdkafka, name, config)) {
       producer.sendRecord(partition);
       if (producer.client().waitForCallbacks(Workload.PROGRESS_TIMEOUT)) {
         // The purged record is never retried, so it counts as a send without idempotence.
@@ -173,8 +176,7 @@ public final class AgedWorkload {
         // The library's broker thread purges asynchronously.
         Thread.sleep(1000);
         client.waitForCallbacks(Workload.PROGRESS_TIMEOUT);
-        // The gap is real, so no response avoids that defect once a fault has made this send time
-        // out.
+        // The gap is real, so no response avoids that defect after a timeout or a disconnect.
         long startNs = context.getTimeNs();
         producer.sendRecord(
             partition,
@@ -189,7 +191,7 @@ public final class AgedWorkload {
                             name + " rewound its sequence",
                             startNs,
                             context.getTimeNs(),
-                            context.hasRequestTimeoutElapsed(startNs)));
+                            Duration.ofNanos(context.getTimeNs() - startNs).toMillis() >= timeoutMs));
               }
               return !hasDefect;
             });

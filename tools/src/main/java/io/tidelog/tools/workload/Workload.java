@@ -29,7 +29,7 @@ public final class Workload {
   private static final String TAIL_READER = "tail-reader";
   private static final int SHORT_LIVED_STEP_COUNT = 200;
   private static final int RETAINED_RECORD_COUNT = 50;
-  private static final int LONG_REQUEST_TIMEOUT_MS = 10_000;
+  static final int LONG_REQUEST_TIMEOUT_MS = 10_000;
 
   private final WorkloadContext context;
   private final ClientTrace trace;
