@@ -61,6 +61,7 @@ final class ProducerBudgetWriter implements Actor {
   private final AdminOperations admin;
   private final List<TopicPartition> checkedPartitions;
   private final List<TopicPartition> uncheckedPartitions;
+  private final long creationTimeNs;
   private int cohortCount;
   private long lastFilledPeriod = -1;
 
@@ -73,14 +74,15 @@ final class ProducerBudgetWriter implements Actor {
     this.admin = admin;
     this.checkedPartitions = checkedPartitions;
     this.uncheckedPartitions = uncheckedPartitions;
+ creationTimeNs = context.getTimeNs();
   }
 
   @Override
   public void runStep() throws InterruptedException {
     Thread.sleep(100);
-    long period = context.getTimeNs() / PERIOD.toNanos();
-    if (period == lastFilledPeriod
-        || context.getTimeNs() % PERIOD.toNanos() < IDLE_DURATION.toNanos()) {
+    long elapsedNs = context.getTimeNs() - creationTimeNs;
+    long period = elapsedNs / PERIOD.toNanos();
+    if (period == lastFilledPeriod || elapsedNs % PERIOD.toNanos() < IDLE_DURATION.toNanos()) {
       return;
     }
     List<TopicPartition> partitions =
