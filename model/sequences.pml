@@ -233,7 +233,7 @@ init {
   byte index;
   atomic {
     if :: client = JAVA :: client = DRAINING :: client = LIBRDKAFKA :: client = STALLED fi;
-    if :: next_sequence = 0 :: client != STALLED -> next_sequence = NONE fi;
+    if :: next_sequence = 0 :: next_sequence = NONE fi;
     run run_connection(0);
     run run_connection(1);
     for (index : 0 .. BATCH_COUNT - 1) { run run_batch(index) }

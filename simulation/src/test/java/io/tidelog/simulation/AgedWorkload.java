@@ -149,8 +149,8 @@ final class AgedWorkload {
 
   /** The producer may expire between two of its bursts. */
   private void scheduleBursts(Answer identity) {
-    var connections = new ClientConnections(cluster);
     Library library = drawValue(random, Library.values());
+    var connections = new ClientConnections(cluster, library);
     var producer =
         new RetryingProducer(
             cluster, oracle, connections, library, cluster.drawElement(partitions), identity, null);

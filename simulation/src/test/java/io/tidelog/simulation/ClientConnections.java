@@ -4,6 +4,7 @@ import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
@@ -11,10 +12,16 @@ import org.apache.kafka.common.TopicPartition;
 /** One client's connections, and the newest metadata that a broker has given it. */
 final class ClientConnections {
   private final SimulatedCluster cluster;
+  private final String softwareName;
   private final Map<Integer, SimulatedConnection> connectionsByBrokerId = new TreeMap<>();
   private ClusterView view = ClusterView.EMPTY;
 
   ClientConnections(SimulatedCluster cluster) {
+    this(cluster, RetryingProducer.Library.JAVA);
+  }
+
+  ClientConnections(SimulatedCluster cluster, RetryingProducer.Library library) {
+    softwareName = library.name().toLowerCase(Locale.ROOT);
     this.cluster = cluster;
   }
 
@@ -38,7 +45,7 @@ final class ClientConnections {
         brokerId,
         (_, connection) ->
             connection == null || connection.isClosed()
-                ? new SimulatedConnection(cluster, brokerId)
+                ? new SimulatedConnection(cluster, brokerId, softwareName)
                 : connection);
   }
 

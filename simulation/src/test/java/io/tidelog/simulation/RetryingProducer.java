@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import static io.tidelog.simulation.ClusterConfiguration.drawValue;
 import static io.tidelog.simulation.Violation.checkInvariant;
 
 import io.tidelog.broker.transaction.EmbeddedTransactions.Answer;
@@ -67,6 +68,11 @@ final class RetryingProducer {
   private boolean pollScheduled;
   private boolean hasSequenceGap;
   private boolean stopped;
+
+  /**
+   * Whether a batch was REQUEUING for so long that its successor may have counted as the oldest.
+   */
+  private boolean hasStalled;
 
   /** The first partition to which a batch was sent without getting an outcome. */
   private OptionalLong uncertainPartitionId = OptionalLong.empty();
@@ -231,7 +237,7 @@ final class RetryingProducer {
       uncertainPartitionId = OptionalLong.of(destination.partitionId());
     }
     if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
-      if (library == Library.LIBRDKAFKA && batches.contains(batch)) {
+      if (library == Library.LIBRDKAFKA && error == Errors.NONE && batches.contains(batch)) {
         // librdkafka concludes that the earlier batches in its queue are stored.
         batches.subList(0, batches.indexOf(batch)).stream()
             .filter(earlier -> earlier.phase == Phase.QUEUED)
@@ -259,6 +265,7 @@ final class RetryingProducer {
       // A topic's successor may get the retry of one batch, but not the batch that followed it.
       case OUT_OF_ORDER_SEQUENCE_NUMBER ->
           hasSequenceGap
+              || hasStalled
               || stopped
               || uncertainPartitionId.stream()
                   .anyMatch(id -> id != oracle.findDestination(partition).partitionId());
@@ -279,8 +286,10 @@ final class RetryingProducer {
         && brokerId != leaderId
         && cluster.getRandom().nextBoolean()) {
       batch.phase = Phase.REQUEUING;
-      process.scheduleMs(
-          cluster.getRandom().nextLong(2 * BACKOFF_MS), () -> batch.phase = Phase.QUEUED);
+      long stallMs =
+          cluster.getRandom().nextLong(drawValue(cluster.getRandom(), 2, 5) * BACKOFF_MS);
+      hasStalled |= stallMs >= 2 * BACKOFF_MS;
+      process.scheduleMs(stallMs, () -> batch.phase = Phase.QUEUED);
     } else {
       batch.phase = Phase.QUEUED;
       backoffEndNs = process.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(BACKOFF_MS);

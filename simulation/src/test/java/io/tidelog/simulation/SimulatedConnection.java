@@ -33,12 +33,14 @@ final class SimulatedConnection {
 
   private final SimulatedCluster cluster;
   private final SimulatedBroker broker;
+  private final String softwareName;
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
   private int nextCorrelationId;
   private boolean closed;
   private BrokerChannel channel;
 
-  SimulatedConnection(SimulatedCluster cluster, int brokerId) {
+  SimulatedConnection(SimulatedCluster cluster, int brokerId, String softwareName) {
+    this.softwareName = softwareName;
     this.cluster = cluster;
     broker = cluster.getBroker(brokerId);
   }
@@ -106,7 +108,7 @@ final class SimulatedConnection {
   private BrokerChannel getChannel() {
     if (channel == null) {
       channel = new BrokerChannel();
-      broker.getListener().acceptChannel(channel);
+      broker.getListener().acceptChannel(channel, softwareName);
     }
     return channel;
   }

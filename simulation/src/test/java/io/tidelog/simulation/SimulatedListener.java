@@ -107,7 +107,7 @@ final class SimulatedListener {
     return groups;
   }
 
-  void acceptChannel(EmbeddedChannel channel) {
-    EmbeddedConnections.addConnection(channel, endpoints, resources, loop);
+  void acceptChannel(EmbeddedChannel channel, String softwareName) {
+    EmbeddedConnections.addConnection(channel, endpoints, resources, loop, softwareName);
   }
 }

@@ -50,7 +50,7 @@ final class TransactionalClient {
     this.transactionalId = transactionalId;
     this.partitions = partitions;
     random = cluster.getRandom();
-    connections = new ClientConnections(cluster);
+    connections = new ClientConnections(cluster, library);
     scheduleStep(this::initializeProducer);
   }
 

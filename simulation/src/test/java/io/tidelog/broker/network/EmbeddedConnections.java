@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Gives the simulation the connections that {@link SocketServer} creates. */
@@ -14,8 +15,10 @@ public final class EmbeddedConnections {
       Channel channel,
       Map<ApiKeys, ApiEndpoint> endpoints,
       ListenerResources resources,
-      NetworkLoop loop) {
+      NetworkLoop loop,
+      String softwareName) {
     var client = new ClientState(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1), "");
+    client.setInformation(new ClientInformation(softwareName, ""));
     channel.pipeline().addLast(new Connection(channel, client, endpoints, resources, loop));
   }
 }

@@ -1,7 +1,5 @@
 package io.tidelog.tools.faults;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
@@ -11,14 +9,17 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.tools.checker.ClientTrace;
 import io.tidelog.tools.checker.Event;
+import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.tools.workload.Workload;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
  * Moves every partition of a cluster without clients, and counts the bytes that the router delivers
- * to brokers meanwhile. A copy of the history would be among them, whatever its source. The reads of maintenance jobs, which start on their own schedule, are subtracted.
+ * to brokers meanwhile. A copy of the history would be among them, whatever its source. The reads
+ * of maintenance jobs, which start on their own schedule, are subtracted.
  */
 record IdleMove(SandboxCluster cluster, ClientTrace trace) {
   /** Longer than the flush and the compaction that follow the last write, or a move. */
@@ -51,8 +52,9 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
             return partitions.stream().allMatch(partition -> hasMoved(partition, current));
           });
       Polling.sleepFor(SETTLING_DURATION);
-      
-      trace.addEvent(new Event.IdleMove(partitions.size(), countBytesWithoutMaintenance() - startBytes));
+
+      trace.addEvent(
+          new Event.IdleMove(partitions.size(), countBytesWithoutMaintenance() - startBytes));
     }
   }
 
@@ -77,9 +79,13 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
   }
 
   private long countMaintenanceBytes() {
-    return (long) cluster.getNodes(Role.BROKER).stream()
-        .mapToDouble(node -> ClusterHarness.sumMetric(node, "tidelog_history_object_bytes_total", "\"maintenance\"", "\"get\""))
-        .sum();
+    return (long)
+        cluster.getNodes(Role.BROKER).stream()
+            .mapToDouble(
+                node ->
+                    ClusterHarness.sumMetric(
+                        node, "tidelog_history_object_bytes_total", "\"maintenance\"", "\"get\""))
+            .sum();
   }
 
   private long countReceivedBytes() {

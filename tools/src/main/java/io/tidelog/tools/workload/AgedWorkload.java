@@ -164,7 +164,8 @@ public final class AgedWorkload {
     String name = "purging-" + context.allocateValueId();
     // A timeout within the limit of a move would be fatal here before librdkafka 2.3.
     int timeoutMs = Workload.LONG_REQUEST_TIMEOUT_MS;
-    var config = Map.of("linger.ms", 500, "request.timeout.ms", timeoutMs, "socket.timeout.ms", timeoutMs);
+    var config =
+        Map.of("linger.ms", 500, "request.timeout.ms", timeoutMs, "socket.timeout.ms", timeoutMs);
     try (var producer = context.createProducer(librdkafka, name, config)) {
       producer.sendRecord(partition);
       if (producer.client().waitForCallbacks(Workload.PROGRESS_TIMEOUT)) {
@@ -191,7 +192,8 @@ public final class AgedWorkload {
                             name + " rewound its sequence",
                             startNs,
                             context.getTimeNs(),
-                            Duration.ofNanos(context.getTimeNs() - startNs).toMillis() >= timeoutMs));
+                            Duration.ofNanos(context.getTimeNs() - startNs).toMillis()
+                                >= timeoutMs));
               }
               return !hasDefect;
             });

@@ -74,7 +74,7 @@ final class ProducerBudgetWriter implements Actor {
     this.admin = admin;
     this.checkedPartitions = checkedPartitions;
     this.uncheckedPartitions = uncheckedPartitions;
- creationTimeNs = context.getTimeNs();
+    creationTimeNs = context.getTimeNs();
   }
 
   @Override
