@@ -163,6 +163,15 @@ class ColdReadTest {
         HistoryFixture.getCounter(reader, "object_bytes", "read") < 1.01 * (double) deliveredBytes);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replaysAllPartitionsWithinTheRequestBudget(boolean compressible) {
+    ReplaySimulation.Figures figures = new ReplaySimulation(333, compressible, /* zipf= */ true, 1, 8).runSimulation();
+
+    assertTrue(figures.getsPerGb() <= 300, figures.toString());
+    assertTrue(figures.readPerNeededByte() <= 1.2, figures.toString());
+  }
+
   @Test
   void hedgesAReadThatGetsNoResponse() {
     fixture.appendBatches(model, 5, 100);

@@ -1,5 +1,8 @@
 package io.tidelog.history;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -19,31 +22,36 @@ class TimestampLookupTest {
       new HistoryFixture(
           1, 1, Map.of("history.poll.interval.ms", "100000000", "cache.cold.bytes", "67108864"));
   private final HistoryFixture.Member member = fixture.members.getFirst();
-  private final List<PartitionModel> models = fixture.createTopic(1000, Map.of());
+  private final List<PartitionModel> models = fixture.partitions;
 
-  @BeforeEach
-  void uploadRecords() {
+  private void uploadRecords(int topicCount) {
+IntStream.range(0, topicCount).forEach(_ -> fixture.createTopic(1000 / topicCount, Map.of()));
     models.forEach(model -> fixture.appendBatches(model, 4, 1500));
     fixture.uploadFlush();
     fixture.scheduler.runFor(2000);
   }
 
-  @Test
-  void answersOnePartitionAfterAnotherWithoutAWaitForEach() {
-    List<PartitionModel> shuffled = new ArrayList<>(models);
-    Collections.shuffle(shuffled, fixture.random);
+  @ParameterizedTest
+@CsvSource({"1, true", "40, true", "40, false"})
+void answersOnePartitionAfterAnotherWithoutAWaitForEach(int topicCount, boolean shuffles) {
+uploadRecords(topicCount);
+    List<PartitionModel> ordered = new ArrayList<>(models.reversed());
+if (shuffles) {
+Collections.shuffle(ordered, fixture.random);
+}
     long startTimeMs = fixture.scheduler.getWallTimeMs();
-    shuffled.forEach(
+    ordered.forEach(
         model ->
             assertEquals(
                 model.findOffset(0, 0, 4), fixture.scheduler.awaitResult(startLookup(model))));
     long elapsedMs = fixture.scheduler.getWallTimeMs() - startTimeMs;
-    assertTrue(elapsedMs < 4000, "elapsedMs=" + elapsedMs);
+    assertTrue(elapsedMs < 3000, "elapsedMs=" + elapsedMs);
     assertEquals(1000, HistoryFixture.getCounter(member, "object_requests", "read"));
   }
 
   @Test
   void servesAConsumerDuringTheLookupsAndDropsCancelledOnes() {
+uploadRecords(1);
     var lookups = models.stream().map(this::startLookup).toList();
     fixture.scheduler.runFor(10);
     var read = fixture.startRead(member, models.getFirst(), 2, 1);
@@ -51,7 +59,7 @@ class TimestampLookupTest {
     assertEquals(3, HistoryFixture.verifyRead(models.getFirst(), 2, 4, read.join()));
     lookups.forEach(lookup -> lookup.cancel(false));
     fixture.scheduler.runFor(10_000);
-    assertTrue(HistoryFixture.getCounter(member, "object_requests", "read") < 250);
+    assertTrue(HistoryFixture.getCounter(member, "object_requests", "read") < 750);
   }
 
   private CompletableFuture<Optional<TimestampedOffset>> startLookup(PartitionModel model) {

@@ -1,5 +1,6 @@
 package io.tidelog.broker.fetch;
 
+import java.util.ArrayList;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.common.Completions;
@@ -46,7 +47,11 @@ final class OffsetLookups {
   private static final long PAUSE_POLL_INTERVAL_MS = 5;
 
   /** The lookups that one request may have in progress, so that requests share the readers. */
-  private static final int MAX_CONCURRENT_COUNT = 128;
+  private static final int MAX_CONCURRENT_COUNT = 2048;
+
+  // Each lookup is a task of the log's thread, so they start in groups that delay no producer.
+  private static final int START_GROUP_SIZE = 32;
+  private static final long START_INTERVAL_MS = 3;
 
   private final PartitionDirectory directory;
   private final Log log;
@@ -66,10 +71,7 @@ final class OffsetLookups {
     long deadlineNs = log.getScheduler().getTimeNs() + TIMEOUT_NS;
     List<Lookup> lookups = queries.stream().map(query -> new Lookup(query, deadlineNs)).toList();
     var unstarted = new ConcurrentLinkedQueue<>(lookups);
-    return Completions.awaitAll(
-            Stream.generate(() -> runLookups(unstarted))
-                .limit(Math.min(queries.size(), MAX_CONCURRENT_COUNT))
-                .toList())
+    return startRunners(unstarted, Math.min(queries.size(), MAX_CONCURRENT_COUNT))
         .thenCompose(
             _ ->
                 log.confirmOwnership()
@@ -77,6 +79,18 @@ final class OffsetLookups {
         .thenApplyAsync(
             confirmed -> lookups.stream().map(lookup -> lookup.getAnswer(confirmed)).toList(),
             executor);
+  }
+
+  private CompletableFuture<Void> startRunners(Queue<Lookup> unstarted, int runnerCount) {
+    List<CompletableFuture<Void>> runners = new ArrayList<>();
+    while (runners.size() < Math.min(runnerCount, START_GROUP_SIZE)) {
+      runners.add(runLookups(unstarted));
+    }
+    if (runnerCount > START_GROUP_SIZE && !unstarted.isEmpty()) {
+      runners.add(CompletableFuture.completedFuture(runnerCount - START_GROUP_SIZE)
+          .thenComposeAsync(count -> startRunners(unstarted, count), CompletableFuture.delayedExecutor(START_INTERVAL_MS, TimeUnit.MILLISECONDS, executor)));
+    }
+    return Completions.awaitAll(runners);
   }
 
   /** Runs one lookup after another until none is left. */

@@ -13,18 +13,16 @@ public final class HistorySettings {
 
   public static final Setting<Long> CACHE_COLD_BYTES =
       Setting.ofLong(
-          "cache.cold.bytes",
-          256L * MIB,
+          "cache.cold.bytes", 1024L * MIB,
           MIB,
           1L << 40,
           "The memory for data and index pages that were read from the object store.");
   public static final Setting<Long> READ_BYTES_PER_SECOND =
       Setting.ofLong(
-          "history.read.bytes.per.second",
-          256L * MIB,
+          "history.read.bytes.per.second", 1024L * MIB,
           MIB,
           1L << 40,
-          "The highest rate at which a broker reads from the object store for consumers.");
+          "The highest rate at which a broker reads from the object store for consumers, and at which it delivers those records.");
   public static final Setting<Long> READ_MIN_BYTES_PER_SECOND =
       Setting.ofLong(
           "history.read.min.bytes.per.second",

@@ -1,5 +1,6 @@
 package io.tidelog.history.read;
 
+import io.tidelog.history.context.HistorySettings;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.netty.buffer.ByteBuf;
@@ -26,24 +27,26 @@ final class BatchReader {
   private final IndexReader indexReader;
   private final BlockCache extents;
   private final ReadAhead readAhead;
+private final int smallExtentBytes;
 
   BatchReader(HistoryContext context, IndexReader indexReader, BlockCache extents) {
     metrics = context.metrics();
     this.indexReader = indexReader;
     this.extents = extents;
+smallExtentBytes = context.settings().getValue(HistorySettings.SMALL_EXTENT_BYTES);
     readAhead = new ReadAhead(context.scheduler(), indexReader, extents);
   }
 
   CompletableFuture<ReadResult> readBatches(
-      PartitionIndex index, OffsetRange range, int maxBytes, BooleanSupplier cancelled) {
+      PartitionIndex index, OffsetRange range, int maxBytes, Requester requester) {
     checkState(
         range.startOffset() >= index.logStartOffset(),
         "%s is below logStartOffset=%d",
         range,
         index.logStartOffset());
     return indexReader
-        .listEntries(index, range.startOffset())
-        .thenCompose(entries -> indexReader.expandEntries(entries, range, 1))
+        .listEntries(index, range.startOffset(), requester)
+        .thenCompose(entries -> indexReader.expandEntries(entries, range, 1, requester))
         .thenCompose(
             entries -> {
               indexReader.requireOffset(entries, range, range.startOffset());
@@ -51,8 +54,7 @@ final class BatchReader {
                   extents.readPayload(
                       entries.getFirst().location(),
                       entries.getFirst().dataSizeBytes(),
-                      BlockCache.Purpose.CONSUMER,
-                      cancelled);
+                      requester);
               boolean waited = !firstPayload.isDone();
               return firstPayload.thenCompose(
                   payload -> assembleResult(entries, range, maxBytes, payload, waited));
@@ -61,8 +63,7 @@ final class BatchReader {
 
   /**
    * Returns batches of the first extent, and the following extents that are in memory and fit
-   * whole. Ending at an extent's end frees its memory, which matters when many partitions are
-   * replayed.
+   * whole. A large extent of another object waits for the next read, so that the partitions of a replay advance through the objects together and can share requests.
    */
   private CompletableFuture<ReadResult> assembleResult(
       List<IndexEntry> entries,
@@ -96,7 +97,8 @@ final class BatchReader {
             entry instanceof Extent
                 && entry.startOffset() == nextOffset
                 && entry.endOffset() <= range.endOffset()
-                && sizeBytes + entry.dataSizeBytes() <= maxBytes;
+                && sizeBytes + entry.dataSizeBytes() <= maxBytes
+&& ( entry.dataSizeBytes() < smallExtentBytes  / 2 || entry.location().objectId().equals(first.location().objectId()));
         ByteBuf payload = fits ? extents.findPayload(entry.location()) : null;
         if (payload == null) {
           break;
@@ -119,7 +121,7 @@ final class BatchReader {
   private CompletableFuture<ReadResult> addAbortedTransactions(
       List<IndexEntry> entries, OffsetRange range, ByteBuf batches, long nextOffset) {
     return indexReader
-        .findAbortedTransactions(entries, range.startOffset(), nextOffset)
+        .findAbortedTransactions(entries, range.startOffset(), nextOffset, Requester.READ_AHEAD)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

@@ -1,5 +1,6 @@
 package io.tidelog.history.read;
 
+import io.tidelog.history.context.HistorySettings;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -29,10 +30,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Caches verified blocks and admits their reads. A read starts only once its memory is reserved and
  * the byte rate allows it. Blocks that a consumer has finished are evicted first; read-ahead uses
- * at most half of the capacity and never evicts a block that is yet to be read. A prefetched block
- * stays compressed until it is read. Consumers and timestamp searches take turns, and one request
- * also serves the queued neighbors of its block. Confined to the scheduler, on which its futures
- * complete.
+ * at most three quarters of the capacity and never evicts a block that is yet to be read. A
+ * prefetched block stays compressed until it is read. Consumers and timestamp searches take turns.
+ * One request also serves the neighbors of its block that are queued or are candidates, which are
+ * the blocks that a consumer is expected to need later. Confined to the scheduler, on which its
+ * futures complete.
  */
 final class BlockCache {
   /** The heap that an entry and its buffer use, so that tiny blocks are bounded too. */
@@ -40,19 +42,15 @@ final class BlockCache {
 
   private static final int MAX_QUEUED_COUNT = 16_384;
   private static final long UNREAD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
-  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  
 
-  private static final int MAX_RANGE_BYTES = 8 << 20;
+  private static final int MAX_RANGE_EXTENT_COUNT = 8;
   private static final int MAX_RANGE_BLOCK_COUNT = 256;
 
   /** A request may read a byte that nobody needs for every eight that are needed. */
   private static final int NEEDED_BYTES_PER_SKIPPED_BYTE = 8;
 
-  /** Why a block is read. */
-  enum Purpose {
-    CONSUMER,
-    SEARCH
-  }
+  
 
   private record Waiter(CompletableFuture<ByteBuf> payload, BooleanSupplier cancelled) {}
 
@@ -75,7 +73,8 @@ final class BlockCache {
   private final Scheduler scheduler;
   private final HedgedReader reader;
   private final long capacityBytes;
-  private final ReadRateLimit rateLimit;
+  private final ReadRateLimit.Pacer pacer;
+private final long maxRangeBytes;
   private final int maxLoadingCount;
   private final CounterDataPoint hits;
   private final CounterDataPoint misses;
@@ -85,7 +84,8 @@ final class BlockCache {
   private final LinkedHashSet<Entry> queuedReads = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> queuedPrefetches = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> queuedSearches = new LinkedHashSet<>();
-  private final TreeMap<BlockLocation, Entry> queuedByLocation =
+  private final LinkedHashSet<Entry> candidates = new LinkedHashSet<>();
+private final TreeMap<BlockLocation, Entry> queuedByLocation =
       new TreeMap<>(
           Comparator.comparing(BlockLocation::objectId).thenComparingInt(BlockLocation::position));
   private final LinkedHashSet<Entry> unread = new LinkedHashSet<>();
@@ -95,10 +95,10 @@ final class BlockCache {
   private long usedBytes;
 
   private long consumedBytes;
-  private long queuedPrefetchBytes;
+  
   private long loadingBytes;
   private int loadingCount;
-  private long nextAdmissionTimeNs;
+  
   private boolean admissionScheduled;
   private boolean searchHasTurn;
   private boolean closed;
@@ -114,16 +114,21 @@ final class BlockCache {
     this.reader = reader;
     this.capacityBytes = capacityBytes;
     this.maxLoadingCount = maxLoadingCount;
-    this.rateLimit = rateLimit;
+    pacer = rateLimit.createPacer();
+maxRangeBytes = (long) MAX_RANGE_EXTENT_COUNT * context.settings().getValue(HistorySettings.EXTENT_BYTES);
     hits = context.metrics().cacheLookups().labelValues(name, "hit");
     misses = context.metrics().cacheLookups().labelValues(name, "miss");
     usedBytesGauge = context.metrics().cachedBytes().labelValues(name);
-    nextAdmissionTimeNs = scheduler.getTimeNs();
+    
   }
 
   long getPrefetchCapacityBytes() {
-    return capacityBytes / 2;
-  }
+    return capacityBytes / 4 * 3;
+}
+
+long getMaxRangeBytes() {
+return maxRangeBytes;
+}
 
   /** Returns the payload, which the caller releases, or null if it is not in memory. */
   @Nullable ByteBuf findPayload(BlockLocation location) {
@@ -136,17 +141,14 @@ final class BlockCache {
     return retainPayload(entry);
   }
 
-  /**
-   * Returns the payload, which the caller releases. A read that is {@code cancelled} while it is
-   * queued sends no request.
-   */
+  /** Returns the payload, which the caller releases. */
   CompletableFuture<ByteBuf> readPayload(
-      BlockLocation location, long dataSizeBytes, Purpose purpose, BooleanSupplier cancelled) {
+      BlockLocation location, long dataSizeBytes, Requester requester) {
     ByteBuf payload = findPayload(location);
     if (payload != null) {
       return CompletableFuture.completedFuture(payload);
     }
-    Set<Entry> queue = purpose == Purpose.SEARCH ? queuedSearches : queuedReads;
+    Set<Entry> queue = requester.search() ? queuedSearches : queuedReads;
     if (closed || queue.size() >= MAX_QUEUED_COUNT) {
       return CompletableFuture.failedFuture(
           new IllegalStateException(
@@ -158,39 +160,42 @@ final class BlockCache {
       entry = new Entry(location, dataSizeBytes);
       enqueueEntry(entry, queue);
     } else if (queuedPrefetches.contains(entry)
-        || (purpose == Purpose.CONSUMER && queuedSearches.contains(entry))) {
-      dequeueEntry(entry);
-      enqueueEntry(entry, queue);
+        || candidates.contains(entry) || (!requester.search() && queuedSearches.contains(entry))) {
+      removeFromQueues(entry);
+enqueueEntry(entry, queue);
     }
-    var waiter = new Waiter(new CompletableFuture<>(), cancelled);
+    var waiter = new Waiter(new CompletableFuture<>(), requester.cancelled());
     entry.waiters.add(waiter);
     return waiter.payload();
   }
 
-  /** Returns whether the block is in memory or will be. */
-  boolean containsBlock(BlockLocation location) {
-    return entries.containsKey(location);
+  /**
+   * Records that a consumer will need the block, which keeps it in memory or makes it a candidate.
+   *
+   * @param prefetches whether to also queue a read of low priority
+   */
+  void expectBlock(BlockLocation location, long dataSizeBytes, boolean prefetches) {
+    Entry entry = entries.get(location);
+    if (entry == null || candidates.remove(entry)) {
+      entry = entry == null ? new Entry(location, dataSizeBytes) : entry;
+      entry.weightBytes = (long) location.sizeBytes() + ENTRY_OVERHEAD_BYTES;
+      entry.accessTimeNs = scheduler.getTimeNs();
+      enqueueEntry(entry, prefetches && !closed && queuedPrefetches.size() < MAX_QUEUED_COUNT ? queuedPrefetches : candidates);
+    } else if (unread.contains(entry)) {
+      markUnread(entry);
+    }
   }
 
-  /** Starts to read a block at low priority. Returns false if the prefetch capacity is used up. */
-  boolean prefetchBlock(BlockLocation location, long dataSizeBytes) {
-    if (entries.containsKey(location)) {
-      return true;
-    }
-    while (!unread.isEmpty()
-        && scheduler.getTimeNs() - unread.getFirst().accessTimeNs > UNREAD_TIMEOUT_NS) {
+  /** Frees what was kept for consumers that have stopped. */
+  private void expireEntries(long timeNs) {
+    while (!unread.isEmpty() && timeNs - unread.getFirst().accessTimeNs > UNREAD_TIMEOUT_NS) {
       markConsumed(unread.getFirst().location);
     }
-    var entry = new Entry(location, dataSizeBytes);
-    entry.weightBytes = (long) location.sizeBytes() + ENTRY_OVERHEAD_BYTES;
-    if (closed
-        || usedBytes - consumedBytes + queuedPrefetchBytes + entry.weightBytes
-            > getPrefetchCapacityBytes()) {
-      return false;
+    while (candidates.size() > MAX_QUEUED_COUNT
+        || (!candidates.isEmpty() && timeNs - candidates.getFirst().accessTimeNs > UNREAD_TIMEOUT_NS)) {
+      entries.remove(candidates.getFirst().location);
+      dequeueEntry(candidates.getFirst());
     }
-    enqueueEntry(entry, queuedPrefetches);
-    queuedPrefetchBytes += entry.weightBytes;
-    return true;
   }
 
   /** Records that a consumer has read the block to its end. */
@@ -234,19 +239,23 @@ final class BlockCache {
 
   /** Admits in a later task, so that the other reads of the same fetch can share the request. */
   private void enqueueEntry(Entry entry, Set<Entry> queue) {
-    entries.put(entry.location, entry);
-    queuedByLocation.put(entry.location, entry);
+    if (entries.put(entry.location, entry) == null) {
+queuedByLocation.put(entry.location, entry);
+}
     queue.add(entry);
     scheduleAdmission(0);
   }
 
   private void dequeueEntry(Entry entry) {
     queuedByLocation.remove(entry.location);
-    queuedReads.remove(entry);
-    queuedSearches.remove(entry);
-    if (queuedPrefetches.remove(entry)) {
-      queuedPrefetchBytes -= entry.weightBytes;
-    }
+    removeFromQueues(entry);
+}
+
+private void removeFromQueues(Entry entry) {
+queuedReads.remove(entry);
+queuedSearches.remove(entry);
+queuedPrefetches.remove(entry);
+candidates.remove(entry);
   }
 
   private void scheduleAdmission(long delayNs) {
@@ -262,14 +271,21 @@ final class BlockCache {
   }
 
   private void admitReads() {
-    while (loadingCount < maxLoadingCount && !admissionScheduled && !queuedByLocation.isEmpty()) {
-      long timeNs = scheduler.getTimeNs();
-      if (nextAdmissionTimeNs - timeNs > 0) {
-        scheduleAdmission(nextAdmissionTimeNs - timeNs);
+    expireEntries(scheduler.getTimeNs());
+    while (loadingCount < maxLoadingCount && !admissionScheduled) {
+      // A prefetch waits until the neighbors of its block fit too.
+      boolean consumerReady = !queuedReads.isEmpty()
+          || (!queuedPrefetches.isEmpty() && usedBytes - consumedBytes < getPrefetchCapacityBytes() / 8 * 7);
+      if (!consumerReady && queuedSearches.isEmpty()) {
+        return;
+      }
+      long delayNs = pacer.computeDelayNs();
+      if (delayNs > 0) {
+        scheduleAdmission(delayNs);
         return;
       }
       LinkedHashSet<Entry> consumerQueue = queuedReads.isEmpty() ? queuedPrefetches : queuedReads;
-      boolean search = !queuedSearches.isEmpty() && (searchHasTurn || consumerQueue.isEmpty());
+      boolean search = !queuedSearches.isEmpty() && (searchHasTurn || !consumerReady);
       Entry first = search ? queuedSearches.getFirst() : consumerQueue.getFirst();
       if (isCancelled(first)) {
         dequeueEntry(first);
@@ -286,21 +302,10 @@ final class BlockCache {
       List<Entry> range = new ArrayList<>(List.of(first));
       while (addNeighbor(range, queuedByLocation.higherEntry(range.getLast().location))
           || addNeighbor(range, queuedByLocation.lowerEntry(range.getFirst().location))) {}
-      // A search sends nothing to a client, so it costs only its stored bytes.
-      long costBytes =
-          range.stream()
-              .mapToLong(
-                  entry ->
-                      ENTRY_OVERHEAD_BYTES
-                          + (search ? entry.location.sizeBytes() : entry.dataSizeBytes))
-              .sum();
-      nextAdmissionTimeNs =
-          timeNs
-              - Math.min(BURST_NS, timeNs - nextAdmissionTimeNs)
-              + TimeUnit.SECONDS.toNanos(costBytes) / rateLimit.getBytesPerSecond(timeNs);
-      reader.readRange(
+      pacer.chargeBytes(range.stream().mapToLong(entry -> ENTRY_OVERHEAD_BYTES + (long) entry.location.sizeBytes()).sum());
+reader.readRange(
           range.stream().map(entry -> entry.location).toList(),
-          /* decompresses= */ search,
+          /* decompresses= */ search && range.stream().noneMatch(entry -> entry.waiters.isEmpty()),
           payloads ->
               finishRequest(
                   range,
@@ -333,13 +338,13 @@ final class BlockCache {
     long neededBytes =
         neighbor.location.sizeBytes()
             + range.stream().mapToLong(entry -> entry.location.sizeBytes()).sum();
-    if (rangeBytes > MAX_RANGE_BYTES
+    if (rangeBytes > maxRangeBytes
         || range.size() >= MAX_RANGE_BLOCK_COUNT
         || (rangeBytes - neededBytes) * NEEDED_BYTES_PER_SKIPPED_BYTE > neededBytes
         || neighbor.readAlone
         || range.getFirst().readAlone
         || isCancelled(neighbor)
-        || usedBytes - consumedBytes + neighbor.weightBytes > capacityBytes
+        || usedBytes - consumedBytes + neighbor.weightBytes > (neighbor.waiters.isEmpty() ? getPrefetchCapacityBytes() : capacityBytes)
         || !evictUntilFits(neighbor.weightBytes)) {
       return false;
     }
@@ -373,7 +378,7 @@ final class BlockCache {
   }
 
   /**
-   * Evicts until {@code weightBytes} fit. It evicts no unread block while reads in flight have half
+   * Evicts until {@code weightBytes} fit. It evicts no unread block while reads in flight have a quarter
    * of the capacity. A block that exceeds the capacity is admitted alone.
    */
   private boolean evictUntilFits(long weightBytes) {

@@ -19,8 +19,8 @@ import java.util.function.Function;
  * state is confined to the scheduler.
  */
 public final class ColdReader {
-  private static final int MAX_LOADING_EXTENT_COUNT = 64;
-  private static final int MAX_LOADING_PAGE_COUNT = 24;
+  private static final int MAX_LOADING_EXTENT_COUNT = 192;
+  private static final int MAX_LOADING_PAGE_COUNT = 384;
 
   private static final long INDEX_REFRESH_INTERVAL_MS = 1000;
 
@@ -32,14 +32,16 @@ public final class ColdReader {
   private final BlockCache extents;
   private final IndexReader indexReader;
   private final BatchReader batchReader;
-  private boolean closed;
+  private final DeliveryQueue deliveries;
+private boolean closed;
 
   public ColdReader(HistoryContext context, ObjectStore store) {
     this.context = context;
     rateLimit = new ReadRateLimit(context);
+deliveries = new DeliveryQueue(context.scheduler(), rateLimit);
     long capacityBytes = context.settings().getValue(HistorySettings.CACHE_COLD_BYTES);
     long indexCapacityBytes = capacityBytes / 64;
-    long pageCapacityBytes = capacityBytes / 8;
+    long pageCapacityBytes = capacityBytes / 16;
     pages =
         new BlockCache(
             context,
@@ -92,12 +94,12 @@ public final class ColdReader {
             runWithIndex(
                 range,
                 uploadedOffset,
-                index -> batchReader.readBatches(index, range, maxBytes, result::isDone)),
-            batches -> {
-              if (!result.complete(batches)) {
-                batches.batches().release();
-              }
-            },
+                index -> batchReader.readBatches(index, range, maxBytes, new Requester(false, result::isDone))),
+            batches -> deliveries.submitDelivery(batches.batches().readableBytes(), () -> {
+ if (!result.complete(batches)) {
+ batches.batches().release();
+ }
+ }),
             result::completeExceptionally);
     return result;
   }
@@ -127,7 +129,7 @@ public final class ColdReader {
                   range.partitionId(),
                   Math.max(range.startOffset(), index.logStartOffset()),
                   range.endOffset());
-          return new TimestampSearch(context, indexReader, extents, liveRange, timestamp, cancelled)
+          return new TimestampSearch(context, indexReader, extents, liveRange, timestamp, new Requester(true, cancelled))
               .findOffset(index);
         });
   }

@@ -66,7 +66,7 @@ final class IndexReader {
   }
 
   /** Returns the root's entries and the recent extents that end after {@code offset}. */
-  CompletableFuture<List<IndexEntry>> listEntries(PartitionIndex index, long offset) {
+  CompletableFuture<List<IndexEntry>> listEntries(PartitionIndex index, long offset, Requester requester) {
     IndexRoot root = index.history().root();
     return recentExtents
         .getEntries(
@@ -76,7 +76,7 @@ final class IndexReader {
               CompletableFuture<List<IndexEntry>> rootEntries =
                   root == null || (!recent.isEmpty() && recent.getFirst().startOffset() <= offset)
                       ? CompletableFuture.completedFuture(List.of())
-                      : rootPages.getEntries(root.location(), this::readPage);
+                      : rootPages.getEntries(root.location(), page -> readPage(page, requester));
               return rootEntries.thenApply(
                   indexed -> {
                     List<IndexEntry> entries =
@@ -101,10 +101,10 @@ final class IndexReader {
   }
 
   /** Returns the extents of an entry. */
-  CompletableFuture<List<Extent>> listExtents(IndexEntry entry) {
+  CompletableFuture<List<Extent>> listExtents(IndexEntry entry, Requester requester) {
     return switch (entry) {
       case Extent extent -> CompletableFuture.completedFuture(List.of(extent));
-      case PageReference page -> leafPages.getEntries(page.location(), this::readPage);
+      case PageReference page -> leafPages.getEntries(page.location(), location -> readPage(location, requester));
     };
   }
 
@@ -114,19 +114,19 @@ final class IndexReader {
    * @param entries those that end after the range's startOffset
    */
   CompletableFuture<List<IndexEntry>> expandEntries(
-      List<IndexEntry> entries, OffsetRange range, int maxCount) {
+      List<IndexEntry> entries, OffsetRange range, int maxCount, Requester requester) {
     for (int index = 0;
         index < Math.min(maxCount, entries.size()) && range.overlapsEntry(entries.get(index));
         index++) {
       if (entries.get(index) instanceof PageReference page) {
         int pageIndex = index;
-        return listExtents(page)
+        return listExtents(page, requester)
             .thenCompose(
                 extents -> {
                   List<IndexEntry> expanded = new ArrayList<>(entries.subList(0, pageIndex));
                   expanded.addAll(IndexEntries.listEndingAfter(extents, range.startOffset()));
                   expanded.addAll(entries.subList(pageIndex + 1, entries.size()));
-                  return expandEntries(expanded, range, maxCount);
+                  return expandEntries(expanded, range, maxCount, requester);
                 });
       }
     }
@@ -135,11 +135,11 @@ final class IndexReader {
 
   /** Returns the aborted transactions of {@code entries} that overlap [startOffset, endOffset). */
   CompletableFuture<List<AbortedTransaction>> findAbortedTransactions(
-      List<IndexEntry> entries, long startOffset, long endOffset) {
+      List<IndexEntry> entries, long startOffset, long endOffset, Requester requester) {
     List<CompletableFuture<List<Extent>>> candidates =
         entries.stream()
             .filter(entry -> entry.abortedStartOffset() < endOffset)
-            .map(this::listExtents)
+            .map(entry -> listExtents(entry, requester))
             .toList();
     return Completions.awaitAll(candidates)
         .thenApply(
@@ -154,10 +154,10 @@ final class IndexReader {
                     .toList());
   }
 
-  private CompletableFuture<byte[]> readPage(BlockLocation location) {
+  private CompletableFuture<byte[]> readPage(BlockLocation location, Requester requester) {
     return pages
         .readPayload(
-            location, location.getPayloadSizeBytes(), BlockCache.Purpose.CONSUMER, () -> false)
+            location, location.getPayloadSizeBytes(), requester)
         .thenApply(BlockReader::consumeBytes);
   }
 

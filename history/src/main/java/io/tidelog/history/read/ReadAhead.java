@@ -1,5 +1,7 @@
 package io.tidelog.history.read;
 
+import io.tidelog.metadata.history.Extent;
+import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.history.IndexEntries;
 import io.tidelog.metadata.history.IndexEntry;
@@ -9,13 +11,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Detects sequential readers and prefetches for them. A reader's window grows whenever it has to
- * wait, up to its share of the cache. Confined to the scheduler.
+ * wait, up to half of its share of the cache. The rest of that share is read only together with a neighbor. Confined to the scheduler.
  */
 final class ReadAhead {
   private static final int MAX_WINDOW_EXTENT_COUNT = 96;
-  private static final int WINDOW_GROWTH_FACTOR = 3;
+  private static final int MAX_EXPECTED_EXTENT_COUNT = 128;
+private static final int WINDOW_GROWTH_FACTOR = 3;
   private static final int MAX_READER_COUNT = 32_768;
-  private static final long READER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long READER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
   private record Position(long partitionId, long offset) {}
 
@@ -60,33 +63,32 @@ final class ReadAhead {
     }
     readers.putLast(
         new Position(range.partitionId(), nextOffset), new Reader(windowExtentCount, timeNs));
-    if (windowExtentCount > 0) {
-      var remaining = new OffsetRange(range.partitionId(), nextOffset, range.endOffset());
-      List<IndexEntry> following = IndexEntries.listEndingAfter(entries, nextOffset);
-      // A failure is reported by the read that needs the same page.
-      scheduler.onCompletion(
-          indexReader.expandEntries(following, remaining, windowExtentCount),
-          expanded -> prefetchExtents(expanded, remaining, windowExtentCount),
-          _ -> {});
-    }
+    var remaining = new OffsetRange(range.partitionId(), nextOffset, range.endOffset());
+    List<IndexEntry> following = IndexEntries.listEndingAfter(entries, nextOffset);
+    // A failure is reported by the read that needs the same page.
+    scheduler.onCompletion(
+        indexReader.expandEntries(following, remaining, previous == null ? 0 : MAX_WINDOW_EXTENT_COUNT, Requester.READ_AHEAD),
+        expanded -> expectExtents(expanded, remaining, windowExtentCount),
+        _ -> {});
   }
 
-  private void prefetchExtents(List<IndexEntry> entries, OffsetRange range, int windowExtentCount) {
-    long remainingBytes = extents.getPrefetchCapacityBytes() / Math.max(1, readers.size());
-    int extentCount = 0;
-    while (remainingBytes > 0
-        && extentCount < Math.min(windowExtentCount, entries.size())
-        && range.overlapsEntry(entries.get(extentCount))) {
-      remainingBytes -= entries.get(extentCount++).location().sizeBytes();
-    }
-    // Refilling a third of the window at a time lets adjacent extents share a request.
-    if (extentCount == 0 || extents.containsBlock(entries.get(2 * extentCount / 3).location())) {
-      return;
-    }
-    for (IndexEntry entry : entries.subList(0, extentCount)) {
-      if (!extents.prefetchBlock(entry.location(), entry.dataSizeBytes())) {
+  /** The share is extended to the end of a run of adjacent extents, which one request can read. */
+  private void expectExtents(List<IndexEntry> entries, OffsetRange range, int windowExtentCount) {
+    long shareBytes = extents.getPrefetchCapacityBytes() / Math.max(1, readers.size());
+    long expectedBytes = 0;
+    BlockLocation previous = null;
+    for (int index = 0; index < Math.min(MAX_EXPECTED_EXTENT_COUNT, entries.size()); index++) {
+      if (!(entries.get(index) instanceof Extent extent) || !range.overlapsEntry(extent)) {
         return;
       }
+      BlockLocation location = extent.location();
+      boolean adjacent = previous != null && previous.objectId().equals(location.objectId());
+      if (expectedBytes >= shareBytes  + (adjacent ? extents.getMaxRangeBytes() : 0)) {
+        return;
+      }
+      extents.expectBlock(location, extent.dataSizeBytes(), index < windowExtentCount && expectedBytes + location.sizeBytes() <= shareBytes / 2);
+      expectedBytes += location.sizeBytes();
+      previous = location;
     }
   }
 }

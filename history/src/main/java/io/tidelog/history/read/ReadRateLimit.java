@@ -1,5 +1,6 @@
 package io.tidelog.history.read;
 
+import io.tidelog.common.Scheduler;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.context.HistorySettings;
@@ -20,7 +21,10 @@ final class ReadRateLimit {
   private static final double MAX_DELAYED_SHARE = 0.01;
   private static final int INCREASE_STEP_COUNT = 100;
 
-  private final long maxBytesPerSecond;
+  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+private final Scheduler scheduler;
+private final long maxBytesPerSecond;
   private final long minBytesPerSecond;
   private final long maxLatencyNs;
   private final Gauge gauge;
@@ -38,7 +42,8 @@ final class ReadRateLimit {
     maxLatencyNs =
         TimeUnit.MILLISECONDS.toNanos(
             context.settings().getValue(HistorySettings.READ_BACKOFF_LATENCY_MS));
-    gauge = context.metrics().readRateLimit();
+    scheduler = context.scheduler();
+gauge = context.metrics().readRateLimit();
     sampleTimeNs = context.scheduler().getTimeNs() - IDLE_TIMEOUT_NS;
   }
 
@@ -49,7 +54,26 @@ final class ReadRateLimit {
     }
   }
 
-  long getBytesPerSecond(long timeNs) {
+  Pacer createPacer() {
+    return new Pacer();
+  }
+
+  /** Holds one stream of bytes to the rate. */
+  final class Pacer {
+    private long nextTimeNs = scheduler.getTimeNs();
+
+    /** Returns the time until more bytes may pass, which is not positive if they may now. */
+    long computeDelayNs() {
+      return nextTimeNs - scheduler.getTimeNs();
+    }
+
+    void chargeBytes(long sizeBytes) {
+      long timeNs = scheduler.getTimeNs();
+      nextTimeNs = timeNs - Math.min(BURST_NS, timeNs - nextTimeNs) + TimeUnit.SECONDS.toNanos(sizeBytes) / getBytesPerSecond(timeNs);
+    }
+  }
+
+  private long getBytesPerSecond(long timeNs) {
     long elapsedNs = timeNs - sampleTimeNs;
     if (elapsedNs >= SAMPLE_INTERVAL_NS) {
       sampleTimeNs = timeNs;

@@ -1,5 +1,7 @@
 package io.tidelog.history.read;
 
+import java.util.Comparator;
+import java.util.List;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.metadata.model.ClusterView;
@@ -18,8 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Searches ahead for a client that looks up one timestamp in a topic's partitions, one request
- * after another. Confined to the scheduler.
+ * Searches ahead for a client that looks up one timestamp in many partitions, one request after another. Confined to the scheduler.
  */
 final class SearchPrefetcher {
   /** Finds the first record of {@code range} at or after {@code timestamp}. */
@@ -30,9 +31,11 @@ final class SearchPrefetcher {
 
   private static final long TIME_TO_LIVE_NS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_SEQUENCE_COUNT = 64;
-  private static final int MAX_WINDOW_PARTITION_COUNT = 64;
+  private static final int WINDOW_GROWTH_FACTOR = 8;
+  private static final int MIN_WINDOW_PARTITION_COUNT = 32;
+  private static final int MAX_WINDOW_PARTITION_COUNT = 2048;
 
-  private record Key(int topicNumber, long timestamp) {}
+  
 
   private record Prefetch(
       OffsetRange range, CompletableFuture<Optional<TimestampedOffset>> result) {}
@@ -42,13 +45,14 @@ final class SearchPrefetcher {
     final Map<Long, Prefetch> prefetches = new HashMap<>();
     CompletableFuture<?> latestLookup = new CompletableFuture<>();
     long lookupTimeNs;
-    int windowPartitionCount;
+    final Set<Integer> topicNumbers = new HashSet<>();
+int windowPartitionCount;
   }
 
   private final Scheduler scheduler;
   private final Supplier<ClusterView> view;
   private final Search search;
-  private final LinkedHashMap<Key, Sequence> sequences = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Sequence> sequences = new LinkedHashMap<>();
 
   SearchPrefetcher(Scheduler scheduler, Supplier<ClusterView> view, Search search) {
     this.scheduler = scheduler;
@@ -58,13 +62,13 @@ final class SearchPrefetcher {
 
   CompletableFuture<Optional<TimestampedOffset>> findOffset(
       OffsetRange range, long timestamp, BooleanSupplier cancelled) {
-    var key = new Key(PartitionIds.getTopicNumber(range.partitionId()), timestamp);
-    Sequence sequence = sequences.remove(key);
+    int topicNumber = PartitionIds.getTopicNumber(range.partitionId());
+    Sequence sequence = sequences.remove(timestamp);
     if (sequence == null || scheduler.getTimeNs() - sequence.lookupTimeNs > TIME_TO_LIVE_NS) {
       sequence = new Sequence();
     }
     sequence.lookupTimeNs = scheduler.getTimeNs();
-    sequences.put(key, sequence);
+    sequences.put(timestamp, sequence);
     if (sequences.size() > MAX_SEQUENCE_COUNT) {
       sequences.pollFirstEntry();
     }
@@ -78,36 +82,30 @@ final class SearchPrefetcher {
     sequence.searchedIds.add(range.partitionId());
     // The lookups of one request overlap, and need no prefetch.
     if (sequence.latestLookup.isDone()) {
-      prefetchSearches(key, sequence);
+      if (sequence.topicNumbers.add(topicNumber) || prefetch == null) {
+  sequence.windowPartitionCount = Math.clamp((long) WINDOW_GROWTH_FACTOR * sequence.windowPartitionCount, MIN_WINDOW_PARTITION_COUNT, MAX_WINDOW_PARTITION_COUNT);
+  prefetchSearches(topicNumber, timestamp, sequence);
+}
     }
     sequence.latestLookup = result;
     return result;
   }
 
-  /** Clients use any order, so each lookup starts more searches than the last. */
-  private void prefetchSearches(Key key, Sequence sequence) {
-    TopicView topic = view.get().topicsByNumber().get(key.topicNumber());
-    if (topic == null) {
-      return;
-    }
-    sequence.windowPartitionCount =
-        Math.min(MAX_WINDOW_PARTITION_COUNT, 2 * sequence.windowPartitionCount + 8);
-    int startedCount = 0;
-    for (Partition partition : topic.partitions()) {
-      if (startedCount == sequence.windowPartitionCount) {
-        return;
-      }
-      long uploadedOffset =
-          partition.tails().isEmpty() ? 0 : partition.tails().getFirst().startOffset();
-      if (uploadedOffset > partition.logStartOffset()
-          && sequence.searchedIds.add(partition.partitionId())) {
-        var range =
-            new OffsetRange(partition.partitionId(), partition.logStartOffset(), uploadedOffset);
-        sequence.prefetches.put(
-            partition.partitionId(),
-            new Prefetch(range, search.findOffset(range, key.timestamp(), () -> false)));
-        startedCount++;
-      }
+  /** Searches the client's current topic first, and others only once it has looked up two. */
+  private void prefetchSearches(int topicNumber, long timestamp, Sequence sequence) {
+    List<OffsetRange> ranges = view.get().topicsByNumber().entrySet().stream()
+        .filter(topic -> topic.getKey() == topicNumber || sequence.topicNumbers.size() > 1)
+        .sorted(Comparator.comparingLong(topic -> Integer.toUnsignedLong(topic.getKey() - topicNumber)))
+        .flatMap(topic -> topic.getValue().partitions().stream())
+        .filter(partition -> !partition.tails().isEmpty() && !sequence.searchedIds.contains(partition.partitionId()))
+        .map(partition -> new OffsetRange(partition.partitionId(), partition.logStartOffset(), partition.tails().getFirst().startOffset()))
+        .filter(range -> range.startOffset() < range.endOffset())
+        .limit(sequence.windowPartitionCount)
+        .toList();
+    for (OffsetRange range : ranges) {
+      sequence.searchedIds.add(range.partitionId());
+      sequence.prefetches.put(range.partitionId(), new Prefetch(range, search.findOffset(range, timestamp,
+          () -> sequence.latestLookup.isDone() && scheduler.getTimeNs() - sequence.lookupTimeNs > TIME_TO_LIVE_NS)));
     }
   }
 }

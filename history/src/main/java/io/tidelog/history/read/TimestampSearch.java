@@ -29,7 +29,7 @@ final class TimestampSearch {
   private final BlockCache extents;
   private final OffsetRange range;
   private final long timestamp;
-  private final BooleanSupplier cancelled;
+  private final Requester requester;
   private final PriorityQueue<IndexEntry> candidates;
   private @Nullable TimestampedOffset best;
 
@@ -40,8 +40,8 @@ final class TimestampSearch {
       BlockCache extents,
       OffsetRange range,
       long timestamp,
-      BooleanSupplier cancelled) {
-    this.cancelled = cancelled;
+      Requester requester) {
+    this.requester = requester;
     this.context = context;
     this.indexReader = indexReader;
     this.extents = extents;
@@ -60,7 +60,7 @@ final class TimestampSearch {
   /** Runs the search. Called on the scheduler, on which the future completes. */
   CompletableFuture<Optional<TimestampedOffset>> findOffset(PartitionIndex index) {
     return indexReader
-        .listEntries(index, range.startOffset())
+        .listEntries(index, range.startOffset(), requester)
         .thenAccept(
             entries -> {
               IndexEntries.validateContiguity(
@@ -85,14 +85,13 @@ final class TimestampSearch {
     }
     CompletableFuture<Void> visit =
         switch (entry) {
-          case PageReference page -> indexReader.listExtents(page).thenAccept(this::addCandidates);
+          case PageReference page -> indexReader.listExtents(page, requester).thenAccept(this::addCandidates);
           case Extent extent ->
               extents
                   .readPayload(
                       extent.location(),
                       extent.dataSizeBytes(),
-                      BlockCache.Purpose.SEARCH,
-                      cancelled)
+                      requester)
                   .whenComplete((_, _) -> extents.markConsumed(extent.location()))
                   .thenAcceptAsync(batches -> searchBatches(extent, batches), context.executor());
         };

@@ -1,5 +1,6 @@
 package io.tidelog.history.upload;
 
+import java.util.function.ToLongFunction;
 import io.tidelog.metadata.history.RetentionPolicy;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -67,6 +68,16 @@ public final class ObjectPacker {
       sizes.set(index, sizes.get(index) + sizes.remove(index + 1));
     }
     return classes;
+  }
+
+  /**
+   * Makes the partitions with equally many items neighbors, and otherwise keeps the order. A replay
+   * takes one extent of each partition in turn, so it needs such neighbors at the same time.
+   */
+  public static <T> void sortForReplay(List<Item<T>> items, ToLongFunction<T> getPartitionId) {
+    
+    Map<Long, Long> itemCounts = items.stream().collect(Collectors.groupingBy(item -> getPartitionId.applyAsLong(item.value()), Collectors.counting()));
+    items.sort(Comparator.comparingLong(item -> itemCounts.getOrDefault(getPartitionId.applyAsLong(item.value()), 0L)));
   }
 
   /** Splits {@code items} into at most {@code objectCount} consecutive lists of similar size. */

@@ -1,0 +1,11 @@
+package io.tidelog.history.read;
+
+import java.util.function.BooleanSupplier;
+/**
+ * On whose behalf a block is read. Consumers and searches take turns at the object store.
+ *
+ * @param cancelled a read for which it turns true while it is queued sends no request
+ */
+record Requester(boolean search, BooleanSupplier cancelled) {
+  static final Requester READ_AHEAD = new Requester(false, () -> false);
+}
