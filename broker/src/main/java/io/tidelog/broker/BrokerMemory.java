@@ -22,7 +22,7 @@ public final class BrokerMemory {
           0,
           0,
           1L << 40,
-          "The memory that a broker may use, at least 1536 MiB. 0 means 90% of its container or machine, and at most 6 GiB in a local cluster. A third is heap. The listed defaults of cache.hot.bytes, cache.cold.bytes, history.erase.memory.bytes, kafka.request.memory.bytes and kafka.response.memory.bytes apply to 6 GiB, and scale with it.");
+          "The memory that a broker may use, at least 1536 MiB. 0 means 90% of its container or machine, and at most 6 GiB in a local cluster. A third is heap. The listed defaults of cache.hot.bytes, cache.cold.bytes, kafka.request.memory.bytes and kafka.response.memory.bytes apply to 6 GiB, and scale with it. Below that, the cold cache shrinks with its square.");
 
   private static final long MIN_BYTES = 1536L << 20;
 
@@ -33,7 +33,7 @@ public final class BrokerMemory {
       List.of(
           LogSettings.HOT_CACHE_BYTES,
           HistorySettings.CACHE_COLD_BYTES,
-          HistorySettings.ERASE_MEMORY_BYTES,
+          
           ListenerSettings.REQUEST_MEMORY_BYTES,
           ListenerSettings.RESPONSE_MEMORY_BYTES);
 
@@ -86,10 +86,10 @@ public final class BrokerMemory {
     return scaled;
   }
 
+  /** A small budget has little beyond the fixed sizes, so the cold cache shrinks faster. */
   private long getScaledDefault(Setting<Long> setting) {
-    return (long)
-        ((double) budgetBytes
-            / REFERENCE_BYTES
-            * (double) new Settings(Map.of()).getValue(setting));
+    double ratio = (double) budgetBytes / REFERENCE_BYTES;
+    double factor = setting.equals(HistorySettings.CACHE_COLD_BYTES) ? Math.min(ratio, ratio * ratio) : ratio;
+    return (long) (factor * (double) new Settings(Map.of()).getValue(setting));
   }
 }

@@ -48,7 +48,7 @@ public final class ObjectHistory implements History, AutoCloseable {
             context,
             stores.maintenance(),
             blockReader,
-            blockReader::readExtents,
+            blockReader::readExtents, reader::setReservedBytes,
             brokerEpoch,
             clock);
   }

@@ -323,7 +323,7 @@ public final class HistorySizing {
                     extents.stream()
                         .map(extent -> blankPayload.slice(0, (int) extent.dataSizeBytes()))
                         .toList()),
-            () -> brokerEpoch,
+            _ -> {}, () -> brokerEpoch,
             new SchedulerClock(scheduler)));
     runners.getLast().startPolling();
     long intervalMs =

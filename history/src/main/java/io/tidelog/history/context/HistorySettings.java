@@ -16,7 +16,7 @@ public final class HistorySettings {
           "cache.cold.bytes", 1024L * MIB,
           MIB,
           1L << 40,
-          "The memory for data and index pages that were read from the object store.");
+          "The memory for data and index pages that were read from the object store. Erasure borrows up to three quarters of it if its deadline requires that.");
   public static final Setting<Long> READ_BYTES_PER_SECOND =
       Setting.ofLong(
           "history.read.bytes.per.second", 1024L * MIB,
@@ -130,13 +130,7 @@ public final class HistorySettings {
           1000,
           TimeUnit.DAYS.toMillis(3650),
           "The time within which deleted and expired records leave the bucket. A short deadline also shortens the other history intervals.");
-  public static final Setting<Long> ERASE_MEMORY_BYTES =
-      Setting.ofLong(
-          "history.erase.memory.bytes",
-          768L * MIB,
-          0,
-          1L << 40,
-          "The most memory for the objects that a broker rewrites at once. It rewrites more than one only if the erase deadline requires that.");
+  
   public static final Setting<Boolean> COMPRESSION_ENABLED =
       Setting.ofBoolean(
           "history.compression.enabled",

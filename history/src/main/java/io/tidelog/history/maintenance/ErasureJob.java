@@ -88,22 +88,22 @@ final class ErasureJob {
   }
 
   private CompletableFuture<Void> eraseObjects(List<UsageTable.Row> due) {
-    int workerCount = computeWorkerCount(due);
+    LongSummaryStatistics sizes = due.stream().mapToLong(row -> row.usage().liveBytes()).summaryStatistics();
+int workerCount = computeWorkerCount(sizes);
+context.cacheReservation().accept(workerCount == 1 ? 0 : workerCount * sizes.getMax());
     int selectedCount = Math.min(due.size(), workerCount * OBJECTS_PER_WORKER);
     due.subList(selectedCount, due.size()).forEach(this::deferObject);
     return AsyncLoops.runWithWorkers(
-        context.getExecutor(), due.subList(0, selectedCount), workerCount, this::eraseObject);
+        context.getExecutor(), due.subList(0, selectedCount), workerCount, this::eraseObject).whenComplete((_, _) -> context.cacheReservation().accept(0));
   }
 
-  /** Returns the fewest concurrent rewrites that finish {@code due} in time, as memory allows. */
-  private int computeWorkerCount(List<UsageTable.Row> due) {
-    LongSummaryStatistics sizes =
-        due.stream().mapToLong(row -> row.usage().liveBytes()).summaryStatistics();
+  /** Returns the fewest concurrent rewrites that finish in time, as memory allows. */
+  private int computeWorkerCount(LongSummaryStatistics sizes) {
     long sequentialMs =
         sizes.getCount() * REWRITE_OVERHEAD_MS + sizes.getSum() / REWRITE_BYTES_PER_MS;
     long requiredCount = Math.ceilDiv(sequentialMs, Math.max(1, job.availableMs()));
     long allowedCount =
-        context.getSetting(HistorySettings.ERASE_MEMORY_BYTES) / Math.max(1, sizes.getMax());
+        context.getSetting(HistorySettings.CACHE_COLD_BYTES) / 4 * 3 / Math.max(1, sizes.getMax());
     return Math.clamp(Math.min(requiredCount, allowedCount), 1, MAX_WORKER_COUNT);
   }
 

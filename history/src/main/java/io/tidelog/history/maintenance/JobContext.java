@@ -13,10 +13,12 @@ import io.tidelog.metadata.history.ObjectId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 
 /**
  * What one job needs. Its steps run one after another, on the executor.
  *
+ * @param cacheReservation sets how many bytes of the cold cache's memory the jobs use
  * @param timeMs the cluster time at which the job was planned
  */
 record JobContext(
@@ -24,7 +26,7 @@ record JobContext(
     ObjectStore store,
     BlockReader reader,
     ExtentLoader extentLoader,
-    ObjectWriter writer,
+    ObjectWriter writer, LongConsumer cacheReservation,
     long brokerEpoch,
     long timeMs) {
   Executor getExecutor() {

@@ -1,5 +1,6 @@
 package io.tidelog.history.maintenance;
 
+import io.tidelog.metadata.protocol.HistoryCommand.JobResult;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +49,7 @@ public final class MaintenanceRunner {
   private final ObjectStore store;
   private final BlockReader reader;
   private final ExtentLoader extentLoader;
+private final LongConsumer cacheReservation;
   private final LongSupplier brokerEpoch;
   private final ClusterClock clock;
   private final MaintenancePolicy policy;
@@ -65,7 +68,7 @@ public final class MaintenanceRunner {
       HistoryContext context,
       ObjectStore store,
       BlockReader reader,
-      ExtentLoader extentLoader,
+      ExtentLoader extentLoader, LongConsumer cacheReservation,
       LongSupplier brokerEpoch,
       ClusterClock clock) {
     this.context = context;
@@ -73,6 +76,7 @@ public final class MaintenanceRunner {
     this.store = store;
     this.reader = reader;
     this.extentLoader = extentLoader;
+this.cacheReservation = cacheReservation;
     this.brokerEpoch = brokerEpoch;
     this.clock = clock;
     policy = HistorySettings.readMaintenancePolicy(context.settings());
@@ -150,7 +154,7 @@ public final class MaintenanceRunner {
             startAttempt(
                 job,
                 attemptId,
-                new JobContext(context, store, reader, extentLoader, writer, epoch, timeMs));
+                new JobContext(context, store, reader, extentLoader, writer, cacheReservation, epoch, timeMs));
           }
           requestJob();
         },

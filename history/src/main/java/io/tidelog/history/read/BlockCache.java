@@ -72,7 +72,7 @@ final class BlockCache {
 
   private final Scheduler scheduler;
   private final HedgedReader reader;
-  private final long capacityBytes;
+  private final long maxCapacityBytes;
   private final ReadRateLimit.Pacer pacer;
 private final long maxRangeBytes;
   private final int maxLoadingCount;
@@ -94,7 +94,8 @@ private final TreeMap<BlockLocation, Entry> queuedByLocation =
   /** The weight of the entries that are loading, unread or consumed. */
   private long usedBytes;
 
-  private long consumedBytes;
+  private long capacityBytes;
+private long consumedBytes;
   
   private long loadingBytes;
   private int loadingCount;
@@ -113,6 +114,7 @@ private final TreeMap<BlockLocation, Entry> queuedByLocation =
     scheduler = context.scheduler();
     this.reader = reader;
     this.capacityBytes = capacityBytes;
+maxCapacityBytes = capacityBytes;
     this.maxLoadingCount = maxLoadingCount;
     pacer = rateLimit.createPacer();
 maxRangeBytes = (long) MAX_RANGE_EXTENT_COUNT * context.settings().getValue(HistorySettings.EXTENT_BYTES);
@@ -120,6 +122,11 @@ maxRangeBytes = (long) MAX_RANGE_EXTENT_COUNT * context.settings().getValue(Hist
     misses = context.metrics().cacheLookups().labelValues(name, "miss");
     usedBytesGauge = context.metrics().cachedBytes().labelValues(name);
     
+  }
+
+  void setReservedBytes(long sizeBytes) {
+    capacityBytes = maxCapacityBytes - sizeBytes;
+    while (usedBytes > capacityBytes && evictEntry()) {}
   }
 
   long getPrefetchCapacityBytes() {

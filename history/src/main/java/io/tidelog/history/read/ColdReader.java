@@ -139,6 +139,11 @@ deliveries = new DeliveryQueue(context.scheduler(), rateLimit);
     rateLimit.recordProduceLatency(latencyNs);
   }
 
+  /** Shrinks the cache by {@code sizeBytes} until the next call. Any thread may call this. */
+  public void setReservedBytes(long sizeBytes) {
+    context.scheduler().execute(() -> extents.setReservedBytes(sizeBytes));
+  }
+
   /** Empties the caches. Called on the scheduler. */
   public void close() {
     closed = true;

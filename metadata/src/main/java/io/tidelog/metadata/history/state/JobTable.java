@@ -212,7 +212,7 @@ final class JobTable {
         });
     if (jobsByKey.values().stream().anyMatch(job -> job.inputs().late() && isRunning(job))) {
       problems.add(
-          "Erasure has used three quarters of history.erase.deadline.ms and is not finished. More brokers or a higher history.erase.memory.bytes make it faster.");
+          "Erasure has used three quarters of history.erase.deadline.ms and is not finished. More brokers or a higher cache.cold.bytes make it faster.");
     }
     return problems;
   }
