@@ -147,7 +147,7 @@ class MaintenanceTest {
   }
 
   @Test
-  void continuesToCompactAfterACorruptStagedObject() {
+  void continuesToCompactAfterACorruptSmallExtentObject() {
     PartitionModel model = fixture.createPartition(Map.of());
     fixture.appendBatches(model, 1, 100);
     fixture.uploadFlush();

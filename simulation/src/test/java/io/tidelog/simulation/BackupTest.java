@@ -81,7 +81,7 @@ class BackupTest {
   private static SimulatedCluster runUntilAnObjectIsDeleted() {
     var scenario = new Scenario(2, 3, 1 << 20, SETTINGS);
     var _ = new Workload(scenario.cluster, 20, 1_000);
-    scenario.runUntilApplied(HistoryCommand.ForgetObjects.class);
+    scenario.runUntilApplied(HistoryCommand.RemoveDeletedObjects.class);
     return scenario.cluster;
   }
 }

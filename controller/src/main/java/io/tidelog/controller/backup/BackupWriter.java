@@ -96,12 +96,12 @@ public final class BackupWriter implements AutoCloseable {
       scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
       return;
     }
-    Set<ObjectId> deadObjectIds = state.getDeadObjectIds();
+    Set<ObjectId> unlinkedObjectIds = state.getUnlinkedObjectIds();
     scheduler.onCompletion(
         store.replaceBackup(
             clusterId, version, new BackupStore.Backup(timeMs, source.encodeBackup())),
         _ -> {
-          deletableObjectIds = deadObjectIds;
+          deletableObjectIds = unlinkedObjectIds;
           deletionWithheld = false;
           storedVersion = version;
           source.onBackupStored(version);

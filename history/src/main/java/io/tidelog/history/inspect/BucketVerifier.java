@@ -133,7 +133,7 @@ public final class BucketVerifier {
         replacedCount++;
       }
     }
-    recorded.snapshot().objects().deadObjects().stream()
+    recorded.snapshot().objects().unlinkedObjects().stream()
         .filter(dead -> objectIds.contains(dead.objectId()))
         .forEach(
             dead ->

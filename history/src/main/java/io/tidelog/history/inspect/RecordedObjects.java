@@ -65,7 +65,7 @@ record RecordedObjects(
             usageTables.stream().map(BlockLocation::objectId).collect(Collectors.toSet()),
             new ConcurrentHashMap<>());
     snapshot.objects().usageChanges().forEach(objects::addUsage);
-    snapshot.objects().stagedObjects().forEach(staged -> objects.addUsage(staged.usage()));
+    snapshot.objects().smallExtentObjects().forEach(staged -> objects.addUsage(staged.usage()));
     return Completions.awaitAll(
             usageTables.stream()
                 .map(

@@ -159,9 +159,9 @@ final class IndexUpdateJob {
 
   private CompletableFuture<HistoryCommand.JobResult> writeShard(UsageTable previousTable) {
     boolean truncated = usageChanges.isFull();
-    List<ObjectId> deadIds = new ArrayList<>();
+    List<ObjectId> unlinkedIds = new ArrayList<>();
     UsageTable table =
-        previousTable.applyChanges(job.usageChanges(), context.timeMs(), deadIds::add);
+        previousTable.applyChanges(job.usageChanges(), context.timeMs(), unlinkedIds::add);
     if (job.header().hasUnknownReleases()) {
       // One released byte makes the erasure job compare each object with the index.
       table =
@@ -170,7 +170,7 @@ final class IndexUpdateJob {
                   .map(row -> new UsageEntry(row.usage().objectId(), 0, 0, 1))
                   .toList(),
               context.timeMs(),
-              deadIds::add);
+              unlinkedIds::add);
     }
     BlockLocation tableLocation = rootObject.addBlock(BlockPayload.wrapBytes(table.payload()));
     job.usageChanges().forEach(merged -> usageChanges.addChange(merged.negateChange()));
@@ -192,9 +192,9 @@ final class IndexUpdateJob {
             List.of(tableLocation.objectId()),
             tableLocation,
             indexChanges,
-            job.inputs().stagedObjectIds(),
+            job.inputs().smallExtentObjectIds(),
             usageChanges.toList(),
-            deadIds,
+            unlinkedIds,
             copiedRoots,
             job.trims() && !trimPostponed && !truncated,
             table.computeReleaseTimes(job.shardCount()),

@@ -208,7 +208,7 @@ this.cacheReservation = cacheReservation;
       case MaintenanceJob.Deletion(List<ObjectId> objectIds) ->
           context
               .deleteObjects(objectIds, "dead")
-              .thenApply(_ -> new HistoryCommand.ForgetObjects(objectIds));
+              .thenApply(_ -> new HistoryCommand.RemoveDeletedObjects(objectIds));
     };
   }
 }

@@ -78,7 +78,7 @@ List<List<Merge>> objects = classes.stream()
                 new HistoryCommand.CommitMerge(
                     context.brokerEpoch(),
                     context.timeMs(),
-                    job.inputs().stagedObjectIds(),
+                    job.inputs().smallExtentObjectIds(),
                     outputs,
                     mergedExtents.entrySet().stream()
                         .map(

@@ -164,7 +164,7 @@ public final class IndexRepair {
               survey
                   .getSnapshot()
                   .objects()
-                  .deadObjects()
+                  .unlinkedObjects()
                   .forEach(dead -> listed.remove(dead.objectId()));
               sizesById.putAll(listed);
             });

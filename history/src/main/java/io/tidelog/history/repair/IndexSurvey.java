@@ -17,7 +17,7 @@ import io.tidelog.metadata.history.PageReference;
 import io.tidelog.metadata.history.PartitionHistory;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.history.Shards;
-import io.tidelog.metadata.history.StagedObject;
+import io.tidelog.metadata.history.SmallExtentObject;
 import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import java.util.Comparator;
@@ -73,10 +73,10 @@ final class IndexSurvey {
     this.reader = reader;
     this.snapshot = snapshot;
     snapshot.objects().usageChanges().forEach(this::addUsage);
-    snapshot.objects().stagedObjects().forEach(staged -> addUsage(staged.usage()));
+    snapshot.objects().smallExtentObjects().forEach(staged -> addUsage(staged.usage()));
     stagedIds =
-        snapshot.objects().stagedObjects().stream()
-            .map(StagedObject::getObjectId)
+        snapshot.objects().smallExtentObjects().stream()
+            .map(SmallExtentObject::getObjectId)
             .collect(Collectors.toSet());
   }
 

@@ -27,10 +27,10 @@ public record HistorySnapshot(
    */
   public record ObjectTable(
       List<UsageEntry> usageChanges,
-      List<StagedObject> stagedObjects,
-      List<DeadObject> deadObjects,
+      List<SmallExtentObject> smallExtentObjects,
+      List<UnlinkedObject> unlinkedObjects,
       Map<Long, Long> commitBoundaries) {}
 
   /** An object that nothing refers to, and that stays for a while for running reads. */
-  public record DeadObject(ObjectId objectId, long unlinkTimeMs) {}
+  public record UnlinkedObject(ObjectId objectId, long unlinkTimeMs) {}
 }

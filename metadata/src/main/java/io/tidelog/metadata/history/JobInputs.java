@@ -7,16 +7,16 @@ import java.util.List;
  *
  * @param shardRevision the {@link ShardHeader#revision} of the plan, for a job that replaces root
  *     pages
- * @param stagedObjectIds the staged objects whose extents the job merges or folds
+ * @param smallExtentObjectIds the staged objects whose extents the job merges or folds
  * @param endOffset key compaction reserves its partition's root and the recent extents below this
  *     offset
  * @param late whether erasure has used three quarters of its deadline
  */
 public record JobInputs(
-    JobKey key, long shardRevision, List<ObjectId> stagedObjectIds, long endOffset, boolean late) {
+    JobKey key, long shardRevision, List<ObjectId> smallExtentObjectIds, long endOffset, boolean late) {
 
-  public JobInputs(JobKey key, long shardRevision, List<ObjectId> stagedObjectIds, long endOffset) {
-    this(key, shardRevision, stagedObjectIds, endOffset, false);
+  public JobInputs(JobKey key, long shardRevision, List<ObjectId> smallExtentObjectIds, long endOffset) {
+    this(key, shardRevision, smallExtentObjectIds, endOffset, false);
   }
 
   /** Returns the inputs of a job that reserves only its key. */

@@ -60,14 +60,14 @@ public sealed interface HistoryCommand extends Command {
 
   /**
    * Replaces a shard's root object. Refused if its generation has changed, or if one of {@code
-   * foldedStagedObjectIds} is no longer staged.
+   * foldedSmallExtentObjectIds} is no longer staged.
    *
    * @param cleaned true only in format version 1, for a job that compacted by key and folded
    *     nothing
    * @param objects the root object; in format version 1, every object that the job wrote
    * @param usageChanges the change to the controller's pending usage changes: the new and the
    *     released blocks, minus the changes that the job merged
-   * @param deadObjectIds the objects that left the usage table
+   * @param unlinkedObjectIds the objects that left the usage table
    * @param truncated whether expired extents remain, so that the next index job is due at once
    */
   @Tag(203)
@@ -80,9 +80,9 @@ public sealed interface HistoryCommand extends Command {
       List<ObjectId> objects,
       BlockLocation usageTable,
       List<IndexChange> partitions,
-      List<ObjectId> foldedStagedObjectIds,
+      List<ObjectId> foldedSmallExtentObjectIds,
       List<UsageEntry> usageChanges,
-      List<ObjectId> deadObjectIds,
+      List<ObjectId> unlinkedObjectIds,
       List<RootCopy> copiedRoots,
       boolean trimmed,
       List<Long> releaseTimesMs,
@@ -97,9 +97,9 @@ public sealed interface HistoryCommand extends Command {
   record IndexChange(
       long partitionId, @Nullable IndexRoot root, long foldedOffset, long logStartOffset) {}
 
-  /** Records that dead objects are gone from the store. */
+  /** Records that unlinked objects are gone from the store. */
   @Tag(204)
-  record ForgetObjects(List<ObjectId> objectIds) implements JobResult {}
+  record RemoveDeletedObjects(List<ObjectId> objectIds) implements JobResult {}
 
   @Tag(205)
   record CompleteOrphanScan(int shard, long timeMs) implements JobResult {}

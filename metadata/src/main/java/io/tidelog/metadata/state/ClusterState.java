@@ -142,8 +142,8 @@ public final class ClusterState {
   }
 
   /** Returns the objects that this version no longer refers to and that await their deletion. */
-  public Set<ObjectId> getDeadObjectIds() {
-    return tables.history.getDeadObjectIds();
+  public Set<ObjectId> getUnlinkedObjectIds() {
+    return tables.history.getUnlinkedObjectIds();
   }
 
   private long applyBrokerCommand(BrokerCommand command) {

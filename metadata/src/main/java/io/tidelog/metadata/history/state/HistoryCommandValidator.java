@@ -69,7 +69,7 @@ final class HistoryCommandValidator {
           validateCommand(finish.result(), shardCount);
         }
       }
-      case HistoryCommand.ForgetObjects _,
+      case HistoryCommand.RemoveDeletedObjects _,
           HistoryCommand.CommitKeyCompaction _,
           HistoryCommand.RetryJobs _ -> {}
     }

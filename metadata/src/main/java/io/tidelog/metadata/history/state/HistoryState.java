@@ -37,9 +37,9 @@ public final class HistoryState {
     planner = new JobPlanner(host, indexes, objects, jobs);
   }
 
-  public Set<ObjectId> getDeadObjectIds() {
-    return objects.getDeadObjects().stream()
-        .map(HistorySnapshot.DeadObject::objectId)
+  public Set<ObjectId> getUnlinkedObjectIds() {
+    return objects.getUnlinkedObjects().stream()
+        .map(HistorySnapshot.UnlinkedObject::objectId)
         .collect(Collectors.toSet());
   }
 

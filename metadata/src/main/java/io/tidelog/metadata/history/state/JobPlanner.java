@@ -4,7 +4,7 @@ import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.ErasureGroups;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.HistoryHost;
-import io.tidelog.metadata.history.HistorySnapshot.DeadObject;
+import io.tidelog.metadata.history.HistorySnapshot.UnlinkedObject;
 import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.JobInputs;
 import io.tidelog.metadata.history.JobKey;
@@ -19,7 +19,7 @@ import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.history.ShardHeader;
 import io.tidelog.metadata.history.Shards;
-import io.tidelog.metadata.history.StagedObject;
+import io.tidelog.metadata.history.SmallExtentObject;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
 import java.util.ArrayList;
@@ -146,34 +146,34 @@ final class JobPlanner {
   private @Nullable Deletion planDeletion(FindJob request) {
     long delayMs = request.policy().deleteDelayMs();
     // Waiting for one object to reach twice the delay collects the others into one request.
-    if (objects.getDeadObjects().stream()
+    if (objects.getUnlinkedObjects().stream()
         .noneMatch(dead -> hasElapsed(2 * delayMs, dead.unlinkTimeMs(), request.timeMs()))) {
       return null;
     }
     return new Deletion(
-        objects.getDeadObjects().stream()
+        objects.getUnlinkedObjects().stream()
             .filter(dead -> hasElapsed(delayMs, dead.unlinkTimeMs(), request.timeMs()))
             .limit(Deletion.MAX_OBJECT_COUNT)
-            .map(DeadObject::objectId)
+            .map(UnlinkedObject::objectId)
             .toList());
   }
 
   private @Nullable ObjectMerge planMerge(FindJob request, Predicate<JobKey> isAssigned) {
     Set<ObjectId> reservedIds = jobs.listReservedObjects(JobKey.Kind.INDEX_UPDATE);
-    List<StagedObject> assigned =
-        objects.getStagedObjects().stream()
+    List<SmallExtentObject> assigned =
+        objects.getSmallExtentObjects().stream()
             .filter(
                 staged ->
                     isAssigned.test(createMergeKey(staged))
                         && !reservedIds.contains(staged.getObjectId()))
             .toList();
-    List<StagedObject> inputs = selectInputs(assigned, request);
+    List<SmallExtentObject> inputs = selectInputs(assigned, request);
     if (inputs.isEmpty()) {
       return null;
     }
     Set<ObjectId> inputIds =
         inputs.stream()
-            .map(StagedObject::getObjectId)
+            .map(SmallExtentObject::getObjectId)
             .collect(Collectors.toCollection(TreeSet::new));
     List<PartitionExtents> partitions = new ArrayList<>();
     inputs.stream()
@@ -197,7 +197,7 @@ final class JobPlanner {
         new JobInputs(createMergeKey(inputs.getFirst()), 0, List.copyOf(inputIds), 0), partitions);
   }
 
-  private static JobKey createMergeKey(StagedObject staged) {
+  private static JobKey createMergeKey(SmallExtentObject staged) {
     return new JobKey(JobKey.Kind.OBJECT_MERGE, staged.brokerId());
   }
 
@@ -205,11 +205,11 @@ final class JobPlanner {
    * Selects the flushes' objects once they are due, and each earlier output that is at most twice
    * their size or mostly dead. Outputs thus grow geometrically, and a byte is rewritten few times.
    */
-  private static List<StagedObject> selectInputs(List<StagedObject> assigned, FindJob request) {
+  private static List<SmallExtentObject> selectInputs(List<SmallExtentObject> assigned, FindJob request) {
     MaintenancePolicy policy = request.policy();
-    List<StagedObject> inputs = new ArrayList<>();
+    List<SmallExtentObject> inputs = new ArrayList<>();
     int extentCount = 0;
-    for (StagedObject staged : assigned) {
+    for (SmallExtentObject staged : assigned) {
       if ((!staged.merged() || needsRewrite(staged, request))
           && extentCount < MAX_MERGE_EXTENT_COUNT) {
         inputs.add(staged);
@@ -225,7 +225,7 @@ final class JobPlanner {
       return List.of();
     }
     long sizeBytes = inputs.stream().mapToLong(input -> input.usage().liveBytes()).sum();
-    for (StagedObject staged : assigned.reversed()) {
+    for (SmallExtentObject staged : assigned.reversed()) {
       if (staged.merged() && !needsRewrite(staged, request)) {
         if (staged.usage().liveBytes() > 2 * sizeBytes) {
           break;
@@ -238,7 +238,7 @@ final class JobPlanner {
   }
 
   /** Returns whether the object is mostly dead, or has a released block whose erasure is due. */
-  private static boolean needsRewrite(StagedObject staged, FindJob request) {
+  private static boolean needsRewrite(SmallExtentObject staged, FindJob request) {
     // The constant exceeds the overhead of a footer, so that an output is never due by itself.
     return staged.usage().sizeBytes() > 2 * staged.usage().liveBytes() + 1024
         || (staged.usage().releasedBytes() > 0
@@ -263,8 +263,8 @@ final class JobPlanner {
   private OrphanScan planOrphanScan(int shard) {
     List<ObjectId> knownIds = new ArrayList<>();
     objects.getUsageChanges(shard).forEach(change -> knownIds.add(change.objectId()));
-    objects.getStagedObjects().forEach(staged -> knownIds.add(staged.getObjectId()));
-    objects.getDeadObjects().forEach(dead -> knownIds.add(dead.objectId()));
+    objects.getSmallExtentObjects().forEach(staged -> knownIds.add(staged.getObjectId()));
+    objects.getUnlinkedObjects().forEach(dead -> knownIds.add(dead.objectId()));
     for (int rootShard = 0; rootShard < indexes.getShardCount(); rootShard++) {
       BlockLocation usageTable = indexes.getHeader(rootShard).usageTable();
       if (usageTable != null) {

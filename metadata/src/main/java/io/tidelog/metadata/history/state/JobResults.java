@@ -21,7 +21,7 @@ import io.tidelog.metadata.protocol.HistoryCommand.CommitKeyCompaction;
 import io.tidelog.metadata.protocol.HistoryCommand.CommitMerge;
 import io.tidelog.metadata.protocol.HistoryCommand.CompleteErasure;
 import io.tidelog.metadata.protocol.HistoryCommand.CompleteOrphanScan;
-import io.tidelog.metadata.protocol.HistoryCommand.ForgetObjects;
+import io.tidelog.metadata.protocol.HistoryCommand.RemoveDeletedObjects;
 import io.tidelog.metadata.protocol.HistoryCommand.IndexChange;
 import io.tidelog.metadata.protocol.HistoryCommand.JobResult;
 import io.tidelog.metadata.protocol.HistoryCommand.RootCopy;
@@ -54,7 +54,7 @@ final class JobResults {
         switch (result) {
           case CommitIndex index -> index.partitions();
           case CommitKeyCompaction compaction -> List.of(compaction.change());
-          case CommitMerge _, CompleteErasure _, CompleteOrphanScan _, ForgetObjects _ -> List.of();
+          case CommitMerge _, CompleteErasure _, CompleteOrphanScan _, RemoveDeletedObjects _ -> List.of();
         };
     for (IndexChange change : changes) {
       PartitionIndex index = indexes.describePartition(change.partitionId());
@@ -81,7 +81,7 @@ final class JobResults {
       case CommitMerge merge -> commitMerge(merge, timeMs);
       case CommitKeyCompaction compaction -> commitKeyCompaction(compaction, timeMs);
       case CompleteErasure erasure -> completeErasure(erasure, timeMs);
-      case ForgetObjects(List<ObjectId> objectIds) -> objectIds.forEach(objects::forgetObject);
+      case RemoveDeletedObjects(List<ObjectId> objectIds) -> objectIds.forEach(objects::removeDeletedObject);
       case CompleteOrphanScan(int shard, long scanTimeMs) ->
           indexes.setHeader(shard, indexes.getHeader(shard).withOrphanScanTime(scanTimeMs));
     }
@@ -134,14 +134,14 @@ final class JobResults {
   private Item commitIndex(CommitIndex command, long timeMs) {
     ShardHeader header = indexes.getHeader(command.shard());
     if (header.generation() != command.generation()
-        || !command.foldedStagedObjectIds().stream().allMatch(objects::isStaged)) {
+        || !command.foldedSmallExtentObjectIds().stream().allMatch(objects::isStaged)) {
       command.objects().forEach(objectId -> objects.unlinkObject(objectId, timeMs));
       return new Item(
           Status.UNAVAILABLE,
           "shard=" + command.shard() + " changed after generation=" + command.generation());
     }
     command.usageChanges().forEach(change -> objects.applyChange(change, timeMs));
-    command.deadObjectIds().forEach(objectId -> objects.unlinkObject(objectId, timeMs));
+    command.unlinkedObjectIds().forEach(objectId -> objects.unlinkObject(objectId, timeMs));
     command.partitions().forEach(change -> replaceRoot(change, timeMs));
     command.copiedRoots().forEach(this::moveRoot);
     if (header.usageTable() != null) {

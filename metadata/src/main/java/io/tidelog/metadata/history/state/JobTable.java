@@ -106,7 +106,7 @@ final class JobTable {
   Set<ObjectId> listReservedObjects(JobKey.Kind kind) {
     return jobsByKey.values().stream()
         .filter(job -> job.inputs().key().kind() == kind && isRunning(job))
-        .flatMap(job -> job.inputs().stagedObjectIds().stream())
+        .flatMap(job -> job.inputs().smallExtentObjectIds().stream())
         .collect(Collectors.toSet());
   }
 
@@ -114,17 +114,17 @@ final class JobTable {
     JobKey key = inputs.key();
     int shard = findRootShard(key);
     if (isRunning(jobsByKey.get(key))
-        || !inputs.stagedObjectIds().stream().allMatch(objects::isStaged)
+        || !inputs.smallExtentObjectIds().stream().allMatch(objects::isStaged)
         || (shard >= 0 && indexes.getHeader(shard).revision() != inputs.shardRevision())) {
       return false;
     }
     return switch (key.kind()) {
       case OBJECT_MERGE ->
           Collections.disjoint(
-              listReservedObjects(JobKey.Kind.INDEX_UPDATE), inputs.stagedObjectIds());
+              listReservedObjects(JobKey.Kind.INDEX_UPDATE), inputs.smallExtentObjectIds());
       case INDEX_UPDATE ->
           Collections.disjoint(
-              listReservedObjects(JobKey.Kind.OBJECT_MERGE), inputs.stagedObjectIds());
+              listReservedObjects(JobKey.Kind.OBJECT_MERGE), inputs.smallExtentObjectIds());
       case KEY_COMPACTION -> !isIndexUpdateRunning(shard);
       case DELETION, ERASURE, ORPHAN_SCAN -> true;
     };

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.ObjectId;
-import io.tidelog.metadata.history.StagedObject;
+import io.tidelog.metadata.history.SmallExtentObject;
 import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.protocol.HistoryCommand.NewObject;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ final class NewReferences {
             requireNonNull(partitionIds.get(object.objectId())).stream()
                 .mapToLong(Long::longValue)
                 .toArray();
-        registry.stageObject(new StagedObject(usage, brokerId, timeMs, merged, ids));
+        registry.stageObject(new SmallExtentObject(usage, brokerId, timeMs, merged, ids));
       } else {
         registry.applyChange(usage, timeMs);
       }

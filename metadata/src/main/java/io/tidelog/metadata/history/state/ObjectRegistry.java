@@ -1,10 +1,10 @@
 package io.tidelog.metadata.history.state;
 
 import io.tidelog.metadata.history.Extent;
-import io.tidelog.metadata.history.HistorySnapshot.DeadObject;
+import io.tidelog.metadata.history.HistorySnapshot.UnlinkedObject;
 import io.tidelog.metadata.history.HistorySnapshot.ObjectTable;
 import io.tidelog.metadata.history.ObjectId;
-import io.tidelog.metadata.history.StagedObject;
+import io.tidelog.metadata.history.SmallExtentObject;
 import io.tidelog.metadata.history.UsageEntry;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,15 +20,15 @@ import java.util.TreeMap;
  */
 final class ObjectRegistry {
   private final List<TreeMap<ObjectId, UsageEntry>> usageChangesByShard = new ArrayList<>();
-  private final Map<ObjectId, StagedObject> stagedObjects = new LinkedHashMap<>();
-  private final Map<ObjectId, DeadObject> deadObjects = new LinkedHashMap<>();
+  private final Map<ObjectId, SmallExtentObject> smallExtentObjects = new LinkedHashMap<>();
+  private final Map<ObjectId, UnlinkedObject> unlinkedObjects = new LinkedHashMap<>();
   private final Map<Long, Long> commitBoundaries;
 
   ObjectRegistry(ObjectTable table, int shardCount) {
     addShards(shardCount);
     table.usageChanges().forEach(this::addUsageChange);
-    table.stagedObjects().forEach(this::stageObject);
-    table.deadObjects().forEach(dead -> deadObjects.put(dead.objectId(), dead));
+    table.smallExtentObjects().forEach(this::stageObject);
+    table.unlinkedObjects().forEach(dead -> unlinkedObjects.put(dead.objectId(), dead));
     commitBoundaries = new TreeMap<>(table.commitBoundaries());
   }
 
@@ -42,8 +42,8 @@ final class ObjectRegistry {
   ObjectTable createSnapshot() {
     return new ObjectTable(
         usageChangesByShard.stream().flatMap(changes -> changes.values().stream()).toList(),
-        List.copyOf(stagedObjects.values()),
-        List.copyOf(deadObjects.values()),
+        List.copyOf(smallExtentObjects.values()),
+        List.copyOf(unlinkedObjects.values()),
         new TreeMap<>(commitBoundaries));
   }
 
@@ -61,13 +61,13 @@ final class ObjectRegistry {
     return commitBoundaries.getOrDefault(writerEpoch, 0L);
   }
 
-  void stageObject(StagedObject object) {
-    stagedObjects.put(object.getObjectId(), object);
+  void stageObject(SmallExtentObject object) {
+    smallExtentObjects.put(object.getObjectId(), object);
   }
 
   /** Moves an object to its usage table, if it is staged. */
   void unstageObject(ObjectId objectId) {
-    StagedObject staged = stagedObjects.remove(objectId);
+    SmallExtentObject staged = smallExtentObjects.remove(objectId);
     if (staged != null) {
       addUsageChange(staged.usage());
     }
@@ -83,27 +83,27 @@ final class ObjectRegistry {
   }
 
   boolean isStaged(ObjectId objectId) {
-    return stagedObjects.containsKey(objectId);
+    return smallExtentObjects.containsKey(objectId);
   }
 
   /** Returns the staged objects, oldest first. */
-  Collection<StagedObject> getStagedObjects() {
-    return stagedObjects.values();
+  Collection<SmallExtentObject> getSmallExtentObjects() {
+    return smallExtentObjects.values();
   }
 
   void applyChange(UsageEntry change, long timeMs) {
-    StagedObject staged = stagedObjects.get(change.objectId());
+    SmallExtentObject staged = smallExtentObjects.get(change.objectId());
     if (staged == null) {
       addUsageChange(change);
       return;
     }
     UsageEntry usage = staged.usage().addChange(change);
     if (usage.liveBytes() == 0) {
-      stagedObjects.remove(change.objectId());
+      smallExtentObjects.remove(change.objectId());
       unlinkObject(change.objectId(), timeMs);
     } else {
       stageObject(
-          new StagedObject(
+          new SmallExtentObject(
               usage,
               staged.brokerId(),
               staged.createdTimeMs(),
@@ -117,15 +117,15 @@ final class ObjectRegistry {
   }
 
   void unlinkObject(ObjectId objectId, long timeMs) {
-    deadObjects.putIfAbsent(objectId, new DeadObject(objectId, timeMs));
+    unlinkedObjects.putIfAbsent(objectId, new UnlinkedObject(objectId, timeMs));
   }
 
-  void forgetObject(ObjectId objectId) {
-    deadObjects.remove(objectId);
+  void removeDeletedObject(ObjectId objectId) {
+    unlinkedObjects.remove(objectId);
   }
 
-  Collection<DeadObject> getDeadObjects() {
-    return deadObjects.values();
+  Collection<UnlinkedObject> getUnlinkedObjects() {
+    return unlinkedObjects.values();
   }
 
   private void addUsageChange(UsageEntry change) {

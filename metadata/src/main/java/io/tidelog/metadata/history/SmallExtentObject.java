@@ -7,7 +7,7 @@ package io.tidelog.metadata.history;
  * @param brokerId its writer
  * @param merged whether it is the output of a merge that was too small to be final
  */
-public record StagedObject(
+public record SmallExtentObject(
     UsageEntry usage, int brokerId, long createdTimeMs, boolean merged, long[] partitionIds) {
   public ObjectId getObjectId() {
     return usage.objectId();
