@@ -26,10 +26,15 @@ void main(String[] arguments) throws Exception {
       .forEach(pair -> configs.put(pair[0], pair[1]));
   var partition = new TopicPartition("compacted-" + UUID.randomUUID(), 0);
   try (var admin = Admin.create(properties);
-      var producer = new KafkaProducer<>(properties, new IntegerSerializer(), new IntegerSerializer());
-      var consumer = new KafkaConsumer<>(properties, new IntegerDeserializer(), new IntegerDeserializer());
+      var producer =
+          new KafkaProducer<>(properties, new IntegerSerializer(), new IntegerSerializer());
+      var consumer =
+          new KafkaConsumer<>(properties, new IntegerDeserializer(), new IntegerDeserializer());
       var sender = Executors.newSingleThreadExecutor()) {
-    admin.createTopics(List.of(new NewTopic(partition.topic(), 1, (short) 1).configs(configs))).all().get();
+    admin
+        .createTopics(List.of(new NewTopic(partition.topic(), 1, (short) 1).configs(configs)))
+        .all()
+        .get();
     consumer.assign(List.of(partition));
     consumer.endOffsets(List.of(partition));
     long startMs = System.currentTimeMillis();
@@ -39,13 +44,23 @@ void main(String[] arguments) throws Exception {
               for (int offset = 0; offset < recordCount; offset++) {
                 long timeMs = startMs + offset * 1000L / recordsPerSecond;
                 sleepUntil(timeMs);
-                producer.send(new ProducerRecord<>(partition.topic(), 0, timeMs + timestampShiftMs, offset % keyCount, offset));
+                producer.send(
+                    new ProducerRecord<>(
+                        partition.topic(),
+                        0,
+                        timeMs + timestampShiftMs,
+                        offset % keyCount,
+                        offset));
               }
               return null;
             });
     for (int scan = 1; scan <= Integer.parseInt(arguments[6]); scan++) {
       sleepUntil(startMs + scan * 1000 * Long.parseLong(arguments[5]));
-      IO.println("second=" + (System.currentTimeMillis() - startMs) / 1000 + " " + scanPartition(consumer, partition, keyCount));
+      IO.println(
+          "second="
+              + (System.currentTimeMillis() - startMs) / 1000
+              + " "
+              + scanPartition(consumer, partition, keyCount));
     }
     sends.get();
     admin.deleteTopics(List.of(partition.topic())).all().get();
@@ -53,7 +68,8 @@ void main(String[] arguments) throws Exception {
 }
 
 /** Throws if a record has moved or the latest record of a key is missing. */
-String scanPartition(KafkaConsumer<Integer, Integer> consumer, TopicPartition partition, int keyCount) {
+String scanPartition(
+    KafkaConsumer<Integer, Integer> consumer, TopicPartition partition, int keyCount) {
   consumer.seekToBeginning(List.of(partition));
   long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
   var offsets = new BitSet();
@@ -70,7 +86,8 @@ String scanPartition(KafkaConsumer<Integer, Integer> consumer, TopicPartition pa
   if (missingOffset < endOffset) {
     throw new IllegalStateException("No record supersedes the missing offset=" + missingOffset);
   }
-  return "endOffset=%d firstOffset=%d recordCount=%d".formatted(endOffset, offsets.nextSetBit(0), offsets.cardinality());
+  return "endOffset=%d firstOffset=%d recordCount=%d"
+      .formatted(endOffset, offsets.nextSetBit(0), offsets.cardinality());
 }
 
 void sleepUntil(long timeMs) throws InterruptedException {

@@ -26,7 +26,9 @@ void main(String[] arguments) {
       long startNs = System.nanoTime();
       long foundCount =
           requests.stream()
-              .map(request -> request.stream().collect(Collectors.toMap(key -> key, _ -> timestampMs)))
+              .map(
+                  request ->
+                      request.stream().collect(Collectors.toMap(key -> key, _ -> timestampMs)))
               .flatMap(query -> consumer.offsetsForTimes(query).values().stream())
               .filter(found -> found != null && found.timestamp() >= timestampMs)
               .count();

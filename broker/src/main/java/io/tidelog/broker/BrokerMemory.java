@@ -33,7 +33,6 @@ public final class BrokerMemory {
       List.of(
           LogSettings.HOT_CACHE_BYTES,
           HistorySettings.CACHE_COLD_BYTES,
-          
           ListenerSettings.REQUEST_MEMORY_BYTES,
           ListenerSettings.RESPONSE_MEMORY_BYTES);
 
@@ -89,7 +88,8 @@ public final class BrokerMemory {
   /** A small budget has little beyond the fixed sizes, so the cold cache shrinks faster. */
   private long getScaledDefault(Setting<Long> setting) {
     double ratio = (double) budgetBytes / REFERENCE_BYTES;
-    double factor = setting.equals(HistorySettings.CACHE_COLD_BYTES) ? Math.min(ratio, ratio * ratio) : ratio;
+    double factor =
+        setting.equals(HistorySettings.CACHE_COLD_BYTES) ? Math.min(ratio, ratio * ratio) : ratio;
     return (long) (factor * (double) new Settings(Map.of()).getValue(setting));
   }
 }

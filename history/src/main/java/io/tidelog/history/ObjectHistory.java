@@ -48,7 +48,8 @@ public final class ObjectHistory implements History, AutoCloseable {
             context,
             stores.maintenance(),
             blockReader,
-            blockReader::readExtents, reader::setReservedBytes,
+            blockReader::readExtents,
+            reader::setReservedBytes,
             brokerEpoch,
             clock);
   }

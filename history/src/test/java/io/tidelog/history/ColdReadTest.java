@@ -166,7 +166,8 @@ class ColdReadTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void replaysAllPartitionsWithinTheRequestBudget(boolean compressible) {
-    ReplaySimulation.Figures figures = new ReplaySimulation(333, compressible, /* zipf= */ true, 1, 8).runSimulation();
+    ReplaySimulation.Figures figures =
+        new ReplaySimulation(333, compressible, /* zipf= */ true, 1, 8).runSimulation();
 
     assertTrue(figures.getsPerGb() <= 300, figures.toString());
     assertTrue(figures.readPerNeededByte() <= 1.2, figures.toString());

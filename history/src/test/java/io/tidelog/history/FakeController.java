@@ -158,11 +158,11 @@ final class FakeController implements ControllerClient, HistoryHost {
 
   void createPartition(long partitionId, long walEpoch) {
     partitionIdsByTopic.get(PartitionIds.getTopicNumber(partitionId)).add(partitionId);
- createUnlistedPartition(partitionId, walEpoch);
- }
+    createUnlistedPartition(partitionId, walEpoch);
+  }
 
- /** Creates a partition that the view omits, so that the members do not all cache its index. */
- void createUnlistedPartition(long partitionId, long walEpoch) {
+  /** Creates a partition that the view omits, so that the members do not all cache its index. */
+  void createUnlistedPartition(long partitionId, long walEpoch) {
     partitions.put(
         partitionId,
         new Partition(

@@ -1,27 +1,12 @@
 package io.tidelog.history;
 
 import io.tidelog.common.settings.Settings;
-import io.tidelog.history.api.ReadResult;
-import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.inspect.BucketVerifier;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -39,17 +24,16 @@ public final class HistoryCosts {
     }
     if (files.length == 0) {
       for (double ownedShare : new double[] {1, 0.75, 0.25}) {
-  for (int partitionCount : new int[] {333, 1333}) {
-    for (int variant = 0; variant < 4; variant++) {
-      var simulation = new ReplaySimulation(partitionCount, variant < 2, variant % 2 == 1, ownedShare, 48);
-      System.out.println(simulation + ": " + simulation.runSimulation());
+        for (int partitionCount : new int[] {333, 1333}) {
+          for (int variant = 0; variant < 4; variant++) {
+            var simulation =
+                new ReplaySimulation(partitionCount, variant < 2, variant % 2 == 1, ownedShare, 48);
+            System.out.println(simulation + ": " + simulation.runSimulation());
+          }
+        }
+      }
     }
   }
-}
-    }
-  }
-
-  
 
   private static void measureFile(Path file) throws IOException {
     var fixture = new HistoryFixture(1, 1, new Settings(Map.of()));
@@ -66,6 +50,4 @@ public final class HistoryCosts {
         "%s: storedPerByte=%.3f%n",
         file.getFileName(), (double) report.storedBytes() / (double) report.dataBytes());
   }
-
-  
 }

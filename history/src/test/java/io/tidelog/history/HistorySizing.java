@@ -323,7 +323,8 @@ public final class HistorySizing {
                     extents.stream()
                         .map(extent -> blankPayload.slice(0, (int) extent.dataSizeBytes()))
                         .toList()),
-            _ -> {}, () -> brokerEpoch,
+            _ -> {},
+            () -> brokerEpoch,
             new SchedulerClock(scheduler)));
     runners.getLast().startPolling();
     long intervalMs =

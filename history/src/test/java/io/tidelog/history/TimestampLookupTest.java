@@ -1,8 +1,5 @@
 package io.tidelog.history;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -13,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Lookups over 1,000 partitions, in simulated time with 50 to 200 ms for each request. */
 class TimestampLookupTest {
@@ -25,20 +24,20 @@ class TimestampLookupTest {
   private final List<PartitionModel> models = fixture.partitions;
 
   private void uploadRecords(int topicCount) {
-IntStream.range(0, topicCount).forEach(_ -> fixture.createTopic(1000 / topicCount, Map.of()));
+    IntStream.range(0, topicCount).forEach(_ -> fixture.createTopic(1000 / topicCount, Map.of()));
     models.forEach(model -> fixture.appendBatches(model, 4, 1500));
     fixture.uploadFlush();
     fixture.scheduler.runFor(2000);
   }
 
   @ParameterizedTest
-@CsvSource({"1, true", "40, true", "40, false"})
-void answersOnePartitionAfterAnotherWithoutAWaitForEach(int topicCount, boolean shuffles) {
-uploadRecords(topicCount);
+  @CsvSource({"1, true", "40, true", "40, false"})
+  void answersOnePartitionAfterAnotherWithoutAWaitForEach(int topicCount, boolean shuffles) {
+    uploadRecords(topicCount);
     List<PartitionModel> ordered = new ArrayList<>(models.reversed());
-if (shuffles) {
-Collections.shuffle(ordered, fixture.random);
-}
+    if (shuffles) {
+      Collections.shuffle(ordered, fixture.random);
+    }
     long startTimeMs = fixture.scheduler.getWallTimeMs();
     ordered.forEach(
         model ->
@@ -51,7 +50,7 @@ Collections.shuffle(ordered, fixture.random);
 
   @Test
   void servesAConsumerDuringTheLookupsAndDropsCancelledOnes() {
-uploadRecords(1);
+    uploadRecords(1);
     var lookups = models.stream().map(this::startLookup).toList();
     fixture.scheduler.runFor(10);
     var read = fixture.startRead(member, models.getFirst(), 2, 1);

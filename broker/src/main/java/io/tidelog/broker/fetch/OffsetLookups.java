@@ -1,12 +1,12 @@
 package io.tidelog.broker.fetch;
 
-import java.util.ArrayList;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.common.Completions;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.api.ReadablePartition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +14,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -87,8 +86,12 @@ final class OffsetLookups {
       runners.add(runLookups(unstarted));
     }
     if (runnerCount > START_GROUP_SIZE && !unstarted.isEmpty()) {
-      runners.add(CompletableFuture.completedFuture(runnerCount - START_GROUP_SIZE)
-          .thenComposeAsync(count -> startRunners(unstarted, count), CompletableFuture.delayedExecutor(START_INTERVAL_MS, TimeUnit.MILLISECONDS, executor)));
+      runners.add(
+          CompletableFuture.completedFuture(runnerCount - START_GROUP_SIZE)
+              .thenComposeAsync(
+                  count -> startRunners(unstarted, count),
+                  CompletableFuture.delayedExecutor(
+                      START_INTERVAL_MS, TimeUnit.MILLISECONDS, executor)));
     }
     return Completions.awaitAll(runners);
   }

@@ -13,13 +13,15 @@ public final class HistorySettings {
 
   public static final Setting<Long> CACHE_COLD_BYTES =
       Setting.ofLong(
-          "cache.cold.bytes", 1024L * MIB,
+          "cache.cold.bytes",
+          1024L * MIB,
           MIB,
           1L << 40,
           "The memory for data and index pages that were read from the object store. Erasure borrows up to three quarters of it if its deadline requires that.");
   public static final Setting<Long> READ_BYTES_PER_SECOND =
       Setting.ofLong(
-          "history.read.bytes.per.second", 1024L * MIB,
+          "history.read.bytes.per.second",
+          1024L * MIB,
           MIB,
           1L << 40,
           "The highest rate at which a broker reads from the object store for consumers, and at which it delivers those records.");
@@ -130,7 +132,7 @@ public final class HistorySettings {
           1000,
           TimeUnit.DAYS.toMillis(3650),
           "The time within which deleted and expired records leave the bucket. A short deadline also shortens the other history intervals.");
-  
+
   public static final Setting<Boolean> COMPRESSION_ENABLED =
       Setting.ofBoolean(
           "history.compression.enabled",

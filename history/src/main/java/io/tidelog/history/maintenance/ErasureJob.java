@@ -88,13 +88,15 @@ final class ErasureJob {
   }
 
   private CompletableFuture<Void> eraseObjects(List<UsageTable.Row> due) {
-    LongSummaryStatistics sizes = due.stream().mapToLong(row -> row.usage().liveBytes()).summaryStatistics();
-int workerCount = computeWorkerCount(sizes);
-context.cacheReservation().accept(workerCount == 1 ? 0 : workerCount * sizes.getMax());
+    LongSummaryStatistics sizes =
+        due.stream().mapToLong(row -> row.usage().liveBytes()).summaryStatistics();
+    int workerCount = computeWorkerCount(sizes);
+    context.cacheReservation().accept(workerCount == 1 ? 0 : workerCount * sizes.getMax());
     int selectedCount = Math.min(due.size(), workerCount * OBJECTS_PER_WORKER);
     due.subList(selectedCount, due.size()).forEach(this::deferObject);
     return AsyncLoops.runWithWorkers(
-        context.getExecutor(), due.subList(0, selectedCount), workerCount, this::eraseObject).whenComplete((_, _) -> context.cacheReservation().accept(0));
+            context.getExecutor(), due.subList(0, selectedCount), workerCount, this::eraseObject)
+        .whenComplete((_, _) -> context.cacheReservation().accept(0));
   }
 
   /** Returns the fewest concurrent rewrites that finish in time, as memory allows. */

@@ -26,7 +26,8 @@ record JobContext(
     ObjectStore store,
     BlockReader reader,
     ExtentLoader extentLoader,
-    ObjectWriter writer, LongConsumer cacheReservation,
+    ObjectWriter writer,
+    LongConsumer cacheReservation,
     long brokerEpoch,
     long timeMs) {
   Executor getExecutor() {

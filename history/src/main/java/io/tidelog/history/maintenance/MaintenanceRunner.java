@@ -1,6 +1,5 @@
 package io.tidelog.history.maintenance;
 
-import io.tidelog.metadata.protocol.HistoryCommand.JobResult;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
@@ -49,7 +48,7 @@ public final class MaintenanceRunner {
   private final ObjectStore store;
   private final BlockReader reader;
   private final ExtentLoader extentLoader;
-private final LongConsumer cacheReservation;
+  private final LongConsumer cacheReservation;
   private final LongSupplier brokerEpoch;
   private final ClusterClock clock;
   private final MaintenancePolicy policy;
@@ -68,7 +67,8 @@ private final LongConsumer cacheReservation;
       HistoryContext context,
       ObjectStore store,
       BlockReader reader,
-      ExtentLoader extentLoader, LongConsumer cacheReservation,
+      ExtentLoader extentLoader,
+      LongConsumer cacheReservation,
       LongSupplier brokerEpoch,
       ClusterClock clock) {
     this.context = context;
@@ -76,7 +76,7 @@ private final LongConsumer cacheReservation;
     this.store = store;
     this.reader = reader;
     this.extentLoader = extentLoader;
-this.cacheReservation = cacheReservation;
+    this.cacheReservation = cacheReservation;
     this.brokerEpoch = brokerEpoch;
     this.clock = clock;
     policy = HistorySettings.readMaintenancePolicy(context.settings());
@@ -154,7 +154,8 @@ this.cacheReservation = cacheReservation;
             startAttempt(
                 job,
                 attemptId,
-                new JobContext(context, store, reader, extentLoader, writer, cacheReservation, epoch, timeMs));
+                new JobContext(
+                    context, store, reader, extentLoader, writer, cacheReservation, epoch, timeMs));
           }
           requestJob();
         },

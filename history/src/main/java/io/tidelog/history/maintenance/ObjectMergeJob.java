@@ -58,9 +58,11 @@ final class ObjectMergeJob {
             .toList();
     boolean staged =
         ObjectPacker.sumSizeBytes(merges) < objectBytes / ObjectPacker.MIN_OBJECT_SIZE_DIVISOR;
-    List<List<Item<Merge>>> classes = ObjectPacker.groupByLifetime(merges, staged ? 1 : MAX_CLASS_COUNT);
- classes.forEach(items -> ObjectPacker.sortForReplay(items, Merge::partitionId));
-List<List<Merge>> objects = classes.stream()
+    List<List<Item<Merge>>> classes =
+        ObjectPacker.groupByLifetime(merges, staged ? 1 : MAX_CLASS_COUNT);
+    classes.forEach(items -> ObjectPacker.sortForReplay(items, Merge::partitionId));
+    List<List<Merge>> objects =
+        classes.stream()
             .flatMap(
                 items ->
                     ObjectPacker.splitEvenly(

@@ -1,6 +1,5 @@
 package io.tidelog.history.read;
 
-import io.tidelog.history.context.HistorySettings;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.netty.buffer.ByteBuf;
@@ -9,6 +8,7 @@ import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.context.HistoryMetrics;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexEntry;
@@ -16,7 +16,6 @@ import io.tidelog.metadata.history.PartitionIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * Builds the result of a read from cached extents. Confined to the scheduler, on which its futures
@@ -27,13 +26,13 @@ final class BatchReader {
   private final IndexReader indexReader;
   private final BlockCache extents;
   private final ReadAhead readAhead;
-private final int smallExtentBytes;
+  private final int smallExtentBytes;
 
   BatchReader(HistoryContext context, IndexReader indexReader, BlockCache extents) {
     metrics = context.metrics();
     this.indexReader = indexReader;
     this.extents = extents;
-smallExtentBytes = context.settings().getValue(HistorySettings.SMALL_EXTENT_BYTES);
+    smallExtentBytes = context.settings().getValue(HistorySettings.SMALL_EXTENT_BYTES);
     readAhead = new ReadAhead(context.scheduler(), indexReader, extents);
   }
 
@@ -52,9 +51,7 @@ smallExtentBytes = context.settings().getValue(HistorySettings.SMALL_EXTENT_BYTE
               indexReader.requireOffset(entries, range, range.startOffset());
               CompletableFuture<ByteBuf> firstPayload =
                   extents.readPayload(
-                      entries.getFirst().location(),
-                      entries.getFirst().dataSizeBytes(),
-                      requester);
+                      entries.getFirst().location(), entries.getFirst().dataSizeBytes(), requester);
               boolean waited = !firstPayload.isDone();
               return firstPayload.thenCompose(
                   payload -> assembleResult(entries, range, maxBytes, payload, waited));
@@ -63,7 +60,8 @@ smallExtentBytes = context.settings().getValue(HistorySettings.SMALL_EXTENT_BYTE
 
   /**
    * Returns batches of the first extent, and the following extents that are in memory and fit
-   * whole. A large extent of another object waits for the next read, so that the partitions of a replay advance through the objects together and can share requests.
+   * whole. A large extent of another object waits for the next read, so that the partitions of a
+   * replay advance through the objects together and can share requests.
    */
   private CompletableFuture<ReadResult> assembleResult(
       List<IndexEntry> entries,
@@ -98,7 +96,8 @@ smallExtentBytes = context.settings().getValue(HistorySettings.SMALL_EXTENT_BYTE
                 && entry.startOffset() == nextOffset
                 && entry.endOffset() <= range.endOffset()
                 && sizeBytes + entry.dataSizeBytes() <= maxBytes
-&& ( entry.dataSizeBytes() < smallExtentBytes  / 2 || entry.location().objectId().equals(first.location().objectId()));
+                && (entry.dataSizeBytes() < smallExtentBytes / 2
+                    || entry.location().objectId().equals(first.location().objectId()));
         ByteBuf payload = fits ? extents.findPayload(entry.location()) : null;
         if (payload == null) {
           break;

@@ -1,6 +1,5 @@
 package io.tidelog.history.read;
 
-import io.tidelog.history.context.HistorySettings;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -8,6 +7,7 @@ import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.GaugeDataPoint;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.format.Blocks;
 import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.BlockLocation;
@@ -42,15 +42,12 @@ final class BlockCache {
 
   private static final int MAX_QUEUED_COUNT = 16_384;
   private static final long UNREAD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
-  
 
   private static final int MAX_RANGE_EXTENT_COUNT = 8;
   private static final int MAX_RANGE_BLOCK_COUNT = 256;
 
   /** A request may read a byte that nobody needs for every eight that are needed. */
   private static final int NEEDED_BYTES_PER_SKIPPED_BYTE = 8;
-
-  
 
   private record Waiter(CompletableFuture<ByteBuf> payload, BooleanSupplier cancelled) {}
 
@@ -74,7 +71,7 @@ final class BlockCache {
   private final HedgedReader reader;
   private final long maxCapacityBytes;
   private final ReadRateLimit.Pacer pacer;
-private final long maxRangeBytes;
+  private final long maxRangeBytes;
   private final int maxLoadingCount;
   private final CounterDataPoint hits;
   private final CounterDataPoint misses;
@@ -85,7 +82,7 @@ private final long maxRangeBytes;
   private final LinkedHashSet<Entry> queuedPrefetches = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> queuedSearches = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> candidates = new LinkedHashSet<>();
-private final TreeMap<BlockLocation, Entry> queuedByLocation =
+  private final TreeMap<BlockLocation, Entry> queuedByLocation =
       new TreeMap<>(
           Comparator.comparing(BlockLocation::objectId).thenComparingInt(BlockLocation::position));
   private final LinkedHashSet<Entry> unread = new LinkedHashSet<>();
@@ -95,11 +92,11 @@ private final TreeMap<BlockLocation, Entry> queuedByLocation =
   private long usedBytes;
 
   private long capacityBytes;
-private long consumedBytes;
-  
+  private long consumedBytes;
+
   private long loadingBytes;
   private int loadingCount;
-  
+
   private boolean admissionScheduled;
   private boolean searchHasTurn;
   private boolean closed;
@@ -114,14 +111,14 @@ private long consumedBytes;
     scheduler = context.scheduler();
     this.reader = reader;
     this.capacityBytes = capacityBytes;
-maxCapacityBytes = capacityBytes;
+    maxCapacityBytes = capacityBytes;
     this.maxLoadingCount = maxLoadingCount;
     pacer = rateLimit.createPacer();
-maxRangeBytes = (long) MAX_RANGE_EXTENT_COUNT * context.settings().getValue(HistorySettings.EXTENT_BYTES);
+    maxRangeBytes =
+        (long) MAX_RANGE_EXTENT_COUNT * context.settings().getValue(HistorySettings.EXTENT_BYTES);
     hits = context.metrics().cacheLookups().labelValues(name, "hit");
     misses = context.metrics().cacheLookups().labelValues(name, "miss");
     usedBytesGauge = context.metrics().cachedBytes().labelValues(name);
-    
   }
 
   void setReservedBytes(long sizeBytes) {
@@ -131,11 +128,11 @@ maxRangeBytes = (long) MAX_RANGE_EXTENT_COUNT * context.settings().getValue(Hist
 
   long getPrefetchCapacityBytes() {
     return capacityBytes / 4 * 3;
-}
+  }
 
-long getMaxRangeBytes() {
-return maxRangeBytes;
-}
+  long getMaxRangeBytes() {
+    return maxRangeBytes;
+  }
 
   /** Returns the payload, which the caller releases, or null if it is not in memory. */
   @Nullable ByteBuf findPayload(BlockLocation location) {
@@ -167,9 +164,10 @@ return maxRangeBytes;
       entry = new Entry(location, dataSizeBytes);
       enqueueEntry(entry, queue);
     } else if (queuedPrefetches.contains(entry)
-        || candidates.contains(entry) || (!requester.search() && queuedSearches.contains(entry))) {
+        || candidates.contains(entry)
+        || (!requester.search() && queuedSearches.contains(entry))) {
       removeFromQueues(entry);
-enqueueEntry(entry, queue);
+      enqueueEntry(entry, queue);
     }
     var waiter = new Waiter(new CompletableFuture<>(), requester.cancelled());
     entry.waiters.add(waiter);
@@ -187,7 +185,11 @@ enqueueEntry(entry, queue);
       entry = entry == null ? new Entry(location, dataSizeBytes) : entry;
       entry.weightBytes = (long) location.sizeBytes() + ENTRY_OVERHEAD_BYTES;
       entry.accessTimeNs = scheduler.getTimeNs();
-      enqueueEntry(entry, prefetches && !closed && queuedPrefetches.size() < MAX_QUEUED_COUNT ? queuedPrefetches : candidates);
+      enqueueEntry(
+          entry,
+          prefetches && !closed && queuedPrefetches.size() < MAX_QUEUED_COUNT
+              ? queuedPrefetches
+              : candidates);
     } else if (unread.contains(entry)) {
       markUnread(entry);
     }
@@ -199,7 +201,8 @@ enqueueEntry(entry, queue);
       markConsumed(unread.getFirst().location);
     }
     while (candidates.size() > MAX_QUEUED_COUNT
-        || (!candidates.isEmpty() && timeNs - candidates.getFirst().accessTimeNs > UNREAD_TIMEOUT_NS)) {
+        || (!candidates.isEmpty()
+            && timeNs - candidates.getFirst().accessTimeNs > UNREAD_TIMEOUT_NS)) {
       entries.remove(candidates.getFirst().location);
       dequeueEntry(candidates.getFirst());
     }
@@ -247,8 +250,8 @@ enqueueEntry(entry, queue);
   /** Admits in a later task, so that the other reads of the same fetch can share the request. */
   private void enqueueEntry(Entry entry, Set<Entry> queue) {
     if (entries.put(entry.location, entry) == null) {
-queuedByLocation.put(entry.location, entry);
-}
+      queuedByLocation.put(entry.location, entry);
+    }
     queue.add(entry);
     scheduleAdmission(0);
   }
@@ -256,13 +259,13 @@ queuedByLocation.put(entry.location, entry);
   private void dequeueEntry(Entry entry) {
     queuedByLocation.remove(entry.location);
     removeFromQueues(entry);
-}
+  }
 
-private void removeFromQueues(Entry entry) {
-queuedReads.remove(entry);
-queuedSearches.remove(entry);
-queuedPrefetches.remove(entry);
-candidates.remove(entry);
+  private void removeFromQueues(Entry entry) {
+    queuedReads.remove(entry);
+    queuedSearches.remove(entry);
+    queuedPrefetches.remove(entry);
+    candidates.remove(entry);
   }
 
   private void scheduleAdmission(long delayNs) {
@@ -281,8 +284,10 @@ candidates.remove(entry);
     expireEntries(scheduler.getTimeNs());
     while (loadingCount < maxLoadingCount && !admissionScheduled) {
       // A prefetch waits until the neighbors of its block fit too.
-      boolean consumerReady = !queuedReads.isEmpty()
-          || (!queuedPrefetches.isEmpty() && usedBytes - consumedBytes < getPrefetchCapacityBytes() / 8 * 7);
+      boolean consumerReady =
+          !queuedReads.isEmpty()
+              || (!queuedPrefetches.isEmpty()
+                  && usedBytes - consumedBytes < getPrefetchCapacityBytes() / 8 * 7);
       if (!consumerReady && queuedSearches.isEmpty()) {
         return;
       }
@@ -309,8 +314,11 @@ candidates.remove(entry);
       List<Entry> range = new ArrayList<>(List.of(first));
       while (addNeighbor(range, queuedByLocation.higherEntry(range.getLast().location))
           || addNeighbor(range, queuedByLocation.lowerEntry(range.getFirst().location))) {}
-      pacer.chargeBytes(range.stream().mapToLong(entry -> ENTRY_OVERHEAD_BYTES + (long) entry.location.sizeBytes()).sum());
-reader.readRange(
+      pacer.chargeBytes(
+          range.stream()
+              .mapToLong(entry -> ENTRY_OVERHEAD_BYTES + (long) entry.location.sizeBytes())
+              .sum());
+      reader.readRange(
           range.stream().map(entry -> entry.location).toList(),
           /* decompresses= */ search && range.stream().noneMatch(entry -> entry.waiters.isEmpty()),
           payloads ->
@@ -351,7 +359,8 @@ reader.readRange(
         || neighbor.readAlone
         || range.getFirst().readAlone
         || isCancelled(neighbor)
-        || usedBytes - consumedBytes + neighbor.weightBytes > (neighbor.waiters.isEmpty() ? getPrefetchCapacityBytes() : capacityBytes)
+        || usedBytes - consumedBytes + neighbor.weightBytes
+            > (neighbor.waiters.isEmpty() ? getPrefetchCapacityBytes() : capacityBytes)
         || !evictUntilFits(neighbor.weightBytes)) {
       return false;
     }
@@ -385,8 +394,8 @@ reader.readRange(
   }
 
   /**
-   * Evicts until {@code weightBytes} fit. It evicts no unread block while reads in flight have a quarter
-   * of the capacity. A block that exceeds the capacity is admitted alone.
+   * Evicts until {@code weightBytes} fit. It evicts no unread block while reads in flight have a
+   * quarter of the capacity. A block that exceeds the capacity is admitted alone.
    */
   private boolean evictUntilFits(long weightBytes) {
     while (usedBytes + weightBytes > capacityBytes) {

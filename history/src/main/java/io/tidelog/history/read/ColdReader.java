@@ -33,12 +33,12 @@ public final class ColdReader {
   private final IndexReader indexReader;
   private final BatchReader batchReader;
   private final DeliveryQueue deliveries;
-private boolean closed;
+  private boolean closed;
 
   public ColdReader(HistoryContext context, ObjectStore store) {
     this.context = context;
     rateLimit = new ReadRateLimit(context);
-deliveries = new DeliveryQueue(context.scheduler(), rateLimit);
+    deliveries = new DeliveryQueue(context.scheduler(), rateLimit);
     long capacityBytes = context.settings().getValue(HistorySettings.CACHE_COLD_BYTES);
     long indexCapacityBytes = capacityBytes / 64;
     long pageCapacityBytes = capacityBytes / 16;
@@ -94,12 +94,17 @@ deliveries = new DeliveryQueue(context.scheduler(), rateLimit);
             runWithIndex(
                 range,
                 uploadedOffset,
-                index -> batchReader.readBatches(index, range, maxBytes, new Requester(false, result::isDone))),
-            batches -> deliveries.submitDelivery(batches.batches().readableBytes(), () -> {
- if (!result.complete(batches)) {
- batches.batches().release();
- }
- }),
+                index ->
+                    batchReader.readBatches(
+                        index, range, maxBytes, new Requester(false, result::isDone))),
+            batches ->
+                deliveries.submitDelivery(
+                    batches.batches().readableBytes(),
+                    () -> {
+                      if (!result.complete(batches)) {
+                        batches.batches().release();
+                      }
+                    }),
             result::completeExceptionally);
     return result;
   }
@@ -129,7 +134,13 @@ deliveries = new DeliveryQueue(context.scheduler(), rateLimit);
                   range.partitionId(),
                   Math.max(range.startOffset(), index.logStartOffset()),
                   range.endOffset());
-          return new TimestampSearch(context, indexReader, extents, liveRange, timestamp, new Requester(true, cancelled))
+          return new TimestampSearch(
+                  context,
+                  indexReader,
+                  extents,
+                  liveRange,
+                  timestamp,
+                  new Requester(true, cancelled))
               .findOffset(index);
         });
   }

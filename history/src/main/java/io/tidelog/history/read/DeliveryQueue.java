@@ -1,8 +1,9 @@
 package io.tidelog.history.read;
 
+import io.tidelog.common.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import io.tidelog.common.Scheduler;
+
 /**
  * Holds the results of cold reads to the {@link ReadRateLimit}. The cache can have many seconds of
  * a replay, so a limit on the store's requests alone would act too late. Confined to the scheduler.

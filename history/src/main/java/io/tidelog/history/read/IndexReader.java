@@ -66,7 +66,8 @@ final class IndexReader {
   }
 
   /** Returns the root's entries and the recent extents that end after {@code offset}. */
-  CompletableFuture<List<IndexEntry>> listEntries(PartitionIndex index, long offset, Requester requester) {
+  CompletableFuture<List<IndexEntry>> listEntries(
+      PartitionIndex index, long offset, Requester requester) {
     IndexRoot root = index.history().root();
     return recentExtents
         .getEntries(
@@ -104,7 +105,8 @@ final class IndexReader {
   CompletableFuture<List<Extent>> listExtents(IndexEntry entry, Requester requester) {
     return switch (entry) {
       case Extent extent -> CompletableFuture.completedFuture(List.of(extent));
-      case PageReference page -> leafPages.getEntries(page.location(), location -> readPage(location, requester));
+      case PageReference page ->
+          leafPages.getEntries(page.location(), location -> readPage(location, requester));
     };
   }
 
@@ -156,8 +158,7 @@ final class IndexReader {
 
   private CompletableFuture<byte[]> readPage(BlockLocation location, Requester requester) {
     return pages
-        .readPayload(
-            location, location.getPayloadSizeBytes(), requester)
+        .readPayload(location, location.getPayloadSizeBytes(), requester)
         .thenApply(BlockReader::consumeBytes);
   }
 

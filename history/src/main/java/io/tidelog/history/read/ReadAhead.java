@@ -1,8 +1,8 @@
 package io.tidelog.history.read;
 
-import io.tidelog.metadata.history.Extent;
-import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexEntries;
 import io.tidelog.metadata.history.IndexEntry;
 import java.util.LinkedHashMap;
@@ -11,12 +11,13 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Detects sequential readers and prefetches for them. A reader's window grows whenever it has to
- * wait, up to half of its share of the cache. The rest of that share is read only together with a neighbor. Confined to the scheduler.
+ * wait, up to half of its share of the cache. The rest of that share is read only together with a
+ * neighbor. Confined to the scheduler.
  */
 final class ReadAhead {
   private static final int MAX_WINDOW_EXTENT_COUNT = 96;
   private static final int MAX_EXPECTED_EXTENT_COUNT = 128;
-private static final int WINDOW_GROWTH_FACTOR = 3;
+  private static final int WINDOW_GROWTH_FACTOR = 3;
   private static final int MAX_READER_COUNT = 32_768;
   private static final long READER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -67,7 +68,11 @@ private static final int WINDOW_GROWTH_FACTOR = 3;
     List<IndexEntry> following = IndexEntries.listEndingAfter(entries, nextOffset);
     // A failure is reported by the read that needs the same page.
     scheduler.onCompletion(
-        indexReader.expandEntries(following, remaining, previous == null ? 0 : MAX_WINDOW_EXTENT_COUNT, Requester.READ_AHEAD),
+        indexReader.expandEntries(
+            following,
+            remaining,
+            previous == null ? 0 : MAX_WINDOW_EXTENT_COUNT,
+            Requester.READ_AHEAD),
         expanded -> expectExtents(expanded, remaining, windowExtentCount),
         _ -> {});
   }
@@ -83,10 +88,13 @@ private static final int WINDOW_GROWTH_FACTOR = 3;
       }
       BlockLocation location = extent.location();
       boolean adjacent = previous != null && previous.objectId().equals(location.objectId());
-      if (expectedBytes >= shareBytes  + (adjacent ? extents.getMaxRangeBytes() : 0)) {
+      if (expectedBytes >= shareBytes + (adjacent ? extents.getMaxRangeBytes() : 0)) {
         return;
       }
-      extents.expectBlock(location, extent.dataSizeBytes(), index < windowExtentCount && expectedBytes + location.sizeBytes() <= shareBytes / 2);
+      extents.expectBlock(
+          location,
+          extent.dataSizeBytes(),
+          index < windowExtentCount && expectedBytes + location.sizeBytes() <= shareBytes / 2);
       expectedBytes += location.sizeBytes();
       previous = location;
     }

@@ -1,7 +1,7 @@
 package io.tidelog.history.read;
 
-import io.tidelog.common.Scheduler;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.tidelog.common.Scheduler;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.context.HistorySettings;
 import java.util.concurrent.TimeUnit;
@@ -23,8 +23,8 @@ final class ReadRateLimit {
 
   private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-private final Scheduler scheduler;
-private final long maxBytesPerSecond;
+  private final Scheduler scheduler;
+  private final long maxBytesPerSecond;
   private final long minBytesPerSecond;
   private final long maxLatencyNs;
   private final Gauge gauge;
@@ -43,7 +43,7 @@ private final long maxBytesPerSecond;
         TimeUnit.MILLISECONDS.toNanos(
             context.settings().getValue(HistorySettings.READ_BACKOFF_LATENCY_MS));
     scheduler = context.scheduler();
-gauge = context.metrics().readRateLimit();
+    gauge = context.metrics().readRateLimit();
     sampleTimeNs = context.scheduler().getTimeNs() - IDLE_TIMEOUT_NS;
   }
 
@@ -69,7 +69,10 @@ gauge = context.metrics().readRateLimit();
 
     void chargeBytes(long sizeBytes) {
       long timeNs = scheduler.getTimeNs();
-      nextTimeNs = timeNs - Math.min(BURST_NS, timeNs - nextTimeNs) + TimeUnit.SECONDS.toNanos(sizeBytes) / getBytesPerSecond(timeNs);
+      nextTimeNs =
+          timeNs
+              - Math.min(BURST_NS, timeNs - nextTimeNs)
+              + TimeUnit.SECONDS.toNanos(sizeBytes) / getBytesPerSecond(timeNs);
     }
   }
 

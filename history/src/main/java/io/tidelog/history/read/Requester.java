@@ -1,6 +1,7 @@
 package io.tidelog.history.read;
 
 import java.util.function.BooleanSupplier;
+
 /**
  * On whose behalf a block is read. Consumers and searches take turns at the object store.
  *

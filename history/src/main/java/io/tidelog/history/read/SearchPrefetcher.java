@@ -1,16 +1,14 @@
 package io.tidelog.history.read;
 
-import java.util.Comparator;
-import java.util.List;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.model.TopicView;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,7 +18,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Searches ahead for a client that looks up one timestamp in many partitions, one request after another. Confined to the scheduler.
+ * Searches ahead for a client that looks up one timestamp in many partitions, one request after
+ * another. Confined to the scheduler.
  */
 final class SearchPrefetcher {
   /** Finds the first record of {@code range} at or after {@code timestamp}. */
@@ -35,8 +34,6 @@ final class SearchPrefetcher {
   private static final int MIN_WINDOW_PARTITION_COUNT = 32;
   private static final int MAX_WINDOW_PARTITION_COUNT = 2048;
 
-  
-
   private record Prefetch(
       OffsetRange range, CompletableFuture<Optional<TimestampedOffset>> result) {}
 
@@ -46,7 +43,7 @@ final class SearchPrefetcher {
     CompletableFuture<?> latestLookup = new CompletableFuture<>();
     long lookupTimeNs;
     final Set<Integer> topicNumbers = new HashSet<>();
-int windowPartitionCount;
+    int windowPartitionCount;
   }
 
   private final Scheduler scheduler;
@@ -83,9 +80,13 @@ int windowPartitionCount;
     // The lookups of one request overlap, and need no prefetch.
     if (sequence.latestLookup.isDone()) {
       if (sequence.topicNumbers.add(topicNumber) || prefetch == null) {
-  sequence.windowPartitionCount = Math.clamp((long) WINDOW_GROWTH_FACTOR * sequence.windowPartitionCount, MIN_WINDOW_PARTITION_COUNT, MAX_WINDOW_PARTITION_COUNT);
-  prefetchSearches(topicNumber, timestamp, sequence);
-}
+        sequence.windowPartitionCount =
+            Math.clamp(
+                (long) WINDOW_GROWTH_FACTOR * sequence.windowPartitionCount,
+                MIN_WINDOW_PARTITION_COUNT,
+                MAX_WINDOW_PARTITION_COUNT);
+        prefetchSearches(topicNumber, timestamp, sequence);
+      }
     }
     sequence.latestLookup = result;
     return result;
@@ -93,19 +94,38 @@ int windowPartitionCount;
 
   /** Searches the client's current topic first, and others only once it has looked up two. */
   private void prefetchSearches(int topicNumber, long timestamp, Sequence sequence) {
-    List<OffsetRange> ranges = view.get().topicsByNumber().entrySet().stream()
-        .filter(topic -> topic.getKey() == topicNumber || sequence.topicNumbers.size() > 1)
-        .sorted(Comparator.comparingLong(topic -> Integer.toUnsignedLong(topic.getKey() - topicNumber)))
-        .flatMap(topic -> topic.getValue().partitions().stream())
-        .filter(partition -> !partition.tails().isEmpty() && !sequence.searchedIds.contains(partition.partitionId()))
-        .map(partition -> new OffsetRange(partition.partitionId(), partition.logStartOffset(), partition.tails().getFirst().startOffset()))
-        .filter(range -> range.startOffset() < range.endOffset())
-        .limit(sequence.windowPartitionCount)
-        .toList();
+    List<OffsetRange> ranges =
+        view.get().topicsByNumber().entrySet().stream()
+            .filter(topic -> topic.getKey() == topicNumber || sequence.topicNumbers.size() > 1)
+            .sorted(
+                Comparator.comparingLong(
+                    topic -> Integer.toUnsignedLong(topic.getKey() - topicNumber)))
+            .flatMap(topic -> topic.getValue().partitions().stream())
+            .filter(
+                partition ->
+                    !partition.tails().isEmpty()
+                        && !sequence.searchedIds.contains(partition.partitionId()))
+            .map(
+                partition ->
+                    new OffsetRange(
+                        partition.partitionId(),
+                        partition.logStartOffset(),
+                        partition.tails().getFirst().startOffset()))
+            .filter(range -> range.startOffset() < range.endOffset())
+            .limit(sequence.windowPartitionCount)
+            .toList();
     for (OffsetRange range : ranges) {
       sequence.searchedIds.add(range.partitionId());
-      sequence.prefetches.put(range.partitionId(), new Prefetch(range, search.findOffset(range, timestamp,
-          () -> sequence.latestLookup.isDone() && scheduler.getTimeNs() - sequence.lookupTimeNs > TIME_TO_LIVE_NS)));
+      sequence.prefetches.put(
+          range.partitionId(),
+          new Prefetch(
+              range,
+              search.findOffset(
+                  range,
+                  timestamp,
+                  () ->
+                      sequence.latestLookup.isDone()
+                          && scheduler.getTimeNs() - sequence.lookupTimeNs > TIME_TO_LIVE_NS)));
     }
   }
 }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,13 +84,11 @@ final class TimestampSearch {
     }
     CompletableFuture<Void> visit =
         switch (entry) {
-          case PageReference page -> indexReader.listExtents(page, requester).thenAccept(this::addCandidates);
+          case PageReference page ->
+              indexReader.listExtents(page, requester).thenAccept(this::addCandidates);
           case Extent extent ->
               extents
-                  .readPayload(
-                      extent.location(),
-                      extent.dataSizeBytes(),
-                      requester)
+                  .readPayload(extent.location(), extent.dataSizeBytes(), requester)
                   .whenComplete((_, _) -> extents.markConsumed(extent.location()))
                   .thenAcceptAsync(batches -> searchBatches(extent, batches), context.executor());
         };

@@ -138,7 +138,7 @@ final class FlushPlanner {
         staged.addAll(retentionClass);
       } else {
         retentionClass.sort(Comparator.comparing(Item::value, compareByPartitionAndOffset()));
-ObjectPacker.sortForReplay(retentionClass, PendingExtent::partitionId);
+        ObjectPacker.sortForReplay(retentionClass, PendingExtent::partitionId);
         for (List<PendingExtent> object :
             ObjectPacker.splitEvenly(
                 retentionClass, Math.round((double) sizeBytes / objectBytes))) {

@@ -1,6 +1,5 @@
 package io.tidelog.history.upload;
 
-import java.util.function.ToLongFunction;
 import io.tidelog.metadata.history.RetentionPolicy;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -75,9 +75,15 @@ public final class ObjectPacker {
    * takes one extent of each partition in turn, so it needs such neighbors at the same time.
    */
   public static <T> void sortForReplay(List<Item<T>> items, ToLongFunction<T> getPartitionId) {
-    
-    Map<Long, Long> itemCounts = items.stream().collect(Collectors.groupingBy(item -> getPartitionId.applyAsLong(item.value()), Collectors.counting()));
-    items.sort(Comparator.comparingLong(item -> itemCounts.getOrDefault(getPartitionId.applyAsLong(item.value()), 0L)));
+
+    Map<Long, Long> itemCounts =
+        items.stream()
+            .collect(
+                Collectors.groupingBy(
+                    item -> getPartitionId.applyAsLong(item.value()), Collectors.counting()));
+    items.sort(
+        Comparator.comparingLong(
+            item -> itemCounts.getOrDefault(getPartitionId.applyAsLong(item.value()), 0L)));
   }
 
   /** Splits {@code items} into at most {@code objectCount} consecutive lists of similar size. */

@@ -13,9 +13,14 @@ import java.util.List;
  * @param late whether erasure has used three quarters of its deadline
  */
 public record JobInputs(
-    JobKey key, long shardRevision, List<ObjectId> smallExtentObjectIds, long endOffset, boolean late) {
+    JobKey key,
+    long shardRevision,
+    List<ObjectId> smallExtentObjectIds,
+    long endOffset,
+    boolean late) {
 
-  public JobInputs(JobKey key, long shardRevision, List<ObjectId> smallExtentObjectIds, long endOffset) {
+  public JobInputs(
+      JobKey key, long shardRevision, List<ObjectId> smallExtentObjectIds, long endOffset) {
     this(key, shardRevision, smallExtentObjectIds, endOffset, false);
   }
 

@@ -22,8 +22,8 @@ import io.tidelog.metadata.protocol.HistoryCommand.CommitMerge;
 import io.tidelog.metadata.protocol.HistoryCommand.CompleteErasure;
 import io.tidelog.metadata.protocol.HistoryCommand.CompleteOrphanScan;
 import io.tidelog.metadata.protocol.HistoryCommand.FinishJob;
-import io.tidelog.metadata.protocol.HistoryCommand.RemoveDeletedObjects;
 import io.tidelog.metadata.protocol.HistoryCommand.JobResult;
+import io.tidelog.metadata.protocol.HistoryCommand.RemoveDeletedObjects;
 import io.tidelog.metadata.protocol.HistoryCommand.ReplaceUsageTable;
 import io.tidelog.metadata.protocol.HistoryCommand.RetryJobs;
 import io.tidelog.metadata.protocol.HistoryCommand.StartJob;
@@ -72,7 +72,8 @@ final class HistoryTransitions {
               merge.timeMs());
       case CommitIndex index ->
           replayResult(index, index.brokerEpoch(), index.objects(), index.timeMs());
-      case RemoveDeletedObjects _, CompleteOrphanScan _ -> results.applyResult((JobResult) command, 0);
+      case RemoveDeletedObjects _, CompleteOrphanScan _ ->
+          results.applyResult((JobResult) command, 0);
       case CommitKeyCompaction _, CompleteErasure _ ->
           new Item(Status.INVALID, "A job's result belongs in a FinishJob");
     };

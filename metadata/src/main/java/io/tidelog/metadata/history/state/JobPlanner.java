@@ -205,7 +205,8 @@ final class JobPlanner {
    * Selects the flushes' objects once they are due, and each earlier output that is at most twice
    * their size or mostly dead. Outputs thus grow geometrically, and a byte is rewritten few times.
    */
-  private static List<SmallExtentObject> selectInputs(List<SmallExtentObject> assigned, FindJob request) {
+  private static List<SmallExtentObject> selectInputs(
+      List<SmallExtentObject> assigned, FindJob request) {
     MaintenancePolicy policy = request.policy();
     List<SmallExtentObject> inputs = new ArrayList<>();
     int extentCount = 0;

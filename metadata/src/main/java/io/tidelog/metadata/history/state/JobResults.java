@@ -21,9 +21,9 @@ import io.tidelog.metadata.protocol.HistoryCommand.CommitKeyCompaction;
 import io.tidelog.metadata.protocol.HistoryCommand.CommitMerge;
 import io.tidelog.metadata.protocol.HistoryCommand.CompleteErasure;
 import io.tidelog.metadata.protocol.HistoryCommand.CompleteOrphanScan;
-import io.tidelog.metadata.protocol.HistoryCommand.RemoveDeletedObjects;
 import io.tidelog.metadata.protocol.HistoryCommand.IndexChange;
 import io.tidelog.metadata.protocol.HistoryCommand.JobResult;
+import io.tidelog.metadata.protocol.HistoryCommand.RemoveDeletedObjects;
 import io.tidelog.metadata.protocol.HistoryCommand.RootCopy;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,7 +54,8 @@ final class JobResults {
         switch (result) {
           case CommitIndex index -> index.partitions();
           case CommitKeyCompaction compaction -> List.of(compaction.change());
-          case CommitMerge _, CompleteErasure _, CompleteOrphanScan _, RemoveDeletedObjects _ -> List.of();
+          case CommitMerge _, CompleteErasure _, CompleteOrphanScan _, RemoveDeletedObjects _ ->
+              List.of();
         };
     for (IndexChange change : changes) {
       PartitionIndex index = indexes.describePartition(change.partitionId());
@@ -81,7 +82,8 @@ final class JobResults {
       case CommitMerge merge -> commitMerge(merge, timeMs);
       case CommitKeyCompaction compaction -> commitKeyCompaction(compaction, timeMs);
       case CompleteErasure erasure -> completeErasure(erasure, timeMs);
-      case RemoveDeletedObjects(List<ObjectId> objectIds) -> objectIds.forEach(objects::removeDeletedObject);
+      case RemoveDeletedObjects(List<ObjectId> objectIds) ->
+          objectIds.forEach(objects::removeDeletedObject);
       case CompleteOrphanScan(int shard, long scanTimeMs) ->
           indexes.setHeader(shard, indexes.getHeader(shard).withOrphanScanTime(scanTimeMs));
     }

@@ -1,8 +1,8 @@
 package io.tidelog.metadata.history.state;
 
 import io.tidelog.metadata.history.Extent;
-import io.tidelog.metadata.history.HistorySnapshot.UnlinkedObject;
 import io.tidelog.metadata.history.HistorySnapshot.ObjectTable;
+import io.tidelog.metadata.history.HistorySnapshot.UnlinkedObject;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.SmallExtentObject;
 import io.tidelog.metadata.history.UsageEntry;
