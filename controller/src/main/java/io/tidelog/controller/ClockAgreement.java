@@ -32,13 +32,15 @@ final class ClockAgreement {
   private record Report(long wallTimeMs, long steadyTimeMs, long monotonicTimeMs) {}
 
   private final Scheduler scheduler;
+  private final String leaderHostId;
   private final SteadyClock steadyClock;
   private final Supplier<Collection<Broker>> brokers;
   private final Map<Integer, Report> reportsByBrokerId = new HashMap<>();
   private long warningTimeMs;
 
-  ClockAgreement(Scheduler scheduler, Supplier<Collection<Broker>> brokers) {
+  ClockAgreement(Scheduler scheduler, String leaderHostId, Supplier<Collection<Broker>> brokers) {
     this.scheduler = scheduler;
+    this.leaderHostId = leaderHostId;
     this.brokers = brokers;
     steadyClock = new SteadyClock(scheduler);
     warningTimeMs = getMonotonicTimeMs() - WARNING_INTERVAL_MS;
@@ -96,7 +98,10 @@ final class ClockAgreement {
     if (timesByClock.size() < Math.clamp(hostCount, 1, SUFFICIENT_HOST_COUNT)) {
       return Map.of();
     }
-    timesByClock.put("the controller leader", scheduler.getWallTimeMs());
+    // A clock that the leader shares with a broker counts once.
+    if (!timesByClock.containsKey("host " + leaderHostId)) {
+      timesByClock.put("the controller leader", scheduler.getWallTimeMs());
+    }
     return timesByClock;
   }
 

@@ -131,6 +131,7 @@ public final class ControllerNode implements Node {
     return (state, submit, backupSource) ->
         new Leadership(
             scheduler,
+            context.volumeHost().getHostId(),
             state,
             new Supervisor(
                 settings, scheduler, state, submit, volumes, prober, provisioner, metrics),

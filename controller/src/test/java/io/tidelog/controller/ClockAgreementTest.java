@@ -74,6 +74,17 @@ final class ClockAgreementTest implements ControllerClient {
   }
 
   @Test
+  void countsAClockOnceIfTheLeaderSharesItWithABroker() {
+    skewsMs[1] = DAY_MS;
+    leader = new ClockAgreement(createScheduler(1), "h1", () -> state.getFleet().getBrokers());
+    startBrokers(2);
+
+    scheduler.runFor(3000);
+
+    assertAgreedTime(scheduler.getWallTimeMs());
+  }
+
+  @Test
   void stopsOnlyTheAgreedTimeWithoutALeader() {
     startBrokers(1);
     scheduler.runFor(0);
@@ -108,7 +119,7 @@ final class ClockAgreementTest implements ControllerClient {
   }
 
   private ClockAgreement createLeader() {
-    return new ClockAgreement(createScheduler(0), () -> state.getFleet().getBrokers());
+    return new ClockAgreement(createScheduler(0), "h0", () -> state.getFleet().getBrokers());
   }
 
   private void startBrokers(int brokerCount) {

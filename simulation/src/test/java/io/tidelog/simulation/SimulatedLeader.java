@@ -103,7 +103,7 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
             new BackupStore(process.bindService(ObjectStore.class, cluster.getObjects()), process),
             cluster.getSettings().getValue(ControllerSettings.BACKUP_INTERVAL_MS),
             _ -> {});
-    leadership = new Leadership(process, state, supervisor, backups);
+    leadership = new Leadership(process, SimulatedController.NODE_NAME, state, supervisor, backups);
   }
 
   @Override
