@@ -27,7 +27,11 @@ public final class Leadership implements AutoCloseable {
   private final BackupWriter backups;
 
   public Leadership(
-      Scheduler scheduler, String hostId, ClusterState state, Supervisor supervisor, BackupWriter backups) {
+      Scheduler scheduler,
+      String hostId,
+      ClusterState state,
+      Supervisor supervisor,
+      BackupWriter backups) {
     this.backups = backups;
     polls = new UpdatePolls(scheduler, state);
     clocks = new ClockAgreement(scheduler, hostId, () -> state.getFleet().getBrokers());
