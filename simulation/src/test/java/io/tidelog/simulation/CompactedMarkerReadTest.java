@@ -1,22 +1,22 @@
 package io.tidelog.simulation;
 
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.EndTransactionMarker;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.compress.Compression;
-import io.tidelog.log.api.LeaderPartition;
-import io.tidelog.log.api.AppendResult;
-import io.tidelog.history.api.RecordBatches;
-import io.tidelog.metadata.protocol.TopicCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
 
 /** A consumer drops a listed producer's records until its abort marker, so that must exist. */
 class CompactedMarkerReadTest {
@@ -24,7 +24,10 @@ class CompactedMarkerReadTest {
   private static final short EPOCH = 0;
 
   private final Scenario scenario =
-      new Scenario(2, 1, 1 << 20,
+      new Scenario(
+          2,
+          1,
+          1 << 20,
           Map.of(
               "flush.interval.ms", "200",
               "history.poll.interval.ms", "200",
@@ -38,8 +41,8 @@ class CompactedMarkerReadTest {
     cluster.getObjects().setLatencyMs(8_000, 8_001);
     appendBatch(0, MemoryRecords.withRecords(Compression.NONE, createRecord(0)));
     cluster.getScheduler().runFor(600);
- cluster.getObjects().setLatencyMs(1, 2);
- scenario.movePartition(1);
+    cluster.getObjects().setLatencyMs(1, 2);
+    scenario.movePartition(1);
     scenario.runUntil(() -> scenario.isServedBy(1));
     appendTransaction(0, ControlRecordType.ABORT);
     appendTransaction(1, ControlRecordType.COMMIT);
@@ -63,30 +66,45 @@ class CompactedMarkerReadTest {
     scenario.runUntil(read::isDone);
 
     List<Long> offsets = new ArrayList<>();
-    MemoryRecords.readableRecords(read.join().batches().nioBuffer()).batches().forEach(batch -> offsets.add(batch.baseOffset()));
+    MemoryRecords.readableRecords(read.join().batches().nioBuffer())
+        .batches()
+        .forEach(batch -> offsets.add(batch.baseOffset()));
     assertEquals(List.of(3L, 4L), offsets);
     assertEquals(List.of(), read.join().abortedTransactions());
   }
 
   private void appendTransaction(int sequence, ControlRecordType outcome) {
-    appendBatch(1, MemoryRecords.withTransactionalRecords(Compression.NONE, PRODUCER_ID, EPOCH, sequence, createRecord(1 + sequence)));
-    appendBatch(1, MemoryRecords.withEndTransactionMarker(cluster.getScheduler().getWallTimeMs(), PRODUCER_ID, EPOCH, new EndTransactionMarker(outcome, sequence)));
+    appendBatch(
+        1,
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE, PRODUCER_ID, EPOCH, sequence, createRecord(1 + sequence)));
+    appendBatch(
+        1,
+        MemoryRecords.withEndTransactionMarker(
+            cluster.getScheduler().getWallTimeMs(),
+            PRODUCER_ID,
+            EPOCH,
+            new EndTransactionMarker(outcome, sequence)));
   }
 
   private SimpleRecord createRecord(int key) {
-    return new SimpleRecord(cluster.getScheduler().getWallTimeMs(), new byte[] {(byte) key}, new byte[1]);
+    return new SimpleRecord(
+        cluster.getScheduler().getWallTimeMs(), new byte[] {(byte) key}, new byte[1]);
   }
 
   private void appendBatch(int brokerId, MemoryRecords records) {
     ByteBuf batch = Unpooled.wrappedBuffer(records.buffer());
     var result = new AppendResult();
     getPartition(brokerId).appendBatch(batch, 0, batch.readableBytes(), result);
-    RecordBatches.assignOffset(batch, 0, result.getBaseOffset(), getPartition(brokerId).getLeaderEpoch());
+    RecordBatches.assignOffset(
+        batch, 0, result.getBaseOffset(), getPartition(brokerId).getLeaderEpoch());
     scenario.getReference().recordAppend(RecordBatches.wrapBatch(batch, 0));
     scenario.runUntil(() -> getPartition(brokerId).getHighWatermark() > result.getBaseOffset());
   }
 
   private LeaderPartition getPartition(int brokerId) {
-    return cluster.getBroker(brokerId).findActivePartition(scenario.getReference().getPartitionId());
+    return cluster
+        .getBroker(brokerId)
+        .findActivePartition(scenario.getReference().getPartitionId());
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -32,7 +33,9 @@ public final class ClientState {
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private volatile ClientInformation information = ClientInformation.EMPTY;
   private volatile boolean consumer;
+  private volatile boolean producer;
   private volatile boolean bootstrapConnection;
+  private volatile boolean idleCloseRequested;
   private volatile long noticeTimeNs;
   private volatile SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
   private volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
@@ -118,12 +121,29 @@ public final class ClientState {
     bootstrapConnection = true;
   }
 
+  void requestCloseWhenIdle() {
+    idleCloseRequested = true;
+  }
+
   /**
-   * A Java client keeps this connection, and reuses it when it rebootstraps. It would then wait for
-   * its request timeout if this is the broker that froze, so the connection is closed once idle.
+   * A Java client keeps its bootstrap connection, and reuses it when it rebootstraps. It would then
+   * wait for its request timeout if this is the broker that froze.
    */
-  boolean isJavaBootstrapConnection() {
-    return bootstrapConnection && isJavaClient();
+  boolean shouldCloseWhenIdle() {
+    return idleCloseRequested || (bootstrapConnection && isJavaClient());
+  }
+
+  /** Notes a request of {@code apiKey} on this connection. */
+  void recordApi(ApiKeys apiKey) {
+    if (apiKey == ApiKeys.PRODUCE
+        || apiKey == ApiKeys.INIT_PRODUCER_ID
+        || apiKey == ApiKeys.ADD_PARTITIONS_TO_TXN) {
+      producer = true;
+    }
+  }
+
+  public boolean isProducer() {
+    return producer;
   }
 
   public void markAsConsumer() {

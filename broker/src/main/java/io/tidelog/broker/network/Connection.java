@@ -265,7 +265,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       closeChannel("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
     } else if (lastActiveNs != nowNs
         && pendingResponses.isEmpty()
-        && client.isJavaBootstrapConnection()) {
+        && client.shouldCloseWhenIdle()) {
       closed = true; // Routine, so it is not logged.
       scheduleClose();
     } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS
@@ -497,6 +497,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       lastProcessor =
           processors.computeIfAbsent(apiKey, _ -> endpoint.processorFactory().apply(this));
       lastApiKey = apiKey;
+      client.recordApi(apiKey);
     }
     return requireNonNull(lastProcessor).startRequest(version, correlationId, reader);
   }

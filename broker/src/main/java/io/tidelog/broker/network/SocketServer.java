@@ -162,7 +162,8 @@ public final class SocketServer implements AutoCloseable {
   }
 
   /**
-   * Closes the bootstrap port and all connections asynchronously. The advertised port stays open.
+   * Closes the bootstrap port, and each connection once it is idle, so that no client is left
+   * without the outcome of a request. The advertised port stays open.
    */
   public void disconnectClients() {
     Optional.ofNullable(bootstrapChannel)
@@ -170,7 +171,7 @@ public final class SocketServer implements AutoCloseable {
             channel -> {
               var _ = channel.close();
             });
-    var _ = clientChannels.close();
+    forEachConnection(connection -> connection.getClient().requestCloseWhenIdle());
   }
 
   /** Applies {@code action} to each connection, later and on its event loop. */

@@ -1,6 +1,7 @@
 package io.tidelog.system.failover;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +13,8 @@ import io.tidelog.system.compatibility.WireClient;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.Test;
@@ -63,6 +66,29 @@ class DrainTest {
       fixture.setObjectStoreAvailable(true);
       fixture.waitUntilRemoved(wal);
       topic.verifyRecords();
+    }
+  }
+
+  @Test
+  void answersARequestThatIsPendingWhenTheDrainEnds() {
+    try (var fixture = new FailoverFixture(3, Map.of("broker.drained.grace.ms", "600000"));
+        var busyClient = new WireClient(fixture.cluster.getKafkaAddress(2));
+        var idleClient = new WireClient(fixture.cluster.getKafkaAddress(2))) {
+      var _ = fixture.createTopic("deleted", 1, 0);
+      fixture.admin.fetchView().topicsByName().keySet().forEach(name -> fixture.moveTopic(name, 0));
+      var _ = fetchMetadata(idleClient);
+      // A deletion waits for every running broker.
+      fixture.getBroker(1).pauseProcess();
+      try {
+        busyClient.sendRequest(
+            new DeleteTopicsRequestData().setTopicNames(List.of("deleted")).setTimeoutMs(90_000),
+            5);
+        fixture.admin.requestDrain(List.of(2));
+        assertTrue(idleClient.isClosedByServer());
+      } finally {
+        fixture.getBroker(1).resumeProcess();
+      }
+      assertInstanceOf(DeleteTopicsResponseData.class, busyClient.receiveResponse());
     }
   }
 
