@@ -50,6 +50,7 @@ public final class BrokerLog implements Log {
   private final LogContext context;
   private final Scheduler scheduler;
   private final OwnedPartitionTable partitions;
+private final FollowerTable followers;
   private @Nullable WriterWal writerWal;
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile int maxBatchSizeBytes = Integer.MAX_VALUE;
@@ -74,6 +75,7 @@ public final class BrokerLog implements Log {
     lastTickNs = scheduler.getTimeNs();
     loadWindowStartNs = lastTickNs;
     partitions = new OwnedPartitionTable(context);
+followers = new FollowerTable(context);
   }
 
   /** Starts the periodic work. */
@@ -176,6 +178,7 @@ public final class BrokerLog implements Log {
     closed = true;
     List.copyOf(heldWalsByHolderEpoch.values()).forEach(held -> held.close(false));
     heldWalsByHolderEpoch.clear();
+followers.closeFollowers();
   }
 
   @Override
@@ -286,16 +289,15 @@ public final class BrokerLog implements Log {
           && granted
           && wal.holderBrokerId() == brokerId
           && !heldWalsByHolderEpoch.containsKey(wal.holderEpoch())) {
-        openWal(wal);
-      }
-    }
-  }
+        openWal(wal); } }
+    if (registered) { followers.reconcileFollowers(brokerEpoch); } else { followers.closeFollowers(); }
+}
 
   private void openWal(Wal wal) {
     LOG.info("Opening {}", wal);
     HeldWal held;
     if (wal.phase() == Wal.Phase.REVOKED) {
-      held = new RecoveredWal(context, wal);
+      held = new RecoveredWal(context, wal, followers.takeWal(wal.walEpoch()));
     } else {
       writerWal = new WriterWal(context, wal, commitTracker);
       maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 6;

@@ -88,20 +88,24 @@ final class Checkpointer {
     segmentNumber = number;
   }
 
-  /** Stores tails received in a handoff. Returns false, and stores nothing, if they do not fit. */
-  boolean storeSnapshots(List<StateRecord.TailSnapshot> snapshots, Runnable onConfirmed) {
+  /**
+   * Stores tails received in a handoff. Returns false, and stores nothing, if they do not fit.
+   *
+   * @param addedStateBytes the sum of {@link WalTail#getSnapshotSizeBytes} of the new tails
+   */
+  boolean storeSnapshots(List<StateRecord.TailSnapshot> snapshots, long addedStateBytes, Runnable onConfirmed) {
     long sizeBytes = snapshots.stream().mapToLong(snapshot -> snapshot.state().length).sum();
-    if (stateSizeBytes + sizeBytes > ringSizeBytes / 4) {
+    if (stateSizeBytes + addedStateBytes > ringSizeBytes / 4) {
       measureState();
     }
-    if (stateSizeBytes + sizeBytes > ringSizeBytes / 3
+    if (stateSizeBytes + addedStateBytes > ringSizeBytes / 3
         || writer.getUsedBytes() + writer.getQueuedBytes() + sizeBytes > ringSizeBytes * 5 / 8
         || writer.getQueuedBytes() > MAX_QUEUED_BYTES) {
       startRotation();
       return false;
     }
     receivedBytes += sizeBytes;
-    stateSizeBytes += sizeBytes;
+    stateSizeBytes += addedStateBytes;
     for (int index = 0; index < snapshots.size(); index++) {
       writer.queueRecord(
           StateRecord.CODEC.encodeValue(snapshots.get(index)),

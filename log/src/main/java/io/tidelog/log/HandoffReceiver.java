@@ -49,7 +49,8 @@ final class HandoffReceiver {
           response.complete(new PeerResponse.StatesStored());
           pendingResponses.removeIf(CompletableFuture::isDone);
         };
-    if (snapshots.isEmpty() || !checkpointer.storeSnapshots(snapshots, onDurable)) {
+    long addedStateBytes = newTails.stream().mapToLong(WalTail::getSnapshotSizeBytes).sum();
+if (snapshots.isEmpty() || !checkpointer.storeSnapshots(snapshots, addedStateBytes, onDurable)) {
       return refuseStates(request, "the request is empty or the state ring has no room");
     }
     context.countEvent(LogEvent.HANDOFF_RECEIVED);

@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
@@ -28,11 +29,13 @@ final class RecoveredWal extends HeldWal {
 
   private SegmentSource segments = new LostTails();
 
+  /** Null unless this broker followed the WAL. Only the first attempt to recover uses it. */
+  private WalFollower.@Nullable FollowedWal followed;
+
   /** The view version from which the tails are known to match the view. */
   private long readyVersion = Long.MAX_VALUE;
 
-  RecoveredWal(LogContext context, Wal wal) {
-    super(context, wal);
+  RecoveredWal(LogContext context, Wal wal, WalFollower.@Nullable FollowedWal followed) { super(context, wal); this.followed = followed;
     containedContext = new LogContext(context, this::runContained);
   }
 
@@ -40,7 +43,7 @@ final class RecoveredWal extends HeldWal {
   void openWal() {
     if (wal.isLost()) {
       readyVersion = 0;
-    } else {
+    } else if (followed != null) { opener.adoptVolume(followed.volume()); } else {
       opener.openVolume();
     }
   }
@@ -102,8 +105,16 @@ final class RecoveredWal extends HeldWal {
 
   @Override
   public void onReserved(BlockVolume volume) {
-    context.scheduler.onCompletion(
-        WalRecovery.recoverWal(volume, wal, context.dependencies.worker(), context.getView()),
+    CompletableFuture<WalRecovery> recovery;
+    if (followed == null) {
+      recovery = CompletableFuture.completedFuture(new WalRecovery(volume, WalLayout.of(wal), context.dependencies.worker()));
+    } else {
+      context.countEvent(LogEvent.WAL_RECOVERED_BY_FOLLOWER);
+      recovery = followed.recovery();
+      followed = null;
+    }
+    ClusterView view = context.getView();
+    context.scheduler.onCompletion(recovery.thenCompose(started -> started.recoverWal(wal, view)),
         result -> {
           if (wal.endPosition() == Wal.UNKNOWN_END) {
             commitEnd(volume, result);

@@ -5,7 +5,7 @@ import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.wal.CorruptWalException;
 import io.tidelog.wal.RingReader;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Reassembles the length-prefixed records that span the state ring's frames. It allocates a record
@@ -15,9 +15,10 @@ import java.util.function.Consumer;
 final class StateRecordReader implements RingReader.FrameVisitor {
   private final CompositeByteBuf unreadBytes = Unpooled.compositeBuffer(Integer.MAX_VALUE);
   private final long maxSizeBytes;
-  private final Consumer<StateRecord> onRecord;
+  private final ObjLongConsumer<StateRecord> onRecord;
 
-  StateRecordReader(long maxSizeBytes, Consumer<StateRecord> onRecord) {
+  /** {@code onRecord} also receives the position of the frame in which the record ends. */
+StateRecordReader(long maxSizeBytes, ObjLongConsumer<StateRecord> onRecord) {
     this.maxSizeBytes = maxSizeBytes;
     this.onRecord = onRecord;
   }
@@ -36,7 +37,7 @@ final class StateRecordReader implements RingReader.FrameVisitor {
       }
       byte[] record = new byte[sizeBytes];
       unreadBytes.skipBytes(Integer.BYTES).readBytes(record);
-      onRecord.accept(StateRecord.CODEC.decodeValue(record));
+      onRecord.accept(StateRecord.CODEC.decodeValue(record), position);
     }
     unreadBytes.discardReadComponents();
   }

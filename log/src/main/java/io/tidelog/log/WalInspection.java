@@ -33,7 +33,7 @@ public record WalInspection(
       ClusterView view,
       Predicate<TailKey> isCurrent,
       Executor worker) {
-    return WalRecovery.recoverWal(volume, wal, worker, view)
+    return new WalRecovery(volume, WalLayout.of(wal), worker).recoverWal(wal, view)
         .thenApply(
             result -> {
               List<WalTail> tails =

@@ -50,11 +50,16 @@ final class WalOpener {
           if (closed) {
             handle.close();
           } else {
-            openedVolume = new ReopeningVolume(host, wal.volumeId(), handle, context.scheduler);
-            reserveVolume(openedVolume);
+            adoptVolume(new ReopeningVolume(host, wal.volumeId(), handle, context.scheduler));
           }
         },
         error -> retryStep(this::openVolume, error));
+  }
+
+  /** Reserves a volume that is already open, instead of {@link #openVolume}. */
+  void adoptVolume(BlockVolume volume) {
+    openedVolume = volume;
+    reserveVolume(volume);
   }
 
   boolean isClosed() {

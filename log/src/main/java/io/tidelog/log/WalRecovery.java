@@ -1,121 +1,151 @@
 package io.tidelog.log;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.volume.BlockVolume;
-import io.tidelog.history.api.RecordBatches;
-import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.model.Wal;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import io.tidelog.wal.CorruptWalException;
+import java.util.concurrent.Executor;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.RingReader;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.WalLayout;
 import io.tidelog.wal.WalMarkers;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * Rebuilds the tails of a fenced WAL from its state ring and from the data frames after the last
- * descriptors, which are about one segment whatever the backlog. Runs on the worker.
+ * descriptors, which are about one segment whatever the backlog.
+ *
+ * <p>A follower reads most of the state ring before the fence. That is safe because no position is
+ * written twice, and a state record describes only confirmed data. Only reads after the fence decide
+ * where each ring ends.
+ *
+ * <p>Runs on the worker. Each call must follow the completion of the previous one, and after a
+ * failure only {@link #releaseTails} may be called.
  */
 final class WalRecovery {
-  /** The end of the data ring, and every tail that has state in the WAL. */
-  record Result(
-      long endPosition, Collection<WalTail> tails, long stateReadBytes, long dataReadBytes) {}
+  /** The end of the data ring, every tail that has state in the WAL, and the reads after the fence. */
+  record Result(long endPosition, Collection<WalTail> tails, long stateReadBytes, long dataReadBytes) {}
 
   // On a busy broker a read takes tens of milliseconds, so the number of round trips matters more
   // than the bytes. See journal/takeover-time.md.
   private static final int READ_PARALLELISM = 16;
   private static final int STATE_READ_AHEAD_COUNT = 3;
 
+  private final BlockVolume volume;
   private final WalLayout layout;
-  private final RingReader stateReader;
-  private final RingReader dataReader;
-  private final ClusterView view;
-  private final Map<TailKey, StateRecord.TailSnapshot> snapshots = new LinkedHashMap<>();
-  private final List<StateRecord.BatchDescriptors> descriptors = new ArrayList<>();
-  private final Map<TailKey, WalTail> tails = new LinkedHashMap<>();
+  private final Executor worker;
+  private TailReplay replay = new TailReplay();
+  private StateRecordReader recordReader;
 
-  private WalRecovery(BlockVolume volume, WalLayout layout, Executor worker, ClusterView view) {
+  /** The next state frame. */
+  private long statePosition;
+
+  private long stateStartPosition;
+
+  WalRecovery(BlockVolume volume, WalLayout layout, Executor worker) {
+    this.volume = volume;
     this.layout = layout;
-    stateReader = new RingReader(volume, layout.stateRing(), worker, READ_PARALLELISM);
-    dataReader = new RingReader(volume, layout.dataRing(), worker, READ_PARALLELISM);
-    this.view = view;
+    this.worker = worker;
+    recordReader = new StateRecordReader(layout.stateRing().getSizeBytes(), replay::addRecord);
+  }
+
+  /** Reads the markers, and discards the state that precedes the ring's start. */
+  CompletableFuture<WalMarkers> followMarkers(ClusterView view) {
+    return WalMarkers.readMarkers(volume, layout)
+        .thenApplyAsync(
+            markers -> {
+              moveStart(Math.max(stateStartPosition, markers.stateStartPosition()), view);
+              return markers;
+            },
+            worker);
+  }
+
+  /** Applies the next state frame, or about {@code windowBytes}, and returns the bytes found. */
+  CompletableFuture<Long> followFrames(int windowBytes, ClusterView view) {
+    return new RingReader(volume, layout.stateRing(), worker, 1)
+        .pollFrames(statePosition, windowBytes, recordReader)
+        .thenApplyAsync(
+            position -> {
+              long foundBytes = position - statePosition;
+              statePosition = position;
+              replay.applyRecords(view);
+              return foundBytes;
+            },
+            worker);
   }
 
   /**
    * Recovers up to the WAL's committed end, or up to the first hole if it has none. A WAL that is
    * still written, which only an inspection reads, ends at the last position known to be durable.
    */
-  static CompletableFuture<Result> recoverWal(
-      BlockVolume volume, Wal wal, Executor worker, ClusterView view) {
-    var recovery = new WalRecovery(volume, WalLayout.of(wal), worker, view);
-    return WalMarkers.readMarkers(volume, recovery.layout)
+  CompletableFuture<Result> recoverWal(Wal wal, ClusterView view) {
+    var stateReader = new RingReader(volume, layout.stateRing(), worker, READ_PARALLELISM);
+    var dataReader = new RingReader(volume, layout.dataRing(), worker, READ_PARALLELISM);
+    return followMarkers(view)
         .thenCompose(
             markers ->
-                recovery
-                    .stateReader
-                    .scanFrames(
-                        markers.stateStartPosition(),
-                        STATE_READ_AHEAD_COUNT,
-                        new StateRecordReader(
-                            recovery.layout.stateRing().getSizeBytes(), recovery::addRecord))
+                replayState(stateReader, view)
                     .thenCompose(
                         _ ->
                             wal.isWritable()
-                                ? recovery.replayDurableBatches(volume)
-                                : recovery.replayBatches(markers, wal.endPosition())));
+                                ? replayDurableBatches(dataReader, view)
+                                : replayBatches(dataReader, markers, wal.endPosition(), view)))
+        .thenApply(endPosition -> new Result(endPosition, replay.listTails(), stateReader.getReadBytes(), dataReader.getReadBytes()));
   }
 
-  private CompletableFuture<Result> replayDurableBatches(BlockVolume volume) {
+  long computeMemoryBytes() {
+    return replay.computeMemoryBytes();
+  }
+
+  void releaseTails() {
+    replay.removeTailsBefore(Long.MAX_VALUE);
+  }
+
+  private void moveStart(long startPosition, ClusterView view) {
+    // The frames below startPosition may have been overwritten, which would look like the end.
+    if (statePosition < startPosition || replay.hasSkippedBatch(view)) {
+      releaseTails();
+      replay = new TailReplay();
+      recordReader = new StateRecordReader(layout.stateRing().getSizeBytes(), replay::addRecord);
+      statePosition = startPosition;
+    } else if (startPosition > stateStartPosition) {
+      replay.removeTailsBefore(startPosition);
+    }
+    stateStartPosition = startPosition;
+  }
+
+  private CompletableFuture<Void> replayState(RingReader stateReader, ClusterView view) {
+    int readAheadCount = statePosition > stateStartPosition ? 1 : STATE_READ_AHEAD_COUNT;
+    return stateReader
+        .scanFrames(statePosition, readAheadCount, recordReader)
+        .thenRunAsync(
+            () -> {
+              replay.applyRecords(view);
+              if (stateStartPosition > 0 && replay.getLastDescriptorsPosition() < stateStartPosition) {
+                throw new CorruptWalException("No state record at stateStartPosition=%d", stateStartPosition);
+              }
+            },
+            worker);
+  }
+
+  private CompletableFuture<Long> replayDurableBatches(RingReader dataReader, ClusterView view) {
     return WalMarkers.readMarkers(volume, layout)
-        .thenCompose(
-            markers ->
-                replayBatches(markers, Math.max(markers.durablePosition(), getScanPosition())));
+        .thenCompose(markers -> replayBatches(dataReader, markers, Math.max(markers.durablePosition(), replay.getScanPosition()), view));
   }
 
-  private long getScanPosition() {
-    return descriptors.isEmpty() ? 0 : descriptors.getLast().scanPosition();
-  }
-
-  private void addRecord(StateRecord stateRecord) {
-    switch (stateRecord) {
-      case StateRecord.TailSnapshot snapshot -> snapshots.put(snapshot.key(), snapshot);
-      case StateRecord.BatchDescriptors record -> descriptors.add(record);
-    }
-  }
-
-  private CompletableFuture<Result> replayBatches(WalMarkers markers, long committedEndPosition) {
-    if (markers.stateStartPosition() > 0 && descriptors.isEmpty()) {
-      throw new CorruptWalException(
-          "No state record at stateStartPosition=%d", markers.stateStartPosition());
-    }
-    snapshots.values().forEach(snapshot -> tails.put(snapshot.key(), WalTail.createOpen(snapshot)));
-    snapshots.clear();
-    descriptors.forEach(this::replayDescriptors);
-    long scanPosition = getScanPosition();
+  /** Returns the end of the data ring. */
+  private CompletableFuture<Long> replayBatches(RingReader dataReader, WalMarkers markers, long committedEndPosition, ClusterView view) {
+    long scanPosition = replay.getScanPosition();
     Ring ring = layout.dataRing();
     RingReader.FrameVisitor visitor =
         (position, frame, payloadIndex, payloadSizeBytes) ->
-            DataEntries.visitEntries(
-                frame,
-                payloadIndex,
-                payloadSizeBytes,
-                (key, buffer, index) ->
-                    replayBatch(key, ring.getSegmentNumber(position), buffer, index));
+            DataEntries.visitEntries(frame, payloadIndex, payloadSizeBytes,
+                (key, buffer, index) -> replay.replayBatch(key, ring.getSegmentNumber(position), buffer, index, view));
     CompletableFuture<Long> end =
         committedEndPosition == Wal.UNKNOWN_END
             ? dataReader.scanFrames(scanPosition, 1, visitor)
-            : dataReader
-                .readFrames(scanPosition, committedEndPosition, visitor)
-                .thenApply(_ -> committedEndPosition);
+            : dataReader.readFrames(scanPosition, committedEndPosition, visitor).thenApply(_ -> committedEndPosition);
     // The markers were read before the scan, so the scan found every intact frame that they cover.
     long durablePosition = committedEndPosition == Wal.UNKNOWN_END ? markers.durablePosition() : 0;
     return end.thenApply(
@@ -125,43 +155,7 @@ final class WalRecovery {
                 "endPosition=%d is below scanPosition=%d or durablePosition=%d",
                 endPosition, scanPosition, durablePosition);
           }
-          tails.values().forEach(tail -> tail.state.confirmOffsets(tail.state.getEndOffset()));
-          return new Result(
-              endPosition, tails.values(), stateReader.getReadBytes(), dataReader.getReadBytes());
+          return endPosition;
         });
-  }
-
-  private void replayDescriptors(StateRecord.BatchDescriptors record) {
-    ByteBuf entries = Unpooled.wrappedBuffer(record.entries());
-    for (int index = 0;
-        index < entries.writerIndex();
-        index += Integer.BYTES + entries.getInt(index)) {
-      if (entries.getInt(index) < DataEntries.HEADER_SIZE_BYTES + RecordBatches.HEADER_SIZE_BYTES) {
-        throw new CorruptWalException("Batch descriptor of sizeBytes=%d", entries.getInt(index));
-      }
-      int batchIndex = index + Integer.BYTES + DataEntries.HEADER_SIZE_BYTES;
-      replayBatch(
-          DataEntries.getKey(entries, batchIndex), record.segmentNumber(), entries, batchIndex);
-    }
-  }
-
-  private void replayBatch(TailKey key, long segmentNumber, ByteBuf buffer, int index) {
-    long baseOffset = RecordBatches.getBaseOffset(buffer, index);
-    WalTail tail = tails.get(key);
-    if (tail == null) {
-      // Only a partition's first tail starts without a snapshot. Any other has been released.
-      Topic topic = view.findTopic(key.partitionId());
-      if (topic == null || key.leaderEpoch() != topic.firstLeaderEpoch() || baseOffset != 0) {
-        return;
-      }
-      tail = WalTail.createOpen(key, PartitionState.createEmpty(topic));
-      tails.put(key, tail);
-    }
-    if (baseOffset == tail.state.getEndOffset()) {
-      tail.applyBatch(segmentNumber, buffer, index);
-    } else if (baseOffset > tail.state.getEndOffset()) {
-      throw new CorruptWalException(
-          "Batch of %s has baseOffset=%d, expected %d", key, baseOffset, tail.state.getEndOffset());
-    }
   }
 }

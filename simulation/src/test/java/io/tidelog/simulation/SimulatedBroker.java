@@ -235,7 +235,7 @@ final class SimulatedBroker {
         wal.phase(),
         wal.holderBrokerId(),
         wal.holderEpoch(),
-        wal.endPosition());
+        wal.endPosition(), wal.followerEpoch());
   }
 
   private void checkPartitions() {

@@ -49,6 +49,8 @@ class WalRecoveryFuzzTest {
 
   private static final int CASE_COUNT = Integer.getInteger("fuzz.cases", 250);
 
+
+
   @ParameterizedTest
   @EnumSource
   @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -71,10 +73,11 @@ class WalRecoveryFuzzTest {
 
   private static Map<Outcome, Integer> runCases(Damage damage, Target target, int caseCount) {
     Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
-    for (int seed = 0; seed < caseCount; seed++) {
+    // In the further cases, a follower has read most of the state ring before the damage.
+for (int seed = 0; seed < caseCount + caseCount / 4; seed++) {
       Outcome outcome;
       try {
-        outcome = runCase(damage, target, new SplittableRandom(seed));
+        outcome = runCase(damage, target, seed >= caseCount, new SplittableRandom(seed));
       } catch (RuntimeException | Violation e) {
         if (damage != Damage.VALID_CHECKSUM
             || !(e instanceof Violation)
@@ -89,10 +92,10 @@ class WalRecoveryFuzzTest {
     return counts;
   }
 
-  private static Outcome runCase(Damage damage, Target target, RandomGenerator random) {
+  private static Outcome runCase(Damage damage, Target target, boolean followed, RandomGenerator random) {
     var scenario =
         new Scenario(
-            2, 2, 512 << 10, Map.of("flush.interval.ms", random.nextBoolean() ? "200" : "60000"));
+            2, 2, 512 << 10, Map.of("flush.interval.ms", random.nextBoolean() ? "200" : "60000", "wal.follower.memory.bytes", followed ? "1000000" : "0"));
     SimulatedCluster cluster = scenario.cluster;
     Wal wal = cluster.getBroker(0).getView().wals().get(scenario.getPartition().walEpoch());
     fillWal(scenario, random);

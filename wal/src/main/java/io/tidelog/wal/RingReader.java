@@ -76,6 +76,15 @@ public final class RingReader {
     return scanSegment(startPosition, reads, readAheadCount, visitor);
   }
 
+  /**
+   * Visits the next valid frames of a ring that is still written, and returns the position after
+   * them. It reads one block if there is none, and otherwise the first frame or {@code windowBytes}.
+   */
+  public CompletableFuture<Long> pollFrames(long position, int windowBytes, FrameVisitor visitor) {
+    return readFrameWindow(position, windowBytes)
+        .thenApplyAsync(buffer -> visitFrames(buffer, position, visitor), executor);
+  }
+
   /** {@code reads} has consecutive segments, the first from {@code startPosition}. */
   private CompletableFuture<Long> scanSegment(
       long startPosition,
@@ -137,6 +146,13 @@ public final class RingReader {
    * Returns whether a second read finds a valid frame: the first may have been damaged in transit.
    */
   private CompletableFuture<Boolean> rereadFrame(long position) {
+    return readFrameWindow(position, 0)
+        .thenApplyAsync(frame -> Frames.isValid(frame, 0, ring, position), executor);
+  }
+
+  /** Reads the frame at {@code position} and its segment up to {@code windowBytes}, if it exists. */
+  private CompletableFuture<ByteBuf> readFrameWindow(long position, int windowBytes) {
+    int minSizeBytes = Math.min(windowBytes, ring.getRemainingBytes(position));
     return readBytes(position, BlockVolume.BLOCK_SIZE_BYTES)
         .thenCompose(
             header -> {
@@ -145,10 +161,7 @@ public final class RingReader {
                       && payloadSizeBytes >= 0
                       && payloadSizeBytes
                           <= ring.getRemainingBytes(position) - Frames.HEADER_SIZE_BYTES
-                  ? readBytes(position, Frames.getFrameSizeBytes(payloadSizeBytes))
-                  : readSpanningFrame(header, position);
-            })
-        .thenApplyAsync(frame -> Frames.isValid(frame, 0, ring, position), executor);
+                  ? readBytes(position, Math.max(minSizeBytes, Frames.getFrameSizeBytes(payloadSizeBytes))) : readSpanningFrame(header, position); });
   }
 
   private long visitFrames(ByteBuf buffer, long startPosition, FrameVisitor visitor) {

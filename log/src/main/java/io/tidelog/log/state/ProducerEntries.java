@@ -1,5 +1,6 @@
 package io.tidelog.log.state;
 
+import org.jspecify.annotations.Nullable;
 import io.tidelog.wal.CorruptWalException;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
@@ -12,8 +13,8 @@ import java.util.function.IntPredicate;
  * line, so a lookup that finds its first slot costs one cache miss. An entry is named by its byte
  * position in {@link #getBuffer}; both are valid until an entry is added or removed.
  *
- * <p>Entries that were loaded from a snapshot stay contiguous until the first lookup, so that a
- * table which is only forwarded is never hashed.
+ * <p>Entries that were loaded from a snapshot stay {@link PackedEntries packed} until their first
+ * use, so that a table which is only followed or forwarded is never decoded.
  */
 final class ProducerEntries implements AutoCloseable {
   static final int NO_ENTRY = -1;
@@ -27,36 +28,40 @@ final class ProducerEntries implements AutoCloseable {
   private OffHeapBlock block = OffHeapBlock.EMPTY;
   private ByteBuffer buffer = block.getBuffer();
   private int entryCount;
-  private boolean hashed;
+  
+  /** Replaces the table until its first use. */
+  private byte @Nullable [] packed;
+
   private long hashMultiplier = 0x9E37_79B9_7F4A_7C15L;
 
   static ProducerEntries decodeEntries(int entryCount, byte[] bytes) {
-    if ((long) entryCount * ENTRY_SIZE_BYTES != bytes.length) {
-      throw new CorruptWalException(
-          "entryCount=%d does not match sizeBytes=%d", entryCount, bytes.length);
-    }
+    PackedEntries.verifyEntries(bytes, entryCount);
     var entries = new ProducerEntries();
     if (entryCount > 0) {
-      entries.block = new OffHeapBlock(bytes.length);
-      entries.buffer = entries.block.getBuffer().put(0, bytes);
+      entries.packed = bytes;
       entries.entryCount = entryCount;
     }
     return entries;
   }
 
-  /** Returns a copy of the entries without the empty slots. */
+  /** Returns the packed entries, which the caller must not modify. */
   byte[] encodeEntries() {
-    var output = ByteBuffer.allocate(entryCount * ENTRY_SIZE_BYTES);
-    forEachEntry(
-        entry -> {
-          buffer.get(entry, output.array(), output.position(), ENTRY_SIZE_BYTES);
-          output.position(output.position() + ENTRY_SIZE_BYTES);
-        });
-    return output.array();
+    try {
+      return packed != null ? packed : PackedEntries.packEntries(buffer, entryCount);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
   }
 
   ByteBuffer getBuffer() {
+    if (packed != null) {
+      unpackEntries(packed);
+    }
     return buffer;
+  }
+
+  int getMemoryBytes() {
+    return packed != null ? packed.length : buffer.capacity();
   }
 
   int getEntryCount() {
@@ -67,21 +72,21 @@ final class ProducerEntries implements AutoCloseable {
     return ~buffer.getLong(entry);
   }
 
-  /** Returns the producer's entry, or {@link #NO_ENTRY}. The first call may move the entries. */
+  /** Returns the producer's entry, or {@link #NO_ENTRY}.  */
   int findEntry(long producerId) {
     if (entryCount == 0) {
       return NO_ENTRY;
     }
-    if (!hashed) {
-      rebuildTable(entryCount);
-    }
+    if (packed != null) {
+ unpackEntries(packed);
+}
     int slot = findSlot(producerId);
     return buffer.getLong(slot) == 0 ? NO_ENTRY : slot;
   }
 
   /** Loads the slots that {@link #findEntry} probably needs, without a branch on their contents. */
   long prefetchEntry(long producerId) {
-    if (entryCount == 0) {
+ if (buffer.capacity() == 0) {
       return 0;
     }
     int slot = getFirstSlot(producerId);
@@ -125,7 +130,7 @@ final class ProducerEntries implements AutoCloseable {
 
   void forEachEntry(IntConsumer action) {
     try {
-      for (int slot = 0; slot < buffer.capacity(); slot += ENTRY_SIZE_BYTES) {
+ for (int slot = 0; slot < getBuffer().capacity(); slot += ENTRY_SIZE_BYTES) {
         if (buffer.getLong(slot) != 0) {
           action.accept(slot);
         }
@@ -141,7 +146,27 @@ final class ProducerEntries implements AutoCloseable {
     block.close();
     block = OffHeapBlock.EMPTY;
     buffer = block.getBuffer();
+    packed = null;
     entryCount = 0;
+  }
+
+  private void unpackEntries(byte[] bytes) {
+    int packedCount = entryCount;
+    packed = null;
+    entryCount = 0;
+    rebuildTable(packedCount);
+    var words = new long[PackedEntries.WORDS_PER_ENTRY];
+    for (int count = 0, index = 0; count < packedCount; count++) {
+      index = PackedEntries.unpackEntry(bytes, index, words);
+      int slot = findSlot(~words[0]);
+      // Only a corrupt snapshot has an empty or repeated key, which must not falsify entryCount.
+      if (buffer.getLong(slot) != words[0]) {
+        entryCount++;
+        for (int word = 0; word < words.length; word++) {
+          buffer.putLong(slot + word * Long.BYTES, words[word]);
+        }
+      }
+    }
   }
 
   /** Moves the entries to a table that holds {@code minEntryCount} at a load factor of 3/4. */
@@ -159,7 +184,7 @@ final class ProducerEntries implements AutoCloseable {
         }
       }
     }
-    hashed = true;
+    
   }
 
   /** Returns the producer's slot, or the empty slot that ends its probe sequence. */

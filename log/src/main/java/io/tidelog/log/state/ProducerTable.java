@@ -1,5 +1,6 @@
 package io.tidelog.log.state;
 
+import java.nio.ByteOrder;
 import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
 import static io.tidelog.log.state.ProducerEntries.NO_ENTRY;
 
@@ -16,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 
-/// The epoch and the last five batches of each producer of one partition. An entry has the same
-/// little-endian layout in memory and in a snapshot:
+/// The epoch and the last five batches of each producer of one partition. An entry has this
+/// little-endian layout, which a snapshot stores as {@link PackedEntries}:
 ///
 ///     offset  size  field
 ///          0     8  producerId        complemented
@@ -75,8 +76,8 @@ final class ProducerTable {
   static ProducerTable fromSnapshot(Snapshot snapshot) {
     byte[] bytes =
         snapshot.entrySizeBytes() == 0
-            ? Version1ProducerEntries.convertEntries(
-                snapshot.entryCount(), snapshot.entries(), snapshot.timeSeconds())
+            ? PackedEntries.packEntries(ByteBuffer.wrap(Version1ProducerEntries.convertEntries(
+                snapshot.entryCount(), snapshot.entries(), snapshot.timeSeconds())).order(ByteOrder.LITTLE_ENDIAN), snapshot.entryCount())
             : snapshot.entries();
     return new ProducerTable(
         ProducerEntries.decodeEntries(snapshot.entryCount(), bytes),
@@ -93,13 +94,13 @@ final class ProducerTable {
         ENTRY_SIZE_BYTES);
   }
 
-  /** Returns the size of the entries in a snapshot. */
+  /** Returns the size of the entries without empty slots or packing. */
   long getSizeBytes() {
     return (long) entries.getEntryCount() * ENTRY_SIZE_BYTES;
   }
 
   int getMemoryBytes() {
-    return entries.getBuffer().capacity();
+    return entries.getMemoryBytes();
   }
 
   long prefetchEntry(long producerId) {

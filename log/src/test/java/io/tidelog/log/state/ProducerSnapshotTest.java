@@ -1,5 +1,6 @@
 package io.tidelog.log.state;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -53,7 +54,7 @@ class ProducerSnapshotTest {
 
     assertEquals(table.describeProducers(0, _ -> -1), copy.describeProducers(0, _ -> -1));
     batches.forEach(batch -> assertEquals(checkRetry(table, batch), checkRetry(copy, batch)));
-    assertEquals(table.getSizeBytes(), snapshot.entries().length);
+    assertTrue(snapshot.entries().length < table.getSizeBytes() * 2 / 3);
   }
 
   @ParameterizedTest

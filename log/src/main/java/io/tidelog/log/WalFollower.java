@@ -1,0 +1,143 @@
+package io.tidelog.log;
+
+import java.io.IOException;
+import io.tidelog.cloud.volume.BlockVolume;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import io.tidelog.wal.ReopeningVolume;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.wal.WalLayout;
+
+/**
+ * Keeps a recovery of another broker's WAL up to date with its state ring, so that a takeover reads
+ * only the last frames. It never writes or reserves the volume. Confined to the log's thread.
+ */
+final class WalFollower {
+  /** An open volume, and its recovery once the read in flight has ended. */
+  record FollowedWal(BlockVolume volume, CompletableFuture<WalRecovery> recovery) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(WalFollower.class);
+  private static final long POLL_INTERVAL_MS = 250;
+  private static final long VOLUME_RETRY_DELAY_MS = 2_000;
+
+  /** After a corrupt record or an excess of memory, which only a later rotation can end. */
+  private static final long STATE_RETRY_DELAY_MS = 300_000;
+
+  private static final int MAX_WINDOW_BYTES = 2 << 20;
+
+  private final LogContext context;
+  private final Wal wal;
+  private final LongSupplier getMaxMemoryBytes;
+  private @Nullable FollowedWal followed;
+  private boolean stopped;
+
+  WalFollower(LogContext context, Wal wal, LongSupplier getMaxMemoryBytes) {
+    this.context = context;
+    this.wal = wal;
+    this.getMaxMemoryBytes = getMaxMemoryBytes;
+  }
+
+  void openVolume() {
+    VolumeHost host = context.dependencies.volumeHost();
+    context.scheduler.onCompletion(
+        host.openVolume(wal.volumeId()),
+        handle -> {
+          if (stopped) {
+            handle.close();
+          } else {
+            var volume = new ReopeningVolume(host, wal.volumeId(), handle, context.scheduler);
+            pollMarkers(volume, createRecovery(volume));
+          }
+        },
+        _ -> scheduleStep(VOLUME_RETRY_DELAY_MS, this::openVolume));
+  }
+
+  /** Stops following. The caller owns the result, which is null if the volume is not open. */
+  @Nullable FollowedWal stopFollowing() {
+    stopped = true;
+    return followed;
+  }
+
+  void close() {
+    FollowedWal result = stopFollowing();
+    if (result != null) {
+      result.volume().close();
+      var _ = result.recovery().thenAcceptAsync(WalRecovery::releaseTails, context.dependencies.worker());
+    }
+  }
+
+  private void pollMarkers(BlockVolume volume, WalRecovery recovery) {
+    awaitStep(volume, recovery, recovery.followMarkers(context.getView()), _ -> pollFrames(volume, recovery, 0));
+  }
+
+  /** The window grows with the frames that this poll finds, so at most half of a read is wasted. */
+  private void pollFrames(BlockVolume volume, WalRecovery recovery, int windowBytes) {
+    long maxMemoryBytes = getMaxMemoryBytes.getAsLong();
+    CompletableFuture<Long> step =
+        recovery
+            .followFrames(windowBytes, context.getView())
+            .thenCompose(foundBytes -> foundBytes > 0 && recovery.computeMemoryBytes() > maxMemoryBytes
+   ? CompletableFuture.failedFuture(new IOException("The state exceeds its share of " + LogSettings.FOLLOWER_MEMORY_BYTES.key() + ", maxMemoryBytes=" + maxMemoryBytes))
+   : CompletableFuture.completedFuture(foundBytes));
+    awaitStep(
+        volume,
+        recovery,
+        step,
+        foundBytes -> {
+          if (foundBytes > 0) {
+            pollFrames(volume, recovery, (int) Math.min(MAX_WINDOW_BYTES, windowBytes + foundBytes));
+          } else {
+            scheduleStep(POLL_INTERVAL_MS, () -> pollMarkers(volume, recovery));
+          }
+        });
+  }
+
+  /** A failed {@code step} replaces {@code recovery} with an empty one. */
+  private <T> void awaitStep(BlockVolume volume, WalRecovery recovery, CompletableFuture<T> step, Consumer<T> onSuccess) {
+    CompletableFuture<WalRecovery> nextRecovery =
+        step.handle(
+            (_, error) -> {
+              if (error == null) {
+                return recovery;
+              }
+              recovery.releaseTails();
+              return createRecovery(volume);
+            });
+    followed = new FollowedWal(volume, nextRecovery);
+    context.scheduler.onCompletion(
+        nextRecovery.thenCompose(_ -> step),
+        result -> {
+          if (!stopped) {
+            onSuccess.accept(result);
+          }
+        },
+        error -> {
+          if (!stopped) {
+            LOG.warn("Cannot follow walEpoch={}; its takeover would read all its state: {}", wal.walEpoch(), error.toString());
+            scheduleStep(
+                error instanceof VolumeException ? VOLUME_RETRY_DELAY_MS : STATE_RETRY_DELAY_MS,
+                () -> pollMarkers(volume, nextRecovery.join()));
+          }
+        });
+  }
+
+  private WalRecovery createRecovery(BlockVolume volume) {
+    return new WalRecovery(volume, WalLayout.of(wal), context.dependencies.worker());
+  }
+
+  private void scheduleStep(long delayMs, Runnable step) {
+    context.scheduler.scheduleMs(
+        delayMs,
+        () -> {
+          if (!stopped) {
+            step.run();
+          }
+        });
+  }
+}
