@@ -94,6 +94,7 @@ final class BrokerFailureScenario implements Scenario {
       network = new VirtualNetwork();
       network.assignHosts(
           cluster, node -> node.getId().equals(victim) ? VICTIM_HOST : VirtualNetwork.CLIENTS);
+if (options.haproxy != null) { ResettingProxy.startProxy(options.haproxy, cluster); }
     }
   }
 

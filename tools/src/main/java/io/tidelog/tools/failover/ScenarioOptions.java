@@ -1,5 +1,7 @@
 package io.tidelog.tools.failover;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 import io.tidelog.common.settings.ConfigurationException;
 import picocli.CommandLine.Option;
 
@@ -47,6 +49,9 @@ final class ScenarioOptions {
       description =
           "The clients list every broker in bootstrap.servers, instead of the shared port.")
   boolean bootstrapAll;
+
+  @Option(names = "--haproxy", paramLabel = "FILE", description = "For cut-off: the clients connect through this HAProxy executable, which closes the connections of a silent broker.")
+  @Nullable Path haproxy;
 
   @Option(
       names = "--peak-brokers",
