@@ -50,7 +50,7 @@ public final class BrokerLog implements Log {
   private final LogContext context;
   private final Scheduler scheduler;
   private final OwnedPartitionTable partitions;
-private final FollowerTable followers;
+  private final FollowerTable followers;
   private @Nullable WriterWal writerWal;
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile int maxBatchSizeBytes = Integer.MAX_VALUE;
@@ -75,7 +75,7 @@ private final FollowerTable followers;
     lastTickNs = scheduler.getTimeNs();
     loadWindowStartNs = lastTickNs;
     partitions = new OwnedPartitionTable(context);
-followers = new FollowerTable(context);
+    followers = new FollowerTable(context);
   }
 
   /** Starts the periodic work. */
@@ -178,7 +178,7 @@ followers = new FollowerTable(context);
     closed = true;
     List.copyOf(heldWalsByHolderEpoch.values()).forEach(held -> held.close(false));
     heldWalsByHolderEpoch.clear();
-followers.closeFollowers();
+    followers.closeFollowers();
   }
 
   @Override
@@ -289,9 +289,15 @@ followers.closeFollowers();
           && granted
           && wal.holderBrokerId() == brokerId
           && !heldWalsByHolderEpoch.containsKey(wal.holderEpoch())) {
-        openWal(wal); } }
-    if (registered) { followers.reconcileFollowers(brokerEpoch); } else { followers.closeFollowers(); }
-}
+        openWal(wal);
+      }
+    }
+    if (registered) {
+      followers.reconcileFollowers(brokerEpoch);
+    } else {
+      followers.closeFollowers();
+    }
+  }
 
   private void openWal(Wal wal) {
     LOG.info("Opening {}", wal);

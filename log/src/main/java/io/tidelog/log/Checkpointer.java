@@ -93,7 +93,8 @@ final class Checkpointer {
    *
    * @param addedStateBytes the sum of {@link WalTail#getSnapshotSizeBytes} of the new tails
    */
-  boolean storeSnapshots(List<StateRecord.TailSnapshot> snapshots, long addedStateBytes, Runnable onConfirmed) {
+  boolean storeSnapshots(
+      List<StateRecord.TailSnapshot> snapshots, long addedStateBytes, Runnable onConfirmed) {
     long sizeBytes = snapshots.stream().mapToLong(snapshot -> snapshot.state().length).sum();
     if (stateSizeBytes + addedStateBytes > ringSizeBytes / 4) {
       measureState();

@@ -1,13 +1,16 @@
 package io.tidelog.log;
 
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import io.tidelog.metadata.model.Wal;
 import static java.util.Objects.requireNonNull;
 
-/** The WALs that this broker follows, which share one memory limit. Confined to the log's thread. */
+import io.tidelog.metadata.model.Wal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The WALs that this broker follows, which share one memory limit. Confined to the log's thread.
+ */
 final class FollowerTable {
   private final LogContext context;
   private final long maxMemoryBytes;
@@ -28,8 +31,11 @@ final class FollowerTable {
       }
     }
     for (Wal wal : wals.values()) {
-      if (wal.followerEpoch() == brokerEpoch && maxMemoryBytes > 0 && !followersByWalEpoch.containsKey(wal.walEpoch())) {
-        var follower = new WalFollower(context, wal, () -> maxMemoryBytes / followersByWalEpoch.size());
+      if (wal.followerEpoch() == brokerEpoch
+          && maxMemoryBytes > 0
+          && !followersByWalEpoch.containsKey(wal.walEpoch())) {
+        var follower =
+            new WalFollower(context, wal, () -> maxMemoryBytes / followersByWalEpoch.size());
         followersByWalEpoch.put(wal.walEpoch(), follower);
         follower.openVolume();
       }

@@ -50,7 +50,8 @@ final class HandoffReceiver {
           pendingResponses.removeIf(CompletableFuture::isDone);
         };
     long addedStateBytes = newTails.stream().mapToLong(WalTail::getSnapshotSizeBytes).sum();
-if (snapshots.isEmpty() || !checkpointer.storeSnapshots(snapshots, addedStateBytes, onDurable)) {
+    if (snapshots.isEmpty()
+        || !checkpointer.storeSnapshots(snapshots, addedStateBytes, onDurable)) {
       return refuseStates(request, "the request is empty or the state ring has no room");
     }
     context.countEvent(LogEvent.HANDOFF_RECEIVED);

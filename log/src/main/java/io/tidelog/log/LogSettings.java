@@ -40,7 +40,11 @@ public final class LogSettings {
           600_000,
           "The duration of a volume write after which a broker retires its WAL and hands its partitions off.");
   public static final Setting<Long> FOLLOWER_MEMORY_BYTES =
-      Setting.ofLong("wal.follower.memory.bytes", 256L << 20, 0, 1L << 40,
+      Setting.ofLong(
+          "wal.follower.memory.bytes",
+          256L << 20,
+          0,
+          1L << 40,
           "Memory for the partition state of the WALs that a broker follows as their standby. The takeover of a WAL that does not fit reads all its state first. 0 disables following.");
 
   public static final Setting<Integer> PRODUCER_EXPIRATION_MS =

@@ -1,7 +1,7 @@
 package io.tidelog.log;
 
-import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -35,7 +35,9 @@ final class RecoveredWal extends HeldWal {
   /** The view version from which the tails are known to match the view. */
   private long readyVersion = Long.MAX_VALUE;
 
-  RecoveredWal(LogContext context, Wal wal, WalFollower.@Nullable FollowedWal followed) { super(context, wal); this.followed = followed;
+  RecoveredWal(LogContext context, Wal wal, WalFollower.@Nullable FollowedWal followed) {
+    super(context, wal);
+    this.followed = followed;
     containedContext = new LogContext(context, this::runContained);
   }
 
@@ -43,7 +45,9 @@ final class RecoveredWal extends HeldWal {
   void openWal() {
     if (wal.isLost()) {
       readyVersion = 0;
-    } else if (followed != null) { opener.adoptVolume(followed.volume()); } else {
+    } else if (followed != null) {
+      opener.adoptVolume(followed.volume());
+    } else {
       opener.openVolume();
     }
   }
@@ -107,14 +111,17 @@ final class RecoveredWal extends HeldWal {
   public void onReserved(BlockVolume volume) {
     CompletableFuture<WalRecovery> recovery;
     if (followed == null) {
-      recovery = CompletableFuture.completedFuture(new WalRecovery(volume, WalLayout.of(wal), context.dependencies.worker()));
+      recovery =
+          CompletableFuture.completedFuture(
+              new WalRecovery(volume, WalLayout.of(wal), context.dependencies.worker()));
     } else {
       context.countEvent(LogEvent.WAL_RECOVERED_BY_FOLLOWER);
       recovery = followed.recovery();
       followed = null;
     }
     ClusterView view = context.getView();
-    context.scheduler.onCompletion(recovery.thenCompose(started -> started.recoverWal(wal, view)),
+    context.scheduler.onCompletion(
+        recovery.thenCompose(started -> started.recoverWal(wal, view)),
         result -> {
           if (wal.endPosition() == Wal.UNKNOWN_END) {
             commitEnd(volume, result);

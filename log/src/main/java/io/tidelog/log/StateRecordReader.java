@@ -18,7 +18,7 @@ final class StateRecordReader implements RingReader.FrameVisitor {
   private final ObjLongConsumer<StateRecord> onRecord;
 
   /** {@code onRecord} also receives the position of the frame in which the record ends. */
-StateRecordReader(long maxSizeBytes, ObjLongConsumer<StateRecord> onRecord) {
+  StateRecordReader(long maxSizeBytes, ObjLongConsumer<StateRecord> onRecord) {
     this.maxSizeBytes = maxSizeBytes;
     this.onRecord = onRecord;
   }

@@ -1,23 +1,23 @@
 package io.tidelog.log;
 
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.wal.CorruptWalException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.tidelog.log.state.PartitionState;
-import io.tidelog.history.api.RecordBatches;
-import io.tidelog.metadata.model.Topic;
-import io.netty.buffer.Unpooled;
 
 /**
- * Rebuilds the tails of a WAL from consecutive state records and batches. Positions are those of the
- * state frames in which the records end. Not thread-safe.
+ * Rebuilds the tails of a WAL from consecutive state records and batches. Positions are those of
+ * the state frames in which the records end. Not thread-safe.
  */
 final class TailReplay {
   /** A tail, and the position of its last snapshot or of its first batch. */
@@ -28,7 +28,8 @@ final class TailReplay {
   /** The heap of a tail beside its state, with the collector's headroom. */
   private static final int TAIL_HEAP_BYTES = 1536;
 
-  private final Map<TailKey, PendingRecord<StateRecord.TailSnapshot>> snapshots = new LinkedHashMap<>();
+  private final Map<TailKey, PendingRecord<StateRecord.TailSnapshot>> snapshots =
+      new LinkedHashMap<>();
   private final List<PendingRecord<StateRecord.BatchDescriptors>> descriptors = new ArrayList<>();
   private final Map<TailKey, ReplayedTail> tails = new LinkedHashMap<>();
 
@@ -51,8 +52,10 @@ final class TailReplay {
   /** Queues a record for {@link #applyRecords}. */
   void addRecord(StateRecord stateRecord, long position) {
     switch (stateRecord) {
-      case StateRecord.TailSnapshot snapshot -> snapshots.put(snapshot.key(), new PendingRecord<>(snapshot, position));
-      case StateRecord.BatchDescriptors record -> descriptors.add(new PendingRecord<>(record, position));
+      case StateRecord.TailSnapshot snapshot ->
+          snapshots.put(snapshot.key(), new PendingRecord<>(snapshot, position));
+      case StateRecord.BatchDescriptors record ->
+          descriptors.add(new PendingRecord<>(record, position));
     }
   }
 
@@ -61,7 +64,9 @@ final class TailReplay {
     snapshots.forEach(
         (key, snapshot) -> {
           skippedPositionsByKey.remove(key);
-          ReplayedTail previous = tails.put(key, new ReplayedTail(WalTail.createOpen(snapshot.value()), snapshot.position()));
+          ReplayedTail previous =
+              tails.put(
+                  key, new ReplayedTail(WalTail.createOpen(snapshot.value()), snapshot.position()));
           if (previous != null) {
             previous.tail().release();
           }
@@ -76,7 +81,8 @@ final class TailReplay {
     long baseOffset = RecordBatches.getBaseOffset(buffer, index);
     ReplayedTail replayed = tails.get(key);
     // Only a partition's first tail starts without a snapshot.
-    WalTail tail = replayed != null ? replayed.tail() : baseOffset == 0 ? createFirstTail(key, view) : null;
+    WalTail tail =
+        replayed != null ? replayed.tail() : baseOffset == 0 ? createFirstTail(key, view) : null;
     if (tail == null) {
       return;
     }
@@ -91,7 +97,8 @@ final class TailReplay {
 
   /** Returns whether {@code view} has the topic of a batch that was skipped for an earlier view. */
   boolean hasSkippedBatch(ClusterView view) {
-    return skippedPositionsByKey.keySet().stream().anyMatch(key -> view.findTopic(key.partitionId()) != null);
+    return skippedPositionsByKey.keySet().stream()
+        .anyMatch(key -> view.findTopic(key.partitionId()) != null);
   }
 
   /** Removes what a replay from {@code startPosition} would not have found so far. */
@@ -112,19 +119,29 @@ final class TailReplay {
 
   /** Takes time in proportion to the tails. */
   long computeMemoryBytes() {
-    return tails.values().stream().mapToLong(replayed -> TAIL_HEAP_BYTES + replayed.tail().state.getMemoryBytes()).sum();
+    return tails.values().stream()
+        .mapToLong(replayed -> TAIL_HEAP_BYTES + replayed.tail().state.getMemoryBytes())
+        .sum();
   }
 
-  private void replayDescriptors(PendingRecord<StateRecord.BatchDescriptors> record, ClusterView view) {
+  private void replayDescriptors(
+      PendingRecord<StateRecord.BatchDescriptors> record, ClusterView view) {
     scanPosition = record.value().scanPosition();
     lastDescriptorsPosition = record.position();
     ByteBuf entries = Unpooled.wrappedBuffer(record.value().entries());
-    for (int index = 0; index < entries.writerIndex(); index += Integer.BYTES + entries.getInt(index)) {
+    for (int index = 0;
+        index < entries.writerIndex();
+        index += Integer.BYTES + entries.getInt(index)) {
       if (entries.getInt(index) < DataEntries.HEADER_SIZE_BYTES + RecordBatches.HEADER_SIZE_BYTES) {
         throw new CorruptWalException("Batch descriptor of sizeBytes=%d", entries.getInt(index));
       }
       int batchIndex = index + Integer.BYTES + DataEntries.HEADER_SIZE_BYTES;
-      replayBatch(DataEntries.getKey(entries, batchIndex), record.value().segmentNumber(), entries, batchIndex, view);
+      replayBatch(
+          DataEntries.getKey(entries, batchIndex),
+          record.value().segmentNumber(),
+          entries,
+          batchIndex,
+          view);
     }
   }
 

@@ -1,18 +1,18 @@
 package io.tidelog.log;
 
-import java.io.IOException;
 import io.tidelog.cloud.volume.BlockVolume;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-import io.tidelog.wal.ReopeningVolume;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.wal.ReopeningVolume;
 import io.tidelog.wal.WalLayout;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a recovery of another broker's WAL up to date with its state ring, so that a takeover reads
@@ -68,12 +68,19 @@ final class WalFollower {
     FollowedWal result = stopFollowing();
     if (result != null) {
       result.volume().close();
-      var _ = result.recovery().thenAcceptAsync(WalRecovery::releaseTails, context.dependencies.worker());
+      var _ =
+          result
+              .recovery()
+              .thenAcceptAsync(WalRecovery::releaseTails, context.dependencies.worker());
     }
   }
 
   private void pollMarkers(BlockVolume volume, WalRecovery recovery) {
-    awaitStep(volume, recovery, recovery.followMarkers(context.getView()), _ -> pollFrames(volume, recovery, 0));
+    awaitStep(
+        volume,
+        recovery,
+        recovery.followMarkers(context.getView()),
+        _ -> pollFrames(volume, recovery, 0));
   }
 
   /** The window grows with the frames that this poll finds, so at most half of a read is wasted. */
@@ -82,16 +89,24 @@ final class WalFollower {
     CompletableFuture<Long> step =
         recovery
             .followFrames(windowBytes, context.getView())
-            .thenCompose(foundBytes -> foundBytes > 0 && recovery.computeMemoryBytes() > maxMemoryBytes
-   ? CompletableFuture.failedFuture(new IOException("The state exceeds its share of " + LogSettings.FOLLOWER_MEMORY_BYTES.key() + ", maxMemoryBytes=" + maxMemoryBytes))
-   : CompletableFuture.completedFuture(foundBytes));
+            .thenCompose(
+                foundBytes ->
+                    foundBytes > 0 && recovery.computeMemoryBytes() > maxMemoryBytes
+                        ? CompletableFuture.failedFuture(
+                            new IOException(
+                                "The state exceeds its share of "
+                                    + LogSettings.FOLLOWER_MEMORY_BYTES.key()
+                                    + ", maxMemoryBytes="
+                                    + maxMemoryBytes))
+                        : CompletableFuture.completedFuture(foundBytes));
     awaitStep(
         volume,
         recovery,
         step,
         foundBytes -> {
           if (foundBytes > 0) {
-            pollFrames(volume, recovery, (int) Math.min(MAX_WINDOW_BYTES, windowBytes + foundBytes));
+            pollFrames(
+                volume, recovery, (int) Math.min(MAX_WINDOW_BYTES, windowBytes + foundBytes));
           } else {
             scheduleStep(POLL_INTERVAL_MS, () -> pollMarkers(volume, recovery));
           }
@@ -99,7 +114,8 @@ final class WalFollower {
   }
 
   /** A failed {@code step} replaces {@code recovery} with an empty one. */
-  private <T> void awaitStep(BlockVolume volume, WalRecovery recovery, CompletableFuture<T> step, Consumer<T> onSuccess) {
+  private <T> void awaitStep(
+      BlockVolume volume, WalRecovery recovery, CompletableFuture<T> step, Consumer<T> onSuccess) {
     CompletableFuture<WalRecovery> nextRecovery =
         step.handle(
             (_, error) -> {
@@ -119,7 +135,10 @@ final class WalFollower {
         },
         error -> {
           if (!stopped) {
-            LOG.warn("Cannot follow walEpoch={}; its takeover would read all its state: {}", wal.walEpoch(), error.toString());
+            LOG.warn(
+                "Cannot follow walEpoch={}; its takeover would read all its state: {}",
+                wal.walEpoch(),
+                error.toString());
             scheduleStep(
                 error instanceof VolumeException ? VOLUME_RETRY_DELAY_MS : STATE_RETRY_DELAY_MS,
                 () -> pollMarkers(volume, nextRecovery.join()));

@@ -33,7 +33,8 @@ public record WalInspection(
       ClusterView view,
       Predicate<TailKey> isCurrent,
       Executor worker) {
-    return new WalRecovery(volume, WalLayout.of(wal), worker).recoverWal(wal, view)
+    return new WalRecovery(volume, WalLayout.of(wal), worker)
+        .recoverWal(wal, view)
         .thenApply(
             result -> {
               List<WalTail> tails =

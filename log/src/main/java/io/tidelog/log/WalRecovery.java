@@ -2,30 +2,33 @@ package io.tidelog.log;
 
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.metadata.model.ClusterView;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
-import java.util.concurrent.Executor;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.RingReader;
-import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.WalLayout;
 import io.tidelog.wal.WalMarkers;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Rebuilds the tails of a fenced WAL from its state ring and from the data frames after the last
  * descriptors, which are about one segment whatever the backlog.
  *
  * <p>A follower reads most of the state ring before the fence. That is safe because no position is
- * written twice, and a state record describes only confirmed data. Only reads after the fence decide
- * where each ring ends.
+ * written twice, and a state record describes only confirmed data. Only reads after the fence
+ * decide where each ring ends.
  *
  * <p>Runs on the worker. Each call must follow the completion of the previous one, and after a
  * failure only {@link #releaseTails} may be called.
  */
 final class WalRecovery {
-  /** The end of the data ring, every tail that has state in the WAL, and the reads after the fence. */
-  record Result(long endPosition, Collection<WalTail> tails, long stateReadBytes, long dataReadBytes) {}
+  /**
+   * The end of the data ring, every tail that has state in the WAL, and the reads after the fence.
+   */
+  record Result(
+      long endPosition, Collection<WalTail> tails, long stateReadBytes, long dataReadBytes) {}
 
   // On a busy broker a read takes tens of milliseconds, so the number of round trips matters more
   // than the bytes. See journal/takeover-time.md.
@@ -91,7 +94,13 @@ final class WalRecovery {
                             wal.isWritable()
                                 ? replayDurableBatches(dataReader, view)
                                 : replayBatches(dataReader, markers, wal.endPosition(), view)))
-        .thenApply(endPosition -> new Result(endPosition, replay.listTails(), stateReader.getReadBytes(), dataReader.getReadBytes()));
+        .thenApply(
+            endPosition ->
+                new Result(
+                    endPosition,
+                    replay.listTails(),
+                    stateReader.getReadBytes(),
+                    dataReader.getReadBytes()));
   }
 
   long computeMemoryBytes() {
@@ -122,8 +131,10 @@ final class WalRecovery {
         .thenRunAsync(
             () -> {
               replay.applyRecords(view);
-              if (stateStartPosition > 0 && replay.getLastDescriptorsPosition() < stateStartPosition) {
-                throw new CorruptWalException("No state record at stateStartPosition=%d", stateStartPosition);
+              if (stateStartPosition > 0
+                  && replay.getLastDescriptorsPosition() < stateStartPosition) {
+                throw new CorruptWalException(
+                    "No state record at stateStartPosition=%d", stateStartPosition);
               }
             },
             worker);
@@ -131,21 +142,34 @@ final class WalRecovery {
 
   private CompletableFuture<Long> replayDurableBatches(RingReader dataReader, ClusterView view) {
     return WalMarkers.readMarkers(volume, layout)
-        .thenCompose(markers -> replayBatches(dataReader, markers, Math.max(markers.durablePosition(), replay.getScanPosition()), view));
+        .thenCompose(
+            markers ->
+                replayBatches(
+                    dataReader,
+                    markers,
+                    Math.max(markers.durablePosition(), replay.getScanPosition()),
+                    view));
   }
 
   /** Returns the end of the data ring. */
-  private CompletableFuture<Long> replayBatches(RingReader dataReader, WalMarkers markers, long committedEndPosition, ClusterView view) {
+  private CompletableFuture<Long> replayBatches(
+      RingReader dataReader, WalMarkers markers, long committedEndPosition, ClusterView view) {
     long scanPosition = replay.getScanPosition();
     Ring ring = layout.dataRing();
     RingReader.FrameVisitor visitor =
         (position, frame, payloadIndex, payloadSizeBytes) ->
-            DataEntries.visitEntries(frame, payloadIndex, payloadSizeBytes,
-                (key, buffer, index) -> replay.replayBatch(key, ring.getSegmentNumber(position), buffer, index, view));
+            DataEntries.visitEntries(
+                frame,
+                payloadIndex,
+                payloadSizeBytes,
+                (key, buffer, index) ->
+                    replay.replayBatch(key, ring.getSegmentNumber(position), buffer, index, view));
     CompletableFuture<Long> end =
         committedEndPosition == Wal.UNKNOWN_END
             ? dataReader.scanFrames(scanPosition, 1, visitor)
-            : dataReader.readFrames(scanPosition, committedEndPosition, visitor).thenApply(_ -> committedEndPosition);
+            : dataReader
+                .readFrames(scanPosition, committedEndPosition, visitor)
+                .thenApply(_ -> committedEndPosition);
     // The markers were read before the scan, so the scan found every intact frame that they cover.
     long durablePosition = committedEndPosition == Wal.UNKNOWN_END ? markers.durablePosition() : 0;
     return end.thenApply(

@@ -17,7 +17,8 @@ class StateRecordReaderTest {
   private final StateRecordReader reader =
       new StateRecordReader(
           Integer.MAX_VALUE,
-          (record, _) -> segmentNumbers.add(((StateRecord.BatchDescriptors) record).segmentNumber()));
+          (record, _) ->
+              segmentNumbers.add(((StateRecord.BatchDescriptors) record).segmentNumber()));
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 50, 1000})

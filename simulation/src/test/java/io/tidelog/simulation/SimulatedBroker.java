@@ -235,7 +235,8 @@ final class SimulatedBroker {
         wal.phase(),
         wal.holderBrokerId(),
         wal.holderEpoch(),
-        wal.endPosition(), wal.followerEpoch());
+        wal.endPosition(),
+        wal.followerEpoch());
   }
 
   private void checkPartitions() {

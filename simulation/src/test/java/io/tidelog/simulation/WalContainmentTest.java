@@ -123,7 +123,7 @@ class WalContainmentTest {
   /** The last reference is the partition that broker 1 owns. Nothing is uploaded. */
   private static Scenario createScenario() {
     // A follower would have read the state before the damage.
-var scenario = new Scenario(2, 1, 512 << 10, Map.of("wal.follower.memory.bytes", "0"));
+    var scenario = new Scenario(2, 1, 512 << 10, Map.of("wal.follower.memory.bytes", "0"));
     SimulatedCluster cluster = scenario.cluster;
     cluster.getObjects().setUnavailable(true);
     cluster

@@ -1,17 +1,18 @@
 package io.tidelog.simulation;
 
-import java.util.Arrays;
-import java.util.List;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
 import io.tidelog.log.LogEvent;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.WalLayout;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broker 1 follows the WAL of broker 0, and takes it over. */
 class WalFollowerTest {
@@ -32,7 +33,8 @@ class WalFollowerTest {
   @ParameterizedTest
   @ValueSource(strings = {"0", "1000"})
   void keepsNoStateBeyondItsMemoryLimit(String maxMemoryBytes) {
-    Scenario scenario = killWriterAndEraseStateRing(Map.of("wal.follower.memory.bytes", maxMemoryBytes));
+    Scenario scenario =
+        killWriterAndEraseStateRing(Map.of("wal.follower.memory.bytes", maxMemoryBytes));
     scenario.cluster.getTrace().tolerateErrors();
 
     scenario.runUntil(() -> getEventCount(scenario, LogEvent.WAL_CORRUPT) > 0);
@@ -49,7 +51,9 @@ class WalFollowerTest {
     cluster.getScheduler().runFor(500);
     cluster.getNetwork().blockLink(SimulatedController.NODE_NAME, followerName);
     cluster.getScheduler().awaitResult(cluster.createTopic("late", 1, Map.of(), List.of(0)));
-    var producer = new SimulatedProducer(cluster, cluster.getReferences().getLast(), SimulatedProducer.Mode.IDEMPOTENT, 100);
+    var producer =
+        new SimulatedProducer(
+            cluster, cluster.getReferences().getLast(), SimulatedProducer.Mode.IDEMPOTENT, 100);
     scenario.produceBytes(producer, 70_000, 7_000);
     cluster.getScheduler().runFor(500);
     assertNull(cluster.getBroker(FOLLOWER_ID).getView().topicsByName().get("late"));
@@ -64,7 +68,12 @@ class WalFollowerTest {
 
   @Test
   void recoversAWalWhoseStateRingWrappedOverItsPosition() {
-    var scenario = new Scenario(2, 1, MIB, Map.of("broker.suspicion.timeout.ms", "50000", "broker.session.timeout.ms", "60000"));
+    var scenario =
+        new Scenario(
+            2,
+            1,
+            MIB,
+            Map.of("broker.suspicion.timeout.ms", "50000", "broker.session.timeout.ms", "60000"));
     SimulatedCluster cluster = scenario.cluster;
     SimulatedProducer producer = scenario.createProducer(100);
     scenario.produceBytes(producer, 70_000, 7_000);

@@ -49,8 +49,6 @@ class WalRecoveryFuzzTest {
 
   private static final int CASE_COUNT = Integer.getInteger("fuzz.cases", 250);
 
-
-
   @ParameterizedTest
   @EnumSource
   @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -74,7 +72,7 @@ class WalRecoveryFuzzTest {
   private static Map<Outcome, Integer> runCases(Damage damage, Target target, int caseCount) {
     Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
     // In the further cases, a follower has read most of the state ring before the damage.
-for (int seed = 0; seed < caseCount + caseCount / 4; seed++) {
+    for (int seed = 0; seed < caseCount + caseCount / 4; seed++) {
       Outcome outcome;
       try {
         outcome = runCase(damage, target, seed >= caseCount, new SplittableRandom(seed));
@@ -92,10 +90,18 @@ for (int seed = 0; seed < caseCount + caseCount / 4; seed++) {
     return counts;
   }
 
-  private static Outcome runCase(Damage damage, Target target, boolean followed, RandomGenerator random) {
+  private static Outcome runCase(
+      Damage damage, Target target, boolean followed, RandomGenerator random) {
     var scenario =
         new Scenario(
-            2, 2, 512 << 10, Map.of("flush.interval.ms", random.nextBoolean() ? "200" : "60000", "wal.follower.memory.bytes", followed ? "1000000" : "0"));
+            2,
+            2,
+            512 << 10,
+            Map.of(
+                "flush.interval.ms",
+                random.nextBoolean() ? "200" : "60000",
+                "wal.follower.memory.bytes",
+                followed ? "1000000" : "0"));
     SimulatedCluster cluster = scenario.cluster;
     Wal wal = cluster.getBroker(0).getView().wals().get(scenario.getPartition().walEpoch());
     fillWal(scenario, random);

@@ -78,7 +78,8 @@ public final class RingReader {
 
   /**
    * Visits the next valid frames of a ring that is still written, and returns the position after
-   * them. It reads one block if there is none, and otherwise the first frame or {@code windowBytes}.
+   * them. It reads one block if there is none, and otherwise the first frame or {@code
+   * windowBytes}.
    */
   public CompletableFuture<Long> pollFrames(long position, int windowBytes, FrameVisitor visitor) {
     return readFrameWindow(position, windowBytes)
@@ -150,7 +151,9 @@ public final class RingReader {
         .thenApplyAsync(frame -> Frames.isValid(frame, 0, ring, position), executor);
   }
 
-  /** Reads the frame at {@code position} and its segment up to {@code windowBytes}, if it exists. */
+  /**
+   * Reads the frame at {@code position} and its segment up to {@code windowBytes}, if it exists.
+   */
   private CompletableFuture<ByteBuf> readFrameWindow(long position, int windowBytes) {
     int minSizeBytes = Math.min(windowBytes, ring.getRemainingBytes(position));
     return readBytes(position, BlockVolume.BLOCK_SIZE_BYTES)
@@ -161,7 +164,10 @@ public final class RingReader {
                       && payloadSizeBytes >= 0
                       && payloadSizeBytes
                           <= ring.getRemainingBytes(position) - Frames.HEADER_SIZE_BYTES
-                  ? readBytes(position, Math.max(minSizeBytes, Frames.getFrameSizeBytes(payloadSizeBytes))) : readSpanningFrame(header, position); });
+                  ? readBytes(
+                      position, Math.max(minSizeBytes, Frames.getFrameSizeBytes(payloadSizeBytes)))
+                  : readSpanningFrame(header, position);
+            });
   }
 
   private long visitFrames(ByteBuf buffer, long startPosition, FrameVisitor visitor) {

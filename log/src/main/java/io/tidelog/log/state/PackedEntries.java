@@ -1,12 +1,12 @@
 package io.tidelog.log.state;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import io.tidelog.wal.CorruptWalException;
-import java.util.stream.IntStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /// The stored form of {@link ProducerEntries}. Each of an entry's eight little-endian words is
 /// combined by XOR with the same word of the previous entry, and loses its leading zero bytes:
@@ -17,15 +17,19 @@ import java.lang.invoke.VarHandle;
 ///
 /// Eight zero bytes follow the last entry, so that every word is accessed as a long.
 final class PackedEntries {
-  private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   static final int WORDS_PER_ENTRY = ProducerEntries.ENTRY_SIZE_BYTES / Long.BYTES;
   private static final int SIZE_BIT_COUNT = 4;
   private static final int SIZE_MASK = (1 << SIZE_BIT_COUNT) - 1;
 
   /** The mask of the lowest bytes of a word, by their count. */
   private static final long[] WORD_MASKS =
-      IntStream.rangeClosed(0, Long.BYTES).mapToLong(size -> size == 0 ? 0 : -1L >>> (Long.SIZE - size * Byte.SIZE)).toArray();
+      IntStream.rangeClosed(0, Long.BYTES)
+          .mapToLong(size -> size == 0 ? 0 : -1L >>> (Long.SIZE - size * Byte.SIZE))
+          .toArray();
 
   private PackedEntries() {}
 
@@ -61,7 +65,8 @@ final class PackedEntries {
       index += Integer.BYTES + ((pairSums * 0x0101_0101) >>> 24);
     }
     if (index != endIndex || foundCount != entryCount) {
-      throw new CorruptWalException("entryCount=%d does not match sizeBytes=%d", entryCount, packed.length);
+      throw new CorruptWalException(
+          "entryCount=%d does not match sizeBytes=%d", entryCount, packed.length);
     }
   }
 
@@ -80,7 +85,8 @@ final class PackedEntries {
     return wordIndex;
   }
 
-  private static int packEntry(ByteBuffer slots, int slot, long[] previousWords, byte[] packed, int index) {
+  private static int packEntry(
+      ByteBuffer slots, int slot, long[] previousWords, byte[] packed, int index) {
     int sizes = 0;
     int wordIndex = index + Integer.BYTES;
     for (int word = 0; word < WORDS_PER_ENTRY; word++) {

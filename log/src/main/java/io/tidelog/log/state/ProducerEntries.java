@@ -1,12 +1,11 @@
 package io.tidelog.log.state;
 
-import org.jspecify.annotations.Nullable;
-import io.tidelog.wal.CorruptWalException;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An off-heap hash table by producer id with linear probing. Each slot is one entry and one cache
@@ -28,7 +27,7 @@ final class ProducerEntries implements AutoCloseable {
   private OffHeapBlock block = OffHeapBlock.EMPTY;
   private ByteBuffer buffer = block.getBuffer();
   private int entryCount;
-  
+
   /** Replaces the table until its first use. */
   private byte @Nullable [] packed;
 
@@ -72,21 +71,21 @@ final class ProducerEntries implements AutoCloseable {
     return ~buffer.getLong(entry);
   }
 
-  /** Returns the producer's entry, or {@link #NO_ENTRY}.  */
+  /** Returns the producer's entry, or {@link #NO_ENTRY}. */
   int findEntry(long producerId) {
     if (entryCount == 0) {
       return NO_ENTRY;
     }
     if (packed != null) {
- unpackEntries(packed);
-}
+      unpackEntries(packed);
+    }
     int slot = findSlot(producerId);
     return buffer.getLong(slot) == 0 ? NO_ENTRY : slot;
   }
 
   /** Loads the slots that {@link #findEntry} probably needs, without a branch on their contents. */
   long prefetchEntry(long producerId) {
- if (buffer.capacity() == 0) {
+    if (buffer.capacity() == 0) {
       return 0;
     }
     int slot = getFirstSlot(producerId);
@@ -130,7 +129,7 @@ final class ProducerEntries implements AutoCloseable {
 
   void forEachEntry(IntConsumer action) {
     try {
- for (int slot = 0; slot < getBuffer().capacity(); slot += ENTRY_SIZE_BYTES) {
+      for (int slot = 0; slot < getBuffer().capacity(); slot += ENTRY_SIZE_BYTES) {
         if (buffer.getLong(slot) != 0) {
           action.accept(slot);
         }
@@ -184,7 +183,6 @@ final class ProducerEntries implements AutoCloseable {
         }
       }
     }
-    
   }
 
   /** Returns the producer's slot, or the empty slot that ends its probe sequence. */

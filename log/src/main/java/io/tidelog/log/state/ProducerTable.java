@@ -1,6 +1,5 @@
 package io.tidelog.log.state;
 
-import java.nio.ByteOrder;
 import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
 import static io.tidelog.log.state.ProducerEntries.NO_ENTRY;
 
@@ -9,6 +8,7 @@ import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.ProducerDescription;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -76,8 +76,12 @@ final class ProducerTable {
   static ProducerTable fromSnapshot(Snapshot snapshot) {
     byte[] bytes =
         snapshot.entrySizeBytes() == 0
-            ? PackedEntries.packEntries(ByteBuffer.wrap(Version1ProducerEntries.convertEntries(
-                snapshot.entryCount(), snapshot.entries(), snapshot.timeSeconds())).order(ByteOrder.LITTLE_ENDIAN), snapshot.entryCount())
+            ? PackedEntries.packEntries(
+                ByteBuffer.wrap(
+                        Version1ProducerEntries.convertEntries(
+                            snapshot.entryCount(), snapshot.entries(), snapshot.timeSeconds()))
+                    .order(ByteOrder.LITTLE_ENDIAN),
+                snapshot.entryCount())
             : snapshot.entries();
     return new ProducerTable(
         ProducerEntries.decodeEntries(snapshot.entryCount(), bytes),

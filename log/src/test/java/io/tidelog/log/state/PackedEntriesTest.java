@@ -1,13 +1,14 @@
 package io.tidelog.log.state;
 
-import io.tidelog.wal.CorruptWalException;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+import io.tidelog.wal.CorruptWalException;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PackedEntriesTest {
   @ParameterizedTest
@@ -21,7 +22,10 @@ class PackedEntriesTest {
         entry ->
             assertEquals(
                 entries.getBuffer().slice(entry, ProducerEntries.ENTRY_SIZE_BYTES),
-                copy.getBuffer().slice(copy.findEntry(entries.getProducerId(entry)), ProducerEntries.ENTRY_SIZE_BYTES)));
+                copy.getBuffer()
+                    .slice(
+                        copy.findEntry(entries.getProducerId(entry)),
+                        ProducerEntries.ENTRY_SIZE_BYTES)));
     assertEquals(entryCount, copy.getEntryCount());
   }
 
@@ -44,7 +48,8 @@ class PackedEntriesTest {
     int rejectedCount = 0;
     for (int index = 0; index < 5_000; index++) {
       byte[] damaged = packed.clone();
-      damaged[random.nextInt(damaged.length)] = (byte) (random.nextBoolean() ? 0 : random.nextInt());
+      damaged[random.nextInt(damaged.length)] =
+          (byte) (random.nextBoolean() ? 0 : random.nextInt());
       ProducerEntries copy;
       try {
         copy = ProducerEntries.decodeEntries(3, damaged);
@@ -64,7 +69,9 @@ class PackedEntriesTest {
     for (int producerId = 0; producerId < entryCount; producerId++) {
       int entry = entries.addEntry(producerId);
       for (int word = 1; word < PackedEntries.WORDS_PER_ENTRY; word++) {
-        entries.getBuffer().putLong(entry + word * Long.BYTES, random.nextLong() >>> random.nextInt(Long.SIZE));
+        entries
+            .getBuffer()
+            .putLong(entry + word * Long.BYTES, random.nextLong() >>> random.nextInt(Long.SIZE));
       }
     }
     return entries;

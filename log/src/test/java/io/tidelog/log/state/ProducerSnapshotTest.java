@@ -1,8 +1,8 @@
 package io.tidelog.log.state;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.codec.CodecException;
 import io.tidelog.log.api.AppendResult;

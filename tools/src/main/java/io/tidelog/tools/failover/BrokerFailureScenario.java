@@ -94,7 +94,9 @@ final class BrokerFailureScenario implements Scenario {
       network = new VirtualNetwork();
       network.assignHosts(
           cluster, node -> node.getId().equals(victim) ? VICTIM_HOST : VirtualNetwork.CLIENTS);
-if (options.haproxy != null) { ResettingProxy.startProxy(options.haproxy, cluster); }
+      if (options.haproxy != null) {
+        ResettingProxy.startProxy(options.haproxy, cluster);
+      }
     }
   }
 

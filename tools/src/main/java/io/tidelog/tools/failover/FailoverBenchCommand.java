@@ -81,7 +81,8 @@ public final class FailoverBenchCommand implements Callable<Integer> {
       throw new ConfigurationException("cut-off does not support --draining.");
     }
     if (options.haproxy != null && (!eventName.equals("cut-off") || options.bootstrapAll)) {
-      throw new ConfigurationException("--haproxy applies only to cut-off, without --bootstrap-all.");
+      throw new ConfigurationException(
+          "--haproxy applies only to cut-off, without --bootstrap-all.");
     }
     Scenario scenario = createScenario();
     var runner = new ScenarioRunner(scenario, options, loadArguments);

@@ -1,15 +1,14 @@
 package io.tidelog.tools.failover;
 
 import io.tidelog.cli.config.ProcessSettings;
-import io.tidelog.common.Address;
-import java.nio.file.Files;
-import java.io.IOException;
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
-import io.tidelog.common.settings.NodeSettings;
-import java.nio.file.Path;
-import io.tidelog.cli.config.Role;
+import io.tidelog.common.Address;
 import io.tidelog.tools.harness.Sandbox;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /**
  * HAProxy between the clients and the brokers, configured as in docs/failover.md. It closes the
@@ -52,6 +51,10 @@ final class ResettingProxy {
     }
     configuration.append("listen bootstrap%n  bind %s%n%s".formatted(BOOTSTRAP, bootstrapServers));
     Path file = Files.writeString(Files.createTempFile("haproxy", ".cfg"), configuration);
-    try { Sandbox.runCommand(executable, "-D", "-f", file); } finally { Files.delete(file); }
+    try {
+      Sandbox.runCommand(executable, "-D", "-f", file);
+    } finally {
+      Files.delete(file);
+    }
   }
 }

@@ -1,8 +1,8 @@
 package io.tidelog.tools.failover;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.tidelog.common.settings.ConfigurationException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The size of a scenario's cluster and event, as a picocli mixin. */
@@ -50,7 +50,11 @@ final class ScenarioOptions {
           "The clients list every broker in bootstrap.servers, instead of the shared port.")
   boolean bootstrapAll;
 
-  @Option(names = "--haproxy", paramLabel = "FILE", description = "For cut-off: the clients connect through this HAProxy executable, which closes the connections of a silent broker.")
+  @Option(
+      names = "--haproxy",
+      paramLabel = "FILE",
+      description =
+          "For cut-off: the clients connect through this HAProxy executable, which closes the connections of a silent broker.")
   @Nullable Path haproxy;
 
   @Option(

@@ -158,7 +158,9 @@ final class ScenarioRunner implements Scenario.Figures {
   private BenchResult runLoad(ClusterHarness target, String overrides) {
     BenchResult result =
         Benchmark.runLoad(
-            options.haproxy != null ? ResettingProxy.BOOTSTRAP : options.bootstrapAll ? listBrokerAddresses(target) : target.getBootstrap(),
+            options.haproxy != null
+                ? ResettingProxy.BOOTSTRAP
+                : options.bootstrapAll ? listBrokerAddresses(target) : target.getBootstrap(),
             createLoadOptions(overrides),
             Map.of(),
             new ProgressPrinter(System.err, this::startEventIfDue));
