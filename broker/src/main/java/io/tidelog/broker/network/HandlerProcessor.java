@@ -1,5 +1,6 @@
 package io.tidelog.broker.network;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireReader;
@@ -46,8 +47,12 @@ public final class HandlerProcessor implements RequestProcessor {
         if (request.getThrottleTimeMs() > 0) {
           connection.pauseRequests(request.getThrottleTimeMs());
         }
-        output.addResponse(request.response.join());
-        request.written.complete(null);
+        ByteBuf response = request.response.join();
+        if (response.readableBytes() > DispatchedRequest.SMALL_RESPONSE_BYTES) {
+          // A timer, unlike a task, runs only after the write and after a poll of the sockets.
+          connection.getLoop().getScheduler().scheduleNs(0, () -> request.written.complete(null));
+        }
+        output.addResponse(response);
         return true;
       }
 

@@ -1,5 +1,6 @@
 package io.tidelog.broker.network;
 
+import io.netty.channel.epoll.EpollChannelOption;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -27,6 +28,12 @@ public final class ResponseOutput {
    */
   public record Insertion(int index, ByteBuf bytes, @Nullable CachedSegment segment) {}
 
+  /** What the kernel may hold for the large responses that the clients of one loop do not read. */
+  private static final int MAX_UNSENT_KERNEL_BYTES = 64 << 20;
+
+  private static final int MIN_UNSENT_LIMIT_BYTES = 32 << 10;
+  private static final int LARGE_RESPONSE_BYTES = 512 << 10;
+
   private final Channel channel;
   private final ByteBufAllocator allocator;
   private final MemoryBudget memory;
@@ -41,6 +48,7 @@ public final class ResponseOutput {
 
   private boolean draining;
   private long drainStartNs;
+private int unsentLimitBytes;
 
   ResponseOutput(Connection connection, Channel channel, MemoryBudget memory) {
     this.connection = connection;
@@ -101,7 +109,8 @@ public final class ResponseOutput {
   /** Returns the size of what it flushed. */
   long flushResponses() {
     long sentBytes = queuedBytes + (buffer == null ? 0 : buffer.readableBytes());
-    DirectSocket socket = connection.getSocket();
+    if (sentBytes > LARGE_RESPONSE_BYTES) { limitUnsentBytes(); }
+DirectSocket socket = connection.getSocket();
     if (buffer != null && socket != null && lastWrite == null) {
       try {
         socket.sendBytes(buffer);
@@ -141,6 +150,15 @@ public final class ResponseOutput {
     if (buffer != null) {
       connection.getLoop().getSharedBuffers().recycleWriteBuffer(buffer);
       buffer = null;
+    }
+  }
+
+  /** Without a limit, the kernel copies up to 4 MB for each client that does not read. */
+  private void limitUnsentBytes() {
+    int limitBytes = Math.max(MIN_UNSENT_LIMIT_BYTES, Integer.highestOneBit(MAX_UNSENT_KERNEL_BYTES / Math.max(1, connection.getLoop().getConnectionCount())));
+    if (limitBytes != unsentLimitBytes && channel.isOpen()) {
+      unsentLimitBytes = limitBytes;
+      channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) limitBytes);
     }
   }
 

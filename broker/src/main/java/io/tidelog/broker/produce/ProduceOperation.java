@@ -157,7 +157,7 @@ final class ProduceOperation implements PendingResponse {
     }
   }
 
-  private long getChargedBytes() {
+  long getChargedBytes() {
     return sizeBytes + (long) request.entryCount * ENTRY_SIZE_BYTES;
   }
 
