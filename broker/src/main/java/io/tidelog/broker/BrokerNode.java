@@ -244,7 +244,7 @@ public final class BrokerNode implements Node {
         log.getPartitionLoads(),
         statistics.unuploadedBytes(),
         statistics.walUsedBytes(),
-        monitor.getHealth());
+        monitor.getHealth(), controlPlane.getCoordinatorState());
   }
 
   private void applyUpdate(long epoch, ClusterUpdate update) {

@@ -1,5 +1,7 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.metadata.protocol.SupervisorCommand.Move;
+import io.tidelog.metadata.state.CoordinatorCapacity;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
@@ -229,13 +231,14 @@ final class Balancer {
       return;
     }
     planning = false;
-    if (!draining.isEmpty() || planner.computeMaxLoadChange() >= MIN_LOAD_CHANGE) {
+List<Move> moves = new CoordinatorCapacity(context.getFleet(), context.getPartitions()).fitMoves(planner.getMoves(), context.getFleet().getTargetWals().stream().map(Wal::walEpoch).toList());
+    if (!moves.isEmpty() && (!draining.isEmpty() || planner.computeMaxLoadChange() >= MIN_LOAD_CHANGE)) {
       LOG.info(
           "Planned moveCount={} for drainingWalCount={} and imbalance={}",
-          planner.getMoves().size(),
+          moves.size(),
           draining.size(),
           imbalance);
-      queue.replacePlannedMoves(planner.getMoves());
+      queue.replacePlannedMoves(moves);
     } else {
       imbalanceDeadlineMs = context.getTimeMs() + REJECTED_PLAN_DELAY_MS;
     }

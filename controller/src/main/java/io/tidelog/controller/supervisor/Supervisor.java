@@ -35,7 +35,8 @@ public final class Supervisor implements AutoCloseable {
   private final LeaderContext context;
   private final FailureDetector detector;
   private final LoadTracker loads;
-  private final EventLog events;
+  private final CoordinatorStateRecorder coordinatorStates;
+private final EventLog events;
   private final AttemptMonitor attempts;
   private final RecoveryManager recoveries;
   private final TakeoverPlanner takeovers;
@@ -70,7 +71,8 @@ public final class Supervisor implements AutoCloseable {
         new LeaderContext(settings, metrics, scheduler, state, submitter, this::reconcileState);
     detector = new FailureDetector(context, prober);
     loads = new LoadTracker(context);
-    events = new EventLog(context);
+    coordinatorStates = new CoordinatorStateRecorder(context);
+events = new EventLog(context);
     attempts = new AttemptMonitor(context, events);
     capacities = new CapacityEstimator(context, loads);
     var symptoms = new DegradationDetector(context, loads);
@@ -105,6 +107,7 @@ public final class Supervisor implements AutoCloseable {
       detector.recordContact(broker);
       if (load != null) {
         loads.recordReport(broker, load);
+coordinatorStates.addReport(load.coordinatorState());
       }
     }
   }
@@ -193,6 +196,7 @@ public final class Supervisor implements AutoCloseable {
     if (tickCount++ % TICKS_PER_SECOND == 0) {
       moveQueue.refreshManualMoves();
       loads.removeObsoleteEntries();
+coordinatorStates.recordChanges();
       capacities.updateEstimates();
       autoscaler.reconcileBrokerCount();
       context.metrics.publishStatus(describeCluster());

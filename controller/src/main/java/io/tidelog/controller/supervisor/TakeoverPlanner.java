@@ -1,5 +1,6 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.metadata.state.CoordinatorCapacity;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
@@ -174,7 +175,8 @@ final class TakeoverPlanner {
         }
       }
     }
-    if (moves.size() < candidates.size()) {
+    moves = new CoordinatorCapacity(context.getFleet(), context.getPartitions()).fitMoves(moves, targets.stream().map(target -> target.walEpoch).toList());
+if (moves.size() < candidates.size()) {
       unplacedTimeMsByWalEpoch.putIfAbsent(source.walEpoch(), context.getTimeMs());
     } else {
       unplacedTimeMsByWalEpoch.remove(source.walEpoch());
