@@ -244,7 +244,8 @@ public final class BrokerNode implements Node {
         log.getPartitionLoads(),
         statistics.unuploadedBytes(),
         statistics.walUsedBytes(),
-        monitor.getHealth(), controlPlane.getCoordinatorState());
+        monitor.getHealth(),
+        controlPlane.getCoordinatorState());
   }
 
   private void applyUpdate(long epoch, ClusterUpdate update) {

@@ -61,6 +61,9 @@ final class HandoffSender {
   private static final long WRITABLE_TIMEOUT_MS = 1_000;
   private static final long UNWRITABLE_TIMEOUT_MS = 3_000;
 
+  /** Extends the timeout of a transfer, or a large state could never move. */
+  private static final long MIN_TRANSFER_BYTES_PER_MS = 16 << 10;
+
   private final LogContext context;
   private final Wal wal;
   private final Source source;
@@ -149,9 +152,12 @@ final class HandoffSender {
     }
     var request =
         new PeerRequest.TransferStates(targetWalEpoch, context.getView().version(), states);
+    long timeoutMs =
+        (source.isWritable() ? WRITABLE_TIMEOUT_MS : UNWRITABLE_TIMEOUT_MS)
+            + states.stream().mapToLong(state -> state.state().length).sum()
+                / MIN_TRANSFER_BYTES_PER_MS;
     context.scheduler.onCompletion(
-        context.callHolder(
-            request, source.isWritable() ? WRITABLE_TIMEOUT_MS : UNWRITABLE_TIMEOUT_MS),
+        context.callHolder(request, timeoutMs),
         response -> {
           if (response instanceof PeerResponse.StatesStored) {
             submitCommit(getFrozenMoves(moves));

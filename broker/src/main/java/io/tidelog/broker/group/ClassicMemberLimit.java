@@ -1,5 +1,6 @@
 package io.tidelog.broker.group;
 
+import io.tidelog.broker.control.CoordinatorTopic;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +14,10 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the heap memory of classic groups' members for each tenant. Kafka's coordinator retains a
- * member's metadata before it stores any, and after the member has disconnected, so this class
- * keeps its own table and compares it with the coordinator's. Thread-safe.
+ * Limits the heap memory of classic groups' members for each tenant, and for each partition so that
+ * its state stays movable. Kafka's coordinator retains a member's metadata before it stores any,
+ * and after the member has disconnected, so this class keeps its own table and compares it with the
+ * coordinator's. Thread-safe.
  */
 final class ClassicMemberLimit {
   private static final int MEMBER_OVERHEAD_BYTES = 1024;
@@ -26,16 +28,19 @@ final class ClassicMemberLimit {
   private static final int IDENTIFIER_COPY_COUNT = 3;
 
   private static final double TOTAL_SHARE_COUNT = 1.5;
+  private static final long MAX_PARTITION_BYTES = 48 << 20;
   private static final Object ASSIGNMENTS_KEY = new Object();
 
   /** The memory of one member, or of one group's assignments. Compared by identity. */
   static final class Allocation {
     private final Object tenant;
+    private final int partitionIndex;
     private final long sizeBytes;
     private boolean inProgress = true;
     private long retentionEndNs;
 
-    private Allocation(Object tenant, long sizeBytes) {
+    private Allocation(Object tenant, int partitionIndex, long sizeBytes) {
+      this.partitionIndex = partitionIndex;
       this.tenant = tenant;
       this.sizeBytes = sizeBytes;
     }
@@ -44,10 +49,13 @@ final class ClassicMemberLimit {
   /** Small members have a pool of their own, so that large ones cannot exclude them. */
   private static final class Pool {
     final long shareBytes;
+    final long maxPartitionBytes;
     final Map<Object, Long> usedBytesByTenant = new HashMap<>();
+    final long[] usedBytesByPartition = new long[CoordinatorTopic.PARTITION_COUNT];
     long totalBytes;
 
-    Pool(long shareBytes) {
+    Pool(long shareBytes, long maxPartitionBytes) {
+      this.maxPartitionBytes = maxPartitionBytes;
       this.shareBytes = shareBytes;
     }
   }
@@ -63,8 +71,8 @@ final class ClassicMemberLimit {
 
   /** {@code shareBytes} is one tenant's limit for large members. */
   ClassicMemberLimit(long shareBytes) {
-    smallMembers = new Pool(shareBytes / 4);
-    largeMembers = new Pool(shareBytes);
+    smallMembers = new Pool(shareBytes / 4, MAX_PARTITION_BYTES / 4);
+    largeMembers = new Pool(shareBytes, MAX_PARTITION_BYTES);
   }
 
   /** Returns null if the tenant's limit is reached. */
@@ -168,10 +176,15 @@ final class ClassicMemberLimit {
     Allocation previous = allocations.get(key);
     // The coordinator keeps the previous value if it refuses the request.
     var allocation =
-        new Allocation(tenant, Math.max(sizeBytes, previous == null ? 0 : previous.sizeBytes));
+        new Allocation(
+            tenant,
+            CoordinatorTopic.getPartitionIndex(groupId),
+            Math.max(sizeBytes, previous == null ? 0 : previous.sizeBytes));
     addUsage(previous, -1);
     Pool pool = getPool(allocation);
     if (pool.usedBytesByTenant.getOrDefault(tenant, 0L) + allocation.sizeBytes > pool.shareBytes
+        || pool.usedBytesByPartition[allocation.partitionIndex] + allocation.sizeBytes
+            > pool.maxPartitionBytes
         || pool.totalBytes + allocation.sizeBytes > TOTAL_SHARE_COUNT * pool.shareBytes) {
       addUsage(previous, 1);
       return null;
@@ -186,6 +199,7 @@ final class ClassicMemberLimit {
     if (allocation != null) {
       Pool pool = getPool(allocation);
       pool.totalBytes += sign * allocation.sizeBytes;
+      pool.usedBytesByPartition[allocation.partitionIndex] += sign * allocation.sizeBytes;
       pool.usedBytesByTenant.merge(allocation.tenant, sign * allocation.sizeBytes, Long::sum);
       pool.usedBytesByTenant.remove(allocation.tenant, 0L);
     }

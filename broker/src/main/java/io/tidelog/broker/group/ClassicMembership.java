@@ -98,7 +98,7 @@ final class ClassicMembership {
       LOGGER.logEvent(
           request.getTenant(),
           () ->
-              "The group members of %s have reached their share of the heap; %s must be retried"
+              "The group members of %s have reached their share of the heap or their partition's limit; %s must be retried"
                   .formatted(request.getTenant(), request.body().apiKey()));
       throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
     }

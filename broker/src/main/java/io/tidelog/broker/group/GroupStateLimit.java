@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
  * membership, so neither can stop a group. Thread-safe.
  */
 final class GroupStateLimit {
-  /** The largest state that a handoff transfers well within its 5 s. */
-  private static final long MAX_PARTITION_BYTES = 96 << 20;
+  /** With the reserves, this moves within 5 s. See journal/group-state-limits.md. */
+  private static final long MAX_PARTITION_BYTES = 48 << 20;
 
   private static final int SMALL_GROWTH_BYTES = 16 << 10;
 

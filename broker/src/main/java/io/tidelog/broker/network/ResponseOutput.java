@@ -1,12 +1,12 @@
 package io.tidelog.broker.network;
 
-import io.netty.channel.epoll.EpollChannelOption;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.log.api.CachedSegment;
 import java.io.IOException;
@@ -48,7 +48,7 @@ public final class ResponseOutput {
 
   private boolean draining;
   private long drainStartNs;
-private int unsentLimitBytes;
+  private int unsentLimitBytes;
 
   ResponseOutput(Connection connection, Channel channel, MemoryBudget memory) {
     this.connection = connection;
@@ -109,8 +109,10 @@ private int unsentLimitBytes;
   /** Returns the size of what it flushed. */
   long flushResponses() {
     long sentBytes = queuedBytes + (buffer == null ? 0 : buffer.readableBytes());
-    if (sentBytes > LARGE_RESPONSE_BYTES) { limitUnsentBytes(); }
-DirectSocket socket = connection.getSocket();
+    if (sentBytes > LARGE_RESPONSE_BYTES) {
+      limitUnsentBytes();
+    }
+    DirectSocket socket = connection.getSocket();
     if (buffer != null && socket != null && lastWrite == null) {
       try {
         socket.sendBytes(buffer);
@@ -155,7 +157,11 @@ DirectSocket socket = connection.getSocket();
 
   /** Without a limit, the kernel copies up to 4 MB for each client that does not read. */
   private void limitUnsentBytes() {
-    int limitBytes = Math.max(MIN_UNSENT_LIMIT_BYTES, Integer.highestOneBit(MAX_UNSENT_KERNEL_BYTES / Math.max(1, connection.getLoop().getConnectionCount())));
+    int limitBytes =
+        Math.max(
+            MIN_UNSENT_LIMIT_BYTES,
+            Integer.highestOneBit(
+                MAX_UNSENT_KERNEL_BYTES / Math.max(1, connection.getLoop().getConnectionCount())));
     if (limitBytes != unsentLimitBytes && channel.isOpen()) {
       unsentLimitBytes = limitBytes;
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) limitBytes);

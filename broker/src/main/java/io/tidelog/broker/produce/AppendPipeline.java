@@ -27,7 +27,7 @@ final class AppendPipeline implements Log.Listener {
   private final Scheduler scheduler;
   private final RequestAppender appender;
   private final TrafficMetrics metrics;
-private final LargeAppendWindow largeAppends;
+  private final LargeAppendWindow largeAppends;
 
   /** The connections that have blocked operations, in the order of their turns. */
   private final ArrayDeque<ProduceProcessor> blockedProcessors = new ArrayDeque<>();
@@ -46,7 +46,9 @@ private final LargeAppendWindow largeAppends;
     this.metrics = metrics;
     log = directory.getLog();
     scheduler = log.getScheduler();
-largeAppends = new LargeAppendWindow(sequence -> log.getCommitStatus(sequence) == Log.CommitStatus.PENDING);
+    largeAppends =
+        new LargeAppendWindow(
+            sequence -> log.getCommitStatus(sequence) == Log.CommitStatus.PENDING);
     appender =
         new RequestAppender(directory, verifier, metrics, pacer, this::retryBlockedOperations);
   }
@@ -60,8 +62,11 @@ largeAppends = new LargeAppendWindow(sequence -> log.getCommitStatus(sequence) =
   public void onCommitsResolved(List<? extends LeaderPartition> advanced) {
     long nowNs = scheduler.getTimeNs();
     while (!confirmingOperations.isEmpty() && !isPending(confirmingOperations.getFirst())) {
-      resolveOperation(confirmingOperations.removeFirst(), nowNs); }
-if (largeAppends.releaseAppends()) { retryBlockedOperations(); }
+      resolveOperation(confirmingOperations.removeFirst(), nowNs);
+    }
+    if (largeAppends.releaseAppends()) {
+      retryBlockedOperations();
+    }
     finishTask();
   }
 
@@ -121,8 +126,11 @@ if (largeAppends.releaseAppends()) { retryBlockedOperations(); }
     if (nowNs - operation.deadlineNs >= 0 || (processor.blocked && processor.closed)) {
       appender.expireRequest(operation);
     } else if (nowNs - operation.earliestAppendNs < 0
-        || !largeAppends.admitRequest(operation.getChargedBytes()) || !appender.appendRequest(operation, nowNs)) { return false; }
-largeAppends.recordAppend(operation.lastCommitSequence, operation.getChargedBytes());
+        || !largeAppends.admitRequest(operation.getChargedBytes())
+        || !appender.appendRequest(operation, nowNs)) {
+      return false;
+    }
+    largeAppends.recordAppend(operation.lastCommitSequence, operation.getChargedBytes());
     operation.releaseBytes();
     if (operation.request.acks == 0 || operation.lastCommitSequence == ProduceEntry.NO_COMMIT) {
       returnOperation(operation);

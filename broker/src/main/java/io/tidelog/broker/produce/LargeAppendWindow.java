@@ -2,6 +2,7 @@ package io.tidelog.broker.produce;
 
 import java.util.ArrayDeque;
 import java.util.function.LongPredicate;
+
 /**
  * Limits the unconfirmed bytes of large requests. The volume writes in order, so without this a
  * producer that saturates it would put a long queue before every other client's batch. Small
@@ -26,13 +27,16 @@ final class LargeAppendWindow {
   }
 
   boolean admitRequest(long sizeBytes) {
-    boolean admitted = sizeBytes < MIN_LARGE_REQUEST_BYTES || unconfirmedBytes < MAX_UNCONFIRMED_BYTES;
+    boolean admitted =
+        sizeBytes < MIN_LARGE_REQUEST_BYTES || unconfirmedBytes < MAX_UNCONFIRMED_BYTES;
     hasRefused |= !admitted;
     return admitted;
   }
 
   void recordAppend(long commitSequence, long sizeBytes) {
-    if (sizeBytes >= MIN_LARGE_REQUEST_BYTES && commitSequence != ProduceEntry.NO_COMMIT && isPending.test(commitSequence)) {
+    if (sizeBytes >= MIN_LARGE_REQUEST_BYTES
+        && commitSequence != ProduceEntry.NO_COMMIT
+        && isPending.test(commitSequence)) {
       appends.add(new Append(commitSequence, sizeBytes));
       unconfirmedBytes += sizeBytes;
     }

@@ -1,13 +1,16 @@
 package io.tidelog.broker.produce;
 
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
 class LargeAppendWindowTest {
   private static final int LARGE_BYTES = 1 << 20;
 
   private long confirmedSequence = -1;
-  private final LargeAppendWindow window = new LargeAppendWindow(sequence -> sequence > confirmedSequence);
+  private final LargeAppendWindow window =
+      new LargeAppendWindow(sequence -> sequence > confirmedSequence);
 
   @Test
   void delaysOnlyLargeRequestsUntilAnEarlierOneIsConfirmed() {

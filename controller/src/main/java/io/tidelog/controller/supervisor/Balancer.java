@@ -1,11 +1,11 @@
 package io.tidelog.controller.supervisor;
 
-import io.tidelog.metadata.protocol.SupervisorCommand.Move;
-import io.tidelog.metadata.state.CoordinatorCapacity;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.SupervisorCommand.Move;
+import io.tidelog.metadata.state.CoordinatorCapacity;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -231,8 +231,13 @@ final class Balancer {
       return;
     }
     planning = false;
-List<Move> moves = new CoordinatorCapacity(context.getFleet(), context.getPartitions()).fitMoves(planner.getMoves(), context.getFleet().getTargetWals().stream().map(Wal::walEpoch).toList());
-    if (!moves.isEmpty() && (!draining.isEmpty() || planner.computeMaxLoadChange() >= MIN_LOAD_CHANGE)) {
+    List<Move> moves =
+        new CoordinatorCapacity(context.getFleet(), context.getPartitions())
+            .fitMoves(
+                planner.getMoves(),
+                context.getFleet().getTargetWals().stream().map(Wal::walEpoch).toList());
+    if (!moves.isEmpty()
+        && (!draining.isEmpty() || planner.computeMaxLoadChange() >= MIN_LOAD_CHANGE)) {
       LOG.info(
           "Planned moveCount={} for drainingWalCount={} and imbalance={}",
           moves.size(),

@@ -36,7 +36,7 @@ public final class Supervisor implements AutoCloseable {
   private final FailureDetector detector;
   private final LoadTracker loads;
   private final CoordinatorStateRecorder coordinatorStates;
-private final EventLog events;
+  private final EventLog events;
   private final AttemptMonitor attempts;
   private final RecoveryManager recoveries;
   private final TakeoverPlanner takeovers;
@@ -72,7 +72,7 @@ private final EventLog events;
     detector = new FailureDetector(context, prober);
     loads = new LoadTracker(context);
     coordinatorStates = new CoordinatorStateRecorder(context);
-events = new EventLog(context);
+    events = new EventLog(context);
     attempts = new AttemptMonitor(context, events);
     capacities = new CapacityEstimator(context, loads);
     var symptoms = new DegradationDetector(context, loads);
@@ -107,7 +107,7 @@ events = new EventLog(context);
       detector.recordContact(broker);
       if (load != null) {
         loads.recordReport(broker, load);
-coordinatorStates.addReport(load.coordinatorState());
+        coordinatorStates.addReport(load.coordinatorState());
       }
     }
   }
@@ -196,7 +196,7 @@ coordinatorStates.addReport(load.coordinatorState());
     if (tickCount++ % TICKS_PER_SECOND == 0) {
       moveQueue.refreshManualMoves();
       loads.removeObsoleteEntries();
-coordinatorStates.recordChanges();
+      coordinatorStates.recordChanges();
       capacities.updateEstimates();
       autoscaler.reconcileBrokerCount();
       context.metrics.publishStatus(describeCluster());

@@ -1,6 +1,5 @@
 package io.tidelog.controller.supervisor;
 
-import io.tidelog.metadata.state.CoordinatorCapacity;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
@@ -8,6 +7,7 @@ import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
+import io.tidelog.metadata.state.CoordinatorCapacity;
 import io.tidelog.metadata.state.PartitionTable;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -175,8 +175,10 @@ final class TakeoverPlanner {
         }
       }
     }
-    moves = new CoordinatorCapacity(context.getFleet(), context.getPartitions()).fitMoves(moves, targets.stream().map(target -> target.walEpoch).toList());
-if (moves.size() < candidates.size()) {
+    moves =
+        new CoordinatorCapacity(context.getFleet(), context.getPartitions())
+            .fitMoves(moves, targets.stream().map(target -> target.walEpoch).toList());
+    if (moves.size() < candidates.size()) {
       unplacedTimeMsByWalEpoch.putIfAbsent(source.walEpoch(), context.getTimeMs());
     } else {
       unplacedTimeMsByWalEpoch.remove(source.walEpoch());

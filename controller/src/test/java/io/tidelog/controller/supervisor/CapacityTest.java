@@ -1,11 +1,11 @@
 package io.tidelog.controller.supervisor;
 
-import io.tidelog.metadata.model.BrokerHealth;
-import io.tidelog.metadata.model.BrokerLoad;
-import io.tidelog.metadata.model.CoordinatorState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.metadata.model.BrokerHealth;
+import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -116,9 +116,12 @@ class CapacityTest {
   @Test
   void refusesAScaleInBeyondTheCapacityForCoordinatorState() {
     SimulatedFleet fleet = createFleet(3, CAPACITY);
-    reportCoordinatorState(fleet, fleet.createTopic(Topic.CONSUMER_OFFSETS, 12), Map.of(0, 9, 1, 4, 2, 9));
+    reportCoordinatorState(
+        fleet, fleet.createTopic(Topic.CONSUMER_OFFSETS, 12), Map.of(0, 9, 1, 4, 2, 9));
 
-    assertEquals(Status.INSUFFICIENT_CAPACITY, fleet.applyCommand(new OperatorCommand.DrainBrokers(List.of(1, 2))).status());
+    assertEquals(
+        Status.INSUFFICIENT_CAPACITY,
+        fleet.applyCommand(new OperatorCommand.DrainBrokers(List.of(1, 2))).status());
 
     fleet.drainBrokers(List.of(2));
     fleet.runUntil(() -> !fleet.getBroker(2).isRunning());
@@ -128,7 +131,8 @@ class CapacityTest {
   @Test
   void takesOverTheCoordinatorStateThatFitsUnderANewLeader() {
     SimulatedFleet fleet = createFleet(3, CAPACITY);
-    reportCoordinatorState(fleet, fleet.createTopic(Topic.CONSUMER_OFFSETS, 12), Map.of(0, 8, 1, 8, 2, 8));
+    reportCoordinatorState(
+        fleet, fleet.createTopic(Topic.CONSUMER_OFFSETS, 12), Map.of(0, 8, 1, 8, 2, 8));
     fleet.createTopic(30);
 
     fleet.getBroker(1).killProcess();
@@ -137,7 +141,8 @@ class CapacityTest {
     fleet.scheduler.runFor(120_000);
 
     assertEquals(4, fleet.describeCluster().unavailablePartitionCount());
-    assertTrue(fleet.describeCluster().warnings().toString().contains("8388608 of the 12582912 bytes"));
+    assertTrue(
+        fleet.describeCluster().warnings().toString().contains("8388608 of the 12582912 bytes"));
 
     fleet.startBroker(3);
     fleet.scheduler.runFor(1000);
@@ -161,12 +166,20 @@ class CapacityTest {
   }
 
   /** Reports 1 MiB for each of {@code partitionIds}. */
-  private static void reportCoordinatorState(SimulatedFleet fleet, List<Long> partitionIds, Map<Integer, Integer> capacityMibByBrokerId) {
-    Map<Long, Long> sizes = partitionIds.stream().collect(Collectors.toMap(id -> id, _ -> 1L << 20));
-    capacityMibByBrokerId.forEach((brokerId, capacityMib) -> {
-      var state = new CoordinatorState(sizes, Map.of(brokerId, (long) capacityMib << 20));
-      fleet.getSupervisor().onHeartbeat(brokerId, fleet.state.getFleet().findBroker(brokerId).brokerEpoch(), new BrokerLoad(List.of(), 0, 0, BrokerHealth.UNMEASURED, state));
-    });
+  private static void reportCoordinatorState(
+      SimulatedFleet fleet, List<Long> partitionIds, Map<Integer, Integer> capacityMibByBrokerId) {
+    Map<Long, Long> sizes =
+        partitionIds.stream().collect(Collectors.toMap(id -> id, _ -> 1L << 20));
+    capacityMibByBrokerId.forEach(
+        (brokerId, capacityMib) -> {
+          var state = new CoordinatorState(sizes, Map.of(brokerId, (long) capacityMib << 20));
+          fleet
+              .getSupervisor()
+              .onHeartbeat(
+                  brokerId,
+                  fleet.state.getFleet().findBroker(brokerId).brokerEpoch(),
+                  new BrokerLoad(List.of(), 0, 0, BrokerHealth.UNMEASURED, state));
+        });
     fleet.scheduler.runFor(2000);
   }
 
