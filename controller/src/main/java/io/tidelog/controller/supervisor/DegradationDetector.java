@@ -67,6 +67,7 @@ final class DegradationDetector {
   private final LeaderContext context;
   private final LoadTracker loads;
   private final Map<Integer, Symptom> symptoms = new HashMap<>();
+  private final Map<Integer, Long> stallTimeMsByBrokerId = new HashMap<>();
   private final Set<Long> reachedWalEpochs = new HashSet<>();
   private final Map<Long, Long> trafficExpectedMsByWalEpoch = new HashMap<>();
 
@@ -77,6 +78,10 @@ final class DegradationDetector {
 
   @Nullable Symptom findSymptom(int brokerId) {
     return symptoms.get(brokerId);
+  }
+
+  void recordStall(int brokerId) {
+    stallTimeMsByBrokerId.put(brokerId, context.getTimeMs());
   }
 
   int getSymptomCount() {
@@ -93,6 +98,7 @@ final class DegradationDetector {
 
   /** Must be called on every tick. */
   void updateSymptoms() {
+stallTimeMsByBrokerId.values().removeIf(timeMs -> context.getTimeMs() - timeMs > MAX_REPORT_AGE_MS);
     reachedWalEpochs.removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     trafficExpectedMsByWalEpoch
         .keySet()
@@ -181,13 +187,13 @@ final class DegradationDetector {
   }
 
   /**
-   * Requires both directions, since only this broker sees dead peers as slow. An overdue report
+   * Requires both directions, since only this broker sees dead peers as slow. An overdue report or a stalled write
    * counts as a slow outgoing path.
    */
   private boolean hasSlowPeerPaths(
       Sample sample, Map<Integer, List<Integer>> timesMsByPeerId, int baselineMs) {
     Predicate<Integer> isSlowPath = timeMs -> isSlow(timeMs, baselineMs, ROUND_TRIP_MARGIN_MS);
-    return (context.getTimeMs() - sample.report().timeMs() > REPORT_WINDOW_MS
+    return (context.getTimeMs() - sample.report().timeMs() > REPORT_WINDOW_MS || stallTimeMsByBrokerId.containsKey(sample.broker().brokerId())
             || holdsForMajority(
                 sample.report().health().roundTripMsByPeerId().values(), isSlowPath))
         && holdsForMajority(

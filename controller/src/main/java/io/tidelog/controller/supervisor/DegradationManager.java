@@ -110,7 +110,12 @@ final class DegradationManager {
 
   /** Records a writer's report of a stall, which it repeats every second while the stall lasts. */
   void onStallReported(long walEpoch) {
+    Wal wal = context.getFleet().findWal(walEpoch);
+    if (wal == null || !wal.isWritable()) {
+      return;
+    }
     slowdown.recordStall(walEpoch);
+    detector.recordStall(wal.holderBrokerId());
     if (context.getTimeMs() >= stallHandlingStartMs) {
       context.scheduleMs(STALL_COMPARISON_DELAY_MS, () -> handleStall(walEpoch));
     }
