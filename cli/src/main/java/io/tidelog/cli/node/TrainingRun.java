@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Loads the classes that each role needs to become ready, by running all roles in this JVM. */
+/**
+ * Loads the classes that each role needs to start and to serve, by running all roles in this JVM.
+ */
 final class TrainingRun {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int FIRST_BASE_PORT = 31_000;
@@ -28,7 +30,7 @@ final class TrainingRun {
 
   private TrainingRun() {}
 
-  /** Returns once every node is ready. The nodes run until the JVM exits. */
+  /** The nodes run until the JVM exits. */
   static void runCluster(Path directory) {
     LocalCluster cluster = createCluster(directory);
     for (LocalNode node : cluster.getNodes()) {
@@ -39,6 +41,7 @@ final class TrainingRun {
       Polling.waitUntil(
           node + " is ready", TIMEOUT, () -> client.checkHealth() == NodeHttpClient.Health.READY);
     }
+    TrainingTraffic.runClients(cluster.getBootstrap(), TIMEOUT);
     var _ = StatusCollector.collectRemoteStatus(cluster.getClientSettings(), true);
   }
 
@@ -49,7 +52,7 @@ final class TrainingRun {
                 FIRST_BASE_PORT, port -> port >= LAST_BASE_PORT, port -> port - BASE_PORT_STEP)
             .mapToObj(
                 port ->
-                    ClusterDefinition.of(port, 1, 3, SETTINGS)
+                    ClusterDefinition.of(port, 2, 3, SETTINGS)
                         .withSettings(Map.of("volume.lock.directory", directory.toString()))));
   }
 }

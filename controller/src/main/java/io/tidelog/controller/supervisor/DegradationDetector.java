@@ -98,7 +98,9 @@ final class DegradationDetector {
 
   /** Must be called on every tick. */
   void updateSymptoms() {
-stallTimeMsByBrokerId.values().removeIf(timeMs -> context.getTimeMs() - timeMs > MAX_REPORT_AGE_MS);
+    stallTimeMsByBrokerId
+        .values()
+        .removeIf(timeMs -> context.getTimeMs() - timeMs > MAX_REPORT_AGE_MS);
     reachedWalEpochs.removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     trafficExpectedMsByWalEpoch
         .keySet()
@@ -187,13 +189,14 @@ stallTimeMsByBrokerId.values().removeIf(timeMs -> context.getTimeMs() - timeMs >
   }
 
   /**
-   * Requires both directions, since only this broker sees dead peers as slow. An overdue report or a stalled write
-   * counts as a slow outgoing path.
+   * Requires both directions, since only this broker sees dead peers as slow. An overdue report or
+   * a stalled write counts as a slow outgoing path.
    */
   private boolean hasSlowPeerPaths(
       Sample sample, Map<Integer, List<Integer>> timesMsByPeerId, int baselineMs) {
     Predicate<Integer> isSlowPath = timeMs -> isSlow(timeMs, baselineMs, ROUND_TRIP_MARGIN_MS);
-    return (context.getTimeMs() - sample.report().timeMs() > REPORT_WINDOW_MS || stallTimeMsByBrokerId.containsKey(sample.broker().brokerId())
+    return (context.getTimeMs() - sample.report().timeMs() > REPORT_WINDOW_MS
+            || stallTimeMsByBrokerId.containsKey(sample.broker().brokerId())
             || holdsForMajority(
                 sample.report().health().roundTripMsByPeerId().values(), isSlowPath))
         && holdsForMajority(

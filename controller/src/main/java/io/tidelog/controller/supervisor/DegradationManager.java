@@ -94,7 +94,7 @@ final class DegradationManager {
     this.takeovers = takeovers;
     this.slowServices = slowServices;
     this.detector = detector;
-    slowdown = new FleetSlowdown(context, loads);
+    slowdown = new FleetSlowdown(context, failures, loads);
     slowWals = new SlowWalPolicy(context, slowdown, slowServices);
     stallHandlingStartMs = context.getTimeMs() + STALL_HANDLING_DELAY_MS;
     confirmationMs = 2L * context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);

@@ -17,6 +17,7 @@ final class FleetSlowdown {
   private static final long WINDOW_MS = 10_000;
 
   private final LeaderContext context;
+  private final FailureDetector failures;
   private final LoadTracker loads;
   private final Map<Long, Long> slowTimeMsByWalEpoch = new HashMap<>();
   private final Map<Long, Long> progressTimeMsByWalEpoch = new HashMap<>();
@@ -24,8 +25,9 @@ final class FleetSlowdown {
   /** Since when some WAL has completed a request in every WINDOW_MS. */
   private long fleetProgressStartMs;
 
-  FleetSlowdown(LeaderContext context, LoadTracker loads) {
+  FleetSlowdown(LeaderContext context, FailureDetector failures, LoadTracker loads) {
     this.context = context;
+    this.failures = failures;
     this.loads = loads;
     fleetProgressStartMs = context.getTimeMs();
   }
@@ -68,8 +70,10 @@ final class FleetSlowdown {
     return hasProgress(wal) && !isSlow(wal);
   }
 
+  /** Ignores silent brokers, whose fences may be waiting for a stalled mirror. */
   boolean isFleetSlow() {
-    List<Wal> wals = context.getFleet().getTargetWals();
+    List<Wal> wals =
+        context.getFleet().getTargetWals().stream().filter(failures::isHolderResponsive).toList();
     long slowCount = wals.stream().filter(this::isSlow).count();
     return slowCount > 1 && 3 * slowCount > 2L * wals.size();
   }

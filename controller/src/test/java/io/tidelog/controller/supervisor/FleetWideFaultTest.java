@@ -67,6 +67,16 @@ class FleetWideFaultTest {
   }
 
   @Test
+  void replacesNoWalIfAllVolumesStallWhileAThirdOfTheBrokersIsSilent() {
+    IntStream.range(0, BROKER_COUNT / 3)
+        .forEach(id -> fleet.getBroker(id).cutOffFromController = true);
+    fleet.scheduler.runFor(1_500);
+    fleet.volumesStalled = true;
+    fleet.scheduler.runFor(7_000);
+    assertEquals(0, fleet.committedMoveCount);
+  }
+
+  @Test
   void replacesNoWalWhileAllVolumesStall() {
     fleet.volumesStalled = true;
     fleet.scheduler.runFor(60_000);

@@ -29,7 +29,10 @@ record ResizeScenario(ScenarioOptions options) implements Scenario {
     return Map.of("wal.capacity.bytes", "268435456", "cache.hot.bytes", "33554432");
   }
 
-  /** Few requests, because one volume service on this machine takes the writes of every broker. No periodic commits, because at this low rate their one partition would exceed a broker's share. */
+  /**
+   * Few requests, because one volume service on this machine takes the writes of every broker. No
+   * periodic commits, because at this low rate their one partition would exceed a broker's share.
+   */
   @Override
   public String getLoadArguments() {
     return "--warmup 15 --duration 120 --client light --groups 1 --idle-producers 0 --producers 2 --commit-interval-ms 3600000 --linger-ms 100 --light-fetch-interval-ms 100";

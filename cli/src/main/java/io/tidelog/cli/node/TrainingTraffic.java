@@ -1,0 +1,63 @@
+package io.tidelog.cli.node;
+
+import io.tidelog.cli.admin.Polling;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/**
+ * Produces, fetches and commits around a move from broker 0 to broker 1. A new broker would
+ * otherwise load these classes while its first partitions are paused.
+ */
+final class TrainingTraffic {
+  private static final TopicPartition PARTITION = new TopicPartition("training", 0);
+
+  private TrainingTraffic() {}
+
+  static void runClients(String bootstrap, Duration timeout) {
+    Map<String, Object> settings = Map.of("bootstrap.servers", bootstrap, "group.id", "training");
+    try (Admin admin = Admin.create(settings);
+        var producer =
+            new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+        var consumer =
+            new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      var _ =
+          awaitResult(
+              admin
+                  .createTopics(List.of(new NewTopic(PARTITION.topic(), Map.of(0, List.of(0)))))
+                  .all());
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 0);
+      for (int brokerId : List.of(0, 1)) {
+        var reassignment = Optional.of(new NewPartitionReassignment(List.of(brokerId)));
+        var _ =
+            awaitResult(admin.alterPartitionReassignments(Map.of(PARTITION, reassignment)).all());
+        Polling.waitUntil(
+            "brokerId=" + brokerId + " owns " + PARTITION,
+            timeout,
+            () -> awaitResult(admin.listPartitionReassignments().reassignments()).isEmpty());
+        var _ = producer.send(new ProducerRecord<>(PARTITION.topic(), "key", "value"));
+        Polling.waitUntil(
+            "the record is delivered",
+            timeout,
+            () -> !consumer.poll(Duration.ofSeconds(1)).isEmpty());
+        consumer.commitSync();
+      }
+    }
+  }
+
+  private static <T> T awaitResult(KafkaFuture<T> future) {
+    return future.toCompletionStage().toCompletableFuture().join();
+  }
+}
