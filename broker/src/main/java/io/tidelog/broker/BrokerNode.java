@@ -1,6 +1,5 @@
 package io.tidelog.broker;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -132,7 +131,7 @@ public final class BrokerNode implements Node {
                 scheduler,
                 logWorker,
                 searchWorker,
-                sizeBytes -> Unpooled.directBuffer(sizeBytes, sizeBytes),
+                PageAlignedBuffer::allocateBuffer,
                 volumeHost,
                 controller,
                 peers,

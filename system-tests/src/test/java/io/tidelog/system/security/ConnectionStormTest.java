@@ -5,8 +5,8 @@ import static io.tidelog.system.security.SecureCluster.startWithSasl;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.system.compatibility.WireClient;
-import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -33,7 +33,14 @@ class ConnectionStormTest {
         var threads = Executors.newFixedThreadPool(200)) {
       List<Future<WireClient>> clients =
           threads.invokeAll(
-              Collections.nCopies(CONNECTION_COUNT, () -> secure.connectAs(0, "admin")));
+              IntStream.range(0, CONNECTION_COUNT)
+                  .<Callable<WireClient>>mapToObj(
+                      index ->
+                          () ->
+                              index % 2 == 0
+                                  ? secure.connectAs(0, "admin")
+                                  : secure.connectWithScram(0, "admin"))
+                  .toList());
       System.out.println("During the handshakes: " + probe.takeMaxLatency());
       for (Future<WireClient> future : clients) {
         try (WireClient client = future.get()) {

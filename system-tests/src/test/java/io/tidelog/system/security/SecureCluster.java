@@ -24,6 +24,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.PasswordCallback;
+import javax.security.sasl.SaslClient;
+import javax.security.sasl.SaslException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -50,6 +55,7 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.security.scram.internals.ScramSaslClient.ScramSaslClientFactory;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -237,6 +243,36 @@ final class SecureCluster implements AutoCloseable {
             .<SaslAuthenticateResponseData>callBroker(
                 createPlainRequest(user, getPassword(user)), 2)
             .errorCode());
+    return client;
+  }
+
+  WireClient connectWithScram(int brokerId, String user) throws SaslException {
+    String mechanism = "SCRAM-SHA-256";
+    SaslClient sasl =
+        new ScramSaslClientFactory()
+            .createSaslClient(
+                new String[] {mechanism},
+                null,
+                "kafka",
+                "localhost",
+                Map.of(),
+                callbacks -> {
+                  for (Callback callback : callbacks) {
+                    if (callback instanceof NameCallback name) {
+                      name.setName(user);
+                    } else if (callback instanceof PasswordCallback password) {
+                      password.setPassword(getPassword(user).toCharArray());
+                    }
+                  }
+                });
+    WireClient client = connectTo(brokerId);
+    var _ = client.callBroker(new SaslHandshakeRequestData().setMechanism(mechanism), 1);
+    for (byte[] token = sasl.evaluateChallenge(new byte[0]); !sasl.isComplete(); ) {
+      SaslAuthenticateResponseData response =
+          client.callBroker(new SaslAuthenticateRequestData().setAuthBytes(token), 2);
+      assertEquals(0, response.errorCode(), response::errorMessage);
+      token = sasl.evaluateChallenge(response.authBytes());
+    }
     return client;
   }
 
