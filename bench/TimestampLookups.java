@@ -4,8 +4,8 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /// Times the lookup of a timestamp in every partition of some topics. See docs/history-figures.md.
 ///
-/// Arguments: BOOTSTRAP TOPIC_PREFIX PARTITIONS_PER_REQUEST TIMESTAMP_MS...
-void main(String[] arguments) {
+/// Arguments: BOOTSTRAP TOPIC_PREFIX START_TIME PARTITIONS_PER_REQUEST TIMESTAMP_MS...
+void main(String[] arguments) throws InterruptedException {
   try (var consumer =
       new KafkaConsumer<>(
           Map.of("bootstrap.servers", arguments[0]),
@@ -20,8 +20,9 @@ void main(String[] arguments) {
     consumer.assign(partitions);
     consumer.endOffsets(partitions);
     var requests =
-        partitions.stream().gather(Gatherers.windowFixed(Integer.parseInt(arguments[2]))).toList();
-    for (String argument : Arrays.copyOfRange(arguments, 3, arguments.length)) {
+        partitions.stream().gather(Gatherers.windowFixed(Integer.parseInt(arguments[3]))).toList();
+    Thread.sleep(Duration.between(Instant.now(), Instant.parse(arguments[2])));
+    for (String argument : Arrays.copyOfRange(arguments, 4, arguments.length)) {
       long timestampMs = Long.parseLong(argument);
       long startNs = System.nanoTime();
       long foundCount =

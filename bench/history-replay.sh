@@ -5,7 +5,7 @@
 #   fill      writes the topics, at the --rate and for the --duration of the options
 #   restart   empties the caches, and warms the broker up with the live load
 #   replay    reads every partition from the time at which `fill` began
-#   lookups   looks up three timestamps in every partition, with one request for each timestamp
+#   lookups   looks up five timestamps in every partition, with one request for each timestamp
 #   serial    looks up one timestamp, with one request for each partition
 #   idle      does nothing
 #   live:STEP runs STEP beside the live load: the fleet shape at 25 MB/s on other topics
@@ -17,7 +17,7 @@ readonly directory=$1 port=$2 prefix=$3 steps=$4 options=("${@:5}")
 root_directory=$(dirname "$0")/..
 readonly tidelog=$root_directory/tidelog
 # The measured time is that of one flush.
-readonly WARMUP_SECONDS=8 LIVE_SECONDS=21
+readonly WARMUP_SECONDS=16 LIVE_SECONDS=21
 
 get_metric() {
   curl -sf "127.0.0.1:$((port + 102))/metrics" | awk -v pattern="^$1" '$1 ~ pattern { sum += $2 } END { printf "%.0f ", sum }'
@@ -32,7 +32,7 @@ get_read_counters() {
 
 get_write_counters() {
   get_metric tidelog_produce_bytes_total
-  get_metric 'tidelog_history_object_bytes_total.*"put".*"upload"'
+  "$tidelog" history list --dir "$directory" | awk '{ sum += $2 } END { printf "%.0f ", sum }'
   date +%s%3N
 }
 
@@ -59,11 +59,11 @@ replay_topics() {
   read -r filled_bytes stored_bytes start_ms _ <"$directory/$prefix.fill"
   before=$(get_read_counters)
   "$tidelog" bench --dir "$directory" --topic-prefix "$prefix" --groups 1 --warmup 0 --duration 3600 "${options[@]}" \
-    --replay-from "$(date -u -d "@$((start_ms / 1000))" +%FT%TZ)" 2>"$directory/replay.log" |
+    ${start_time:+--start-time $start_time} --replay-from "$(date -u -d "@$((start_ms / 1000))" +%FT%TZ)" 2>"$directory/replay.log" |
     grep -E '^(Throughput|CPU server|Verification)' | sed 's/^/Replay /'
   echo "$before $(get_read_counters)" | awk -v filled="$filled_bytes" -v stored="$stored_bytes" '{
-    printf "Replay of %.1f GB: %.0f GETs per GB, %d index reads, %.3f bytes read per stored byte, %d other cold bytes\n",
-      filled / 1e9, ($5 - $1 + $6 - $2) * 1e9 / filled, $6 - $2, ($7 - $3) / stored, $8 - $4 - filled }'
+    printf "Replay of %.1f GB: %.0f GETs of data per GB, %d of index pages, %.3f bytes read per stored byte, %d other cold bytes\n",
+      filled / 1e9, ($5 - $1) * 1e9 / filled, $6 - $2, ($7 - $3) / stored, $8 - $4 - filled }'
 }
 
 # Looks up the times at the percentages $2... of the fill, with $1 partitions in a request.
@@ -72,7 +72,7 @@ look_up_timestamps() {
   read -r _ _ start_ms end_ms <"$directory/$prefix.fill"
   for percent in "${@:2}"; do timestamps+=($((start_ms + (end_ms - start_ms) * percent / 100))); done
   "${JAVA_HOME:+$JAVA_HOME/bin/}java" -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -cp "$root_directory/tools/target/lib/*" \
-    "$root_directory/bench/TimestampLookups.java" "127.0.0.1:$port" "$prefix-" "$1" "${timestamps[@]}"
+    "$root_directory/bench/TimestampLookups.java" "127.0.0.1:$port" "$prefix-" "${start_time:-$(date -u +%FT%TZ)}" "$1" "${timestamps[@]}"
 }
 
 run_live_load() {
@@ -89,17 +89,17 @@ run_step() {
       "$tidelog" down --dir "$directory" >/dev/null
       "$tidelog" up --dir "$directory" --detach >/dev/null 2>&1
       wait_for_upload
-      run_live_load 15 >/dev/null
+      run_live_load 0 >/dev/null
       ;;
     replay) replay_topics ;;
-    lookups) look_up_timestamps 100000 20 45 70 ;;
+    lookups) look_up_timestamps 100000 10 25 40 55 70 ;;
     serial) look_up_timestamps 1 85 ;;
     idle) ;;
     live:*)
       : >"$directory/live.log"
       run_live_load $WARMUP_SECONDS &
-      until grep -q "^ *$WARMUP_SECONDS s " "$directory/live.log"; do kill -0 $! && sleep 0.1 || exit 1; done
-      run_step "${1#live:}"
+      until grep -q "^ *1 s " "$directory/live.log"; do kill -0 $! && sleep 0.1 || exit 1; done
+      start_time=$(date -u -d "+$((WARMUP_SECONDS - 1)) seconds" +%FT%T.%3NZ) run_step "${1#live:}"
       wait $!
       ;;
     *) echo "Unknown step: $1" >&2 && exit 2 ;;
