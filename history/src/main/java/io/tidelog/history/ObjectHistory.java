@@ -76,7 +76,7 @@ public final class ObjectHistory implements History, AutoCloseable {
     var history = new ObjectHistory(context, stores, brokerEpoch, clock);
     history.maintenance.startPolling();
     scheduler.execute(history.probe::sendProbes);
-    scheduler.execute(() -> history.reader.startIndexRefresh(() -> brokerEpoch.getAsLong() > 0));
+    scheduler.execute(() -> history.reader.startPeriodicTasks(() -> brokerEpoch.getAsLong() > 0));
     return history;
   }
 

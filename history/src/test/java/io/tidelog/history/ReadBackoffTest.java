@@ -44,6 +44,24 @@ class ReadBackoffTest {
     assertEquals(4, replayFor(2), 0.4, "with producers that are not delayed");
   }
 
+  @Test
+  void slowsDownOnceTheLatencyExceedsThatWithoutAReplay() {
+    fixture.appendBatches(model, 4000, 4000);
+    fixture.uploadFlush();
+    fixture.store.setLatencyMs(5, 20);
+    produceLatencyMs = 3;
+    reportLatencyRepeatedly();
+    fixture.scheduler.runFor(30_000);
+
+    assertEquals(1.2, replayFor(1), 0.3, "in the first second");
+    produceLatencyMs = 4;
+    replayFor(4);
+    assertEquals(4, replayFor(2), 0.4, "with 1 ms more latency");
+    produceLatencyMs = 5;
+    replayFor(60);
+    assertEquals(1, replayFor(2), 0.2, "with 2 ms more latency");
+  }
+
   private void reportLatencyRepeatedly() {
     member.history().recordProduceLatency(TimeUnit.MILLISECONDS.toNanos(produceLatencyMs));
     fixture.scheduler.scheduleMs(10, this::reportLatencyRepeatedly);

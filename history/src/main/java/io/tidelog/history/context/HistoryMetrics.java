@@ -53,7 +53,7 @@ public record HistoryMetrics(
             .register(registry),
         Gauge.builder()
             .name("tidelog_history_read_limit_bytes_per_second")
-            .help("The limit that applied to the latest read of data for a consumer")
+            .help("The current limit of reads of data for consumers")
             .withoutExemplars()
             .register(registry),
         Gauge.builder()

@@ -38,7 +38,7 @@ public final class HistorySettings {
           10,
           1,
           600_000,
-          "Producers count as delayed while more than 1% of their requests take longer than this in the broker.");
+          "Producers count as delayed while more than 1% of their requests take longer in the broker than this, or 1 ms longer than their p99 without a replay.");
   public static final Setting<Integer> OBJECT_BYTES =
       Setting.ofInt(
           "history.object.bytes",

@@ -59,12 +59,12 @@ public final class BlockReader {
   }
 
   /**
-   * Reads neighboring blocks, in position order, with one attempt. The caller releases the
+   * Reads neighboring blocks, in position order, with one attempt, and leaves them compressed. The caller releases the
    * payloads.
    */
   public CompletableFuture<List<ByteBuf>> readRange(
-      List<BlockLocation> range, boolean decompresses) {
-    return rangeReader.readRange(range, decompresses);
+      List<BlockLocation> range) {
+return rangeReader.readRange(range, false);
   }
 
   public CompletableFuture<ObjectLayout> readLayout(ObjectId objectId) {

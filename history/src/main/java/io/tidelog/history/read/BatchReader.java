@@ -98,7 +98,7 @@ final class BatchReader {
                 && sizeBytes + entry.dataSizeBytes() <= maxBytes
                 && (entry.dataSizeBytes() < smallExtentBytes / 2
                     || entry.location().objectId().equals(first.location().objectId()));
-        ByteBuf payload = fits ? extents.findPayload(entry.location()) : null;
+        ByteBuf payload = fits ? extents.findPayload(entry.location(), Requester.READ_AHEAD) : null;
         if (payload == null) {
           break;
         }

@@ -49,7 +49,7 @@ final class BlockCache {
   /** A request may read a byte that nobody needs for every eight that are needed. */
   private static final int NEEDED_BYTES_PER_SKIPPED_BYTE = 8;
 
-  private record Waiter(CompletableFuture<ByteBuf> payload, BooleanSupplier cancelled) {}
+  private record Waiter(CompletableFuture<ByteBuf> payload, Requester requester) {}
 
   private static final class Entry {
     final BlockLocation location;
@@ -60,10 +60,10 @@ final class BlockCache {
     long accessTimeNs;
     boolean readAlone;
 
-    Entry(BlockLocation location, long dataSizeBytes) {
+    Entry(BlockLocation location, long dataSizeBytes, boolean compressed) {
       this.location = location;
       this.dataSizeBytes = dataSizeBytes;
-      weightBytes = dataSizeBytes + ENTRY_OVERHEAD_BYTES;
+      weightBytes = (compressed ? location.sizeBytes() : dataSizeBytes) + ENTRY_OVERHEAD_BYTES;
     }
   }
 
@@ -135,20 +135,20 @@ final class BlockCache {
   }
 
   /** Returns the payload, which the caller releases, or null if it is not in memory. */
-  @Nullable ByteBuf findPayload(BlockLocation location) {
+  @Nullable ByteBuf findPayload(BlockLocation location, Requester requester) {
     Entry entry = entries.get(location);
     if (entry == null || entry.payload == null) {
       return null;
     }
     hits.inc();
     markUnread(entry);
-    return retainPayload(entry);
+    return retainPayload(entry, requester);
   }
 
   /** Returns the payload, which the caller releases. */
   CompletableFuture<ByteBuf> readPayload(
       BlockLocation location, long dataSizeBytes, Requester requester) {
-    ByteBuf payload = findPayload(location);
+    ByteBuf payload = findPayload(location, requester);
     if (payload != null) {
       return CompletableFuture.completedFuture(payload);
     }
@@ -161,15 +161,15 @@ final class BlockCache {
     misses.inc();
     Entry entry = entries.get(location);
     if (entry == null) {
-      entry = new Entry(location, dataSizeBytes);
-      enqueueEntry(entry, queue);
+      entry = new Entry(location, dataSizeBytes, /* compressed= */ requester.search());
+enqueueEntry(entry, queue);
     } else if (queuedPrefetches.contains(entry)
         || candidates.contains(entry)
         || (!requester.search() && queuedSearches.contains(entry))) {
       removeFromQueues(entry);
       enqueueEntry(entry, queue);
     }
-    var waiter = new Waiter(new CompletableFuture<>(), requester.cancelled());
+    var waiter = new Waiter(new CompletableFuture<>(), requester);
     entry.waiters.add(waiter);
     return waiter.payload();
   }
@@ -182,8 +182,7 @@ final class BlockCache {
   void expectBlock(BlockLocation location, long dataSizeBytes, boolean prefetches) {
     Entry entry = entries.get(location);
     if (entry == null || candidates.remove(entry)) {
-      entry = entry == null ? new Entry(location, dataSizeBytes) : entry;
-      entry.weightBytes = (long) location.sizeBytes() + ENTRY_OVERHEAD_BYTES;
+      entry = entry == null ? new Entry(location, dataSizeBytes, /* compressed= */ true) : entry;
       entry.accessTimeNs = scheduler.getTimeNs();
       enqueueEntry(
           entry,
@@ -222,10 +221,13 @@ final class BlockCache {
     while (evictEntry()) {}
   }
 
-  /** Decompresses the payload of an unread entry at its first use. */
-  private ByteBuf retainPayload(Entry entry) {
+  /** Decompresses the payload of an unread entry for its first consumer. A search gets it as it is. */
+private ByteBuf retainPayload(Entry entry, Requester requester) {
     ByteBuf stored = requireNonNull(entry.payload);
-    ByteBuf payload = stored;
+    if (requester.search()) {
+return stored.retain().duplicate();
+}
+ByteBuf payload = stored;
     if (stored.readableBytes() != entry.dataSizeBytes) {
       payload = Blocks.decompressPayload(stored, entry.location);
       entry.payload = payload;
@@ -320,7 +322,7 @@ final class BlockCache {
               .sum());
       reader.readRange(
           range.stream().map(entry -> entry.location).toList(),
-          /* decompresses= */ search && range.stream().noneMatch(entry -> entry.waiters.isEmpty()),
+          
           payloads ->
               finishRequest(
                   range,
@@ -335,7 +337,7 @@ final class BlockCache {
 
   private static boolean isCancelled(Entry entry) {
     return !entry.waiters.isEmpty()
-        && entry.waiters.stream().allMatch(waiter -> waiter.cancelled().getAsBoolean());
+        && entry.waiters.stream().allMatch(waiter -> waiter.requester().cancelled().getAsBoolean());
   }
 
   /** Adds a queued block before or after {@code range} to it, if it is close and fits. */
@@ -437,7 +439,7 @@ final class BlockCache {
     // A waiter may evict the entry, so all references are taken first.
     List<ByteBuf> payloads;
     try {
-      payloads = waiters.stream().map(_ -> retainPayload(entry)).toList();
+      payloads = waiters.stream().map(waiter -> retainPayload(entry, waiter.requester())).toList();
     } catch (CorruptDataException | OutOfMemoryError e) {
       waiters.forEach(waiter -> waiter.payload().completeExceptionally(e));
       return;

@@ -1,5 +1,6 @@
 package io.tidelog.history.read;
 
+import java.util.concurrent.Executor;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
@@ -33,10 +34,14 @@ public final class ColdReader {
   private final IndexReader indexReader;
   private final BatchReader batchReader;
   private final DeliveryQueue deliveries;
-  private boolean closed;
+  /** Thousands of searches would otherwise take every core for seconds. */
+private final Executor searchExecutor;
+
+private boolean closed;
 
   public ColdReader(HistoryContext context, ObjectStore store) {
     this.context = context;
+searchExecutor = new SerialExecutor(context.executor());
     rateLimit = new ReadRateLimit(context);
     deliveries = new DeliveryQueue(context.scheduler(), rateLimit);
     long capacityBytes = context.settings().getValue(HistorySettings.CACHE_COLD_BYTES);
@@ -66,13 +71,14 @@ public final class ColdReader {
 
   /**
    * Keeps the indexes of this broker's partitions younger than history.delete.delay.ms, so that
-   * their objects exist if the controllers stop. Called on the scheduler.
+   * their objects exist if the controllers stop, and samples the producers' latency. Called on the scheduler.
    */
-  public void startIndexRefresh(BooleanSupplier registered) {
+  public void startPeriodicTasks(BooleanSupplier registered) {
     if (closed) {
       return;
     }
-    if (registered.getAsBoolean()) {
+    rateLimit.updateRate();
+if (registered.getAsBoolean()) {
       indexes.refreshIndexes(
           context.view().get().topicsByNumber().values().stream()
               .flatMap(topic -> topic.partitions().stream())
@@ -81,7 +87,7 @@ public final class ColdReader {
           TimeUnit.MILLISECONDS.toNanos(
               HistorySettings.readMaintenancePolicy(context.settings()).deleteDelayMs() / 2));
     }
-    context.scheduler().scheduleMs(INDEX_REFRESH_INTERVAL_MS, () -> startIndexRefresh(registered));
+    context.scheduler().scheduleMs(INDEX_REFRESH_INTERVAL_MS, () -> startPeriodicTasks(registered));
   }
 
   /** Implements {@link io.tidelog.history.api.History#readBatches}. */
@@ -134,8 +140,7 @@ public final class ColdReader {
                   range.partitionId(),
                   Math.max(range.startOffset(), index.logStartOffset()),
                   range.endOffset());
-          return new TimestampSearch(
-                  context,
+          return new TimestampSearch(context.scheduler(), searchExecutor,
                   indexReader,
                   extents,
                   liveRange,

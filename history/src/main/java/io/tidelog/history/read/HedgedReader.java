@@ -43,16 +43,16 @@ final class HedgedReader {
   /** Calls one of the callbacks, in a later task. The first one owns the payloads. */
   void readRange(
       List<BlockLocation> range,
-      boolean decompresses,
+      
       Consumer<List<ByteBuf>> onSuccess,
       Consumer<Throwable> onFailure) {
     credit = Math.min(MAX_CREDIT, credit + 1);
-    new Read(range, decompresses, onSuccess, onFailure).startAttempt();
+    new Read(range, onSuccess, onFailure).startAttempt();
   }
 
   private final class Read {
     private final List<BlockLocation> range;
-    private final boolean decompresses;
+    
     private final Consumer<List<ByteBuf>> onSuccess;
     private final Consumer<Throwable> onFailure;
     private Scheduler.Timer timer = () -> {};
@@ -62,11 +62,11 @@ final class HedgedReader {
 
     Read(
         List<BlockLocation> range,
-        boolean decompresses,
+        
         Consumer<List<ByteBuf>> onSuccess,
         Consumer<Throwable> onFailure) {
       this.range = range;
-      this.decompresses = decompresses;
+      
       this.onSuccess = onSuccess;
       this.onFailure = onFailure;
     }
@@ -82,7 +82,7 @@ final class HedgedReader {
                 this::startHedge);
       }
       scheduler.onCompletion(
-          reader.readRange(range, decompresses), this::handleSuccess, this::handleFailure);
+          reader.readRange(range), this::handleSuccess, this::handleFailure);
     }
 
     private void startHedge() {

@@ -1,61 +1,108 @@
 package io.tidelog.history.read;
 
-import io.prometheus.metrics.core.metrics.Gauge;
-import io.tidelog.common.Scheduler;
-import io.tidelog.history.context.HistoryContext;
-import io.tidelog.history.context.HistorySettings;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import io.tidelog.history.context.HistorySettings;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.tidelog.history.context.HistoryContext;
+import java.util.Arrays;
+import io.tidelog.common.Scheduler;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The rate at which a broker reads data for consumers. It falls multiplicatively while producers
- * are delayed and rises additively while they are not, so a replay takes only what they leave.
+ * The rate at which a broker reads data for consumers. It learns the producers' p99 latency while no
+ * replay runs, and then holds a replay to the rate that raises it by {@link #ALLOWED_DELAY_NS}.
  * {@link #recordProduceLatency} is thread-safe; the rest is confined to the scheduler.
  */
 final class ReadRateLimit {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long ALLOWED_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** Reads after a longer pause start at the minimum rate if the broker has producers. */
   private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-  private static final double MAX_DELAYED_SHARE = 0.01;
-  private static final int INCREASE_STEP_COUNT = 100;
+  /** Reads below this share of the minimum rate count as a pause. */
+  private static final double IDLE_RATE_SHARE = 0.1;
 
-  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final double MAX_DELAYED_SHARE = 0.01;
+
+  /** A sample without delayed requests raises the rate by 5%, and one with 11% halves it. */
+  private static final double GAIN = 5;
+
+  private static final double BASELINE_TIME_CONSTANT_NS = 30e9;
+  private static final int BUCKET_COUNT = 50;
 
   private final Scheduler scheduler;
   private final long maxBytesPerSecond;
   private final long minBytesPerSecond;
-  private final long maxLatencyNs;
+  private final long bucketWidthNs;
   private final Gauge gauge;
-  private final AtomicLong requestCount = new AtomicLong();
-  private final AtomicLong delayedCount = new AtomicLong();
+
+  // Histograms of latency. The last element counts those above history.read.backoff.latency.ms.
+  private final AtomicLongArray requestCounts = new AtomicLongArray(BUCKET_COUNT + 1);
+  private final double[] baselineCounts = new double[BUCKET_COUNT + 1];
+
   private long sampleTimeNs;
+  private long replayTimeNs;
+  private long sampledBytes;
   private long bytesPerSecond;
 
   ReadRateLimit(HistoryContext context) {
-    maxBytesPerSecond = context.settings().getValue(HistorySettings.READ_BYTES_PER_SECOND);
-    minBytesPerSecond =
-        Math.min(
-            maxBytesPerSecond,
-            context.settings().getValue(HistorySettings.READ_MIN_BYTES_PER_SECOND));
-    maxLatencyNs =
-        TimeUnit.MILLISECONDS.toNanos(
-            context.settings().getValue(HistorySettings.READ_BACKOFF_LATENCY_MS));
     scheduler = context.scheduler();
+    maxBytesPerSecond = context.settings().getValue(HistorySettings.READ_BYTES_PER_SECOND);
+    minBytesPerSecond = Math.min(maxBytesPerSecond, context.settings().getValue(HistorySettings.READ_MIN_BYTES_PER_SECOND));
+    bucketWidthNs = TimeUnit.MILLISECONDS.toNanos(context.settings().getValue(HistorySettings.READ_BACKOFF_LATENCY_MS)) / BUCKET_COUNT;
     gauge = context.metrics().readRateLimit();
-    sampleTimeNs = context.scheduler().getTimeNs() - IDLE_TIMEOUT_NS;
+    sampleTimeNs = scheduler.getTimeNs() - IDLE_TIMEOUT_NS;
+    replayTimeNs = sampleTimeNs;
   }
 
   void recordProduceLatency(long latencyNs) {
-    requestCount.incrementAndGet();
-    if (latencyNs > maxLatencyNs) {
-      delayedCount.incrementAndGet();
-    }
+    requestCounts.incrementAndGet(Math.clamp(latencyNs / bucketWidthNs, 0, BUCKET_COUNT));
   }
 
   Pacer createPacer() {
     return new Pacer();
+  }
+
+  /** Adjusts the rate to the latest latencies. Must be called about every second, or more often. */
+  void updateRate() {
+    long timeNs = scheduler.getTimeNs();
+    double elapsedNs = (double) (timeNs - sampleTimeNs);
+    if (elapsedNs < SAMPLE_INTERVAL_NS) {
+      return;
+    }
+    double[] counts = new double[BUCKET_COUNT + 1];
+    Arrays.setAll(counts, index -> (double) requestCounts.getAndSet(index, 0));
+    double requestCount = sumCounts(counts, 0);
+    if (timeNs - replayTimeNs >= IDLE_TIMEOUT_NS) {
+      double decay = Math.exp(-elapsedNs / BASELINE_TIME_CONSTANT_NS);
+      Arrays.setAll(baselineCounts, index -> decay * baselineCounts[index] + counts[index]);
+      bytesPerSecond = requestCount == 0 ? maxBytesPerSecond : minBytesPerSecond;
+    } else {
+      double delayedShare = sumCounts(counts, findFirstDelayedBucket()) / Math.max(1, requestCount);
+      double factor = Math.max(0.5, 1 + GAIN * (MAX_DELAYED_SHARE - delayedShare));
+      bytesPerSecond = Math.clamp((long) (factor * (double) bytesPerSecond), minBytesPerSecond, maxBytesPerSecond);
+    }
+    if ((double) sampledBytes * 1e9 / elapsedNs > IDLE_RATE_SHARE * (double) minBytesPerSecond) {
+      replayTimeNs = timeNs;
+    }
+    sampleTimeNs = timeNs;
+    sampledBytes = 0;
+    gauge.set((double) bytesPerSecond);
+  }
+
+  private int findFirstDelayedBucket() {
+    double remainingCount = MAX_DELAYED_SHARE * sumCounts(baselineCounts, 0);
+    int index = BUCKET_COUNT;
+    while (index > 0 && baselineCounts[index] < remainingCount) {
+      remainingCount -= baselineCounts[index--];
+    }
+    return (int) Math.min(BUCKET_COUNT, index + 1 + ALLOWED_DELAY_NS / bucketWidthNs);
+  }
+
+  private static double sumCounts(double[] counts, int startIndex) {
+    return Arrays.stream(counts, startIndex, counts.length).sum();
   }
 
   /** Holds one stream of bytes to the rate. */
@@ -68,34 +115,10 @@ final class ReadRateLimit {
     }
 
     void chargeBytes(long sizeBytes) {
+      sampledBytes += sizeBytes;
+      updateRate();
       long timeNs = scheduler.getTimeNs();
-      nextTimeNs =
-          timeNs
-              - Math.min(BURST_NS, timeNs - nextTimeNs)
-              + TimeUnit.SECONDS.toNanos(sizeBytes) / getBytesPerSecond(timeNs);
+      nextTimeNs = timeNs - Math.min(BURST_NS, timeNs - nextTimeNs) + TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond;
     }
-  }
-
-  private long getBytesPerSecond(long timeNs) {
-    long elapsedNs = timeNs - sampleTimeNs;
-    if (elapsedNs >= SAMPLE_INTERVAL_NS) {
-      sampleTimeNs = timeNs;
-      bytesPerSecond =
-          Math.clamp(
-              computeNextRate(elapsedNs, requestCount.getAndSet(0), delayedCount.getAndSet(0)),
-              minBytesPerSecond,
-              maxBytesPerSecond);
-      gauge.set((double) bytesPerSecond);
-    }
-    return bytesPerSecond;
-  }
-
-  private long computeNextRate(long elapsedNs, long sampledCount, long sampledDelayedCount) {
-    if (elapsedNs >= IDLE_TIMEOUT_NS) {
-      return sampledCount == 0 ? maxBytesPerSecond : minBytesPerSecond;
-    }
-    return (double) sampledDelayedCount > MAX_DELAYED_SHARE * (double) sampledCount
-        ? bytesPerSecond / 2
-        : bytesPerSecond + maxBytesPerSecond / INCREASE_STEP_COUNT;
   }
 }

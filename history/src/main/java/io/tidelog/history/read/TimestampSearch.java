@@ -1,5 +1,12 @@
 package io.tidelog.history.read;
 
+import io.tidelog.history.format.Blocks;
+import io.tidelog.metadata.history.CorruptDataException;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.Executor;
+import io.tidelog.common.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;
@@ -23,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * run one after another, on the scheduler or the executor.
  */
 final class TimestampSearch {
-  private final HistoryContext context;
+  private final Scheduler scheduler;
+private final Executor executor;
   private final IndexReader indexReader;
   private final BlockCache extents;
   private final OffsetRange range;
@@ -34,14 +42,15 @@ final class TimestampSearch {
 
   /** Creates a search; {@code timestamp} may be {@link RecordBatches#HIGHEST_TIMESTAMP}. */
   TimestampSearch(
-      HistoryContext context,
+      Scheduler scheduler, Executor executor,
       IndexReader indexReader,
       BlockCache extents,
       OffsetRange range,
       long timestamp,
       Requester requester) {
     this.requester = requester;
-    this.context = context;
+    this.scheduler = scheduler;
+this.executor = executor;
     this.indexReader = indexReader;
     this.extents = extents;
     this.range = range;
@@ -66,8 +75,8 @@ final class TimestampSearch {
                   entries.stream().filter(range::overlapsEntry).toList(), range.startOffset());
               addCandidates(entries);
             })
-        .thenCompose(_ -> AsyncLoops.repeatWhile(context.scheduler(), this::visitNextCandidate))
-        .whenCompleteAsync((_, _) -> candidates.clear(), context.scheduler())
+        .thenCompose(_ -> AsyncLoops.repeatWhile(scheduler, this::visitNextCandidate))
+        .whenCompleteAsync((_, _) -> candidates.clear(), scheduler)
         .thenApply(_ -> Optional.ofNullable(best));
   }
 
@@ -90,33 +99,42 @@ final class TimestampSearch {
               extents
                   .readPayload(extent.location(), extent.dataSizeBytes(), requester)
                   .whenComplete((_, _) -> extents.markConsumed(extent.location()))
-                  .thenAcceptAsync(batches -> searchBatches(extent, batches), context.executor());
+                  .thenAcceptAsync(payload -> searchBatches(extent, payload), executor);
         };
     return visit.thenApply(_ -> true);
   }
 
-  private void searchBatches(Extent extent, ByteBuf batches) {
+  /** Decompresses the extent only up to its first match. */
+  private void searchBatches(Extent extent, ByteBuf payload) {
     long startOffset = Math.max(range.startOffset(), extent.startOffset());
-    try {
-      for (int index = 0;
-          index < batches.readableBytes()
-              && RecordBatches.getBaseOffset(batches, index) < range.endOffset();
-          index += RecordBatches.getSizeBytes(batches, index)) {
-        long maxTimestamp = RecordBatches.getMaxTimestamp(batches, index);
-        if (RecordBatches.getEndOffset(batches, index) > startOffset
-            && maxTimestamp >= timestamp
-            && isBetter(maxTimestamp, RecordBatches.getBaseOffset(batches, index))) {
-          RecordBatches.findOffset(batches, index, timestamp, startOffset)
-              .filter(
-                  found ->
-                      found.offset() < range.endOffset()
-                          && isBetter(found.timestamp(), found.offset()))
+    ByteBuf batch = Unpooled.buffer(RecordBatches.HEADER_SIZE_BYTES);
+    try (InputStream input = Blocks.openPayload(payload, extent.dataSizeBytes())) {
+      while (readBatch(input, batch)
+          && RecordBatches.getBaseOffset(batch, 0) < range.endOffset()
+          && isBetter(Long.MAX_VALUE, RecordBatches.getBaseOffset(batch, 0))) {
+        long maxTimestamp = RecordBatches.getMaxTimestamp(batch, 0);
+        if (RecordBatches.getEndOffset(batch, 0) > startOffset && maxTimestamp >= timestamp
+            && isBetter(maxTimestamp, RecordBatches.getBaseOffset(batch, 0))) {
+          RecordBatches.findOffset(batch, 0, timestamp, startOffset)
+              .filter(found -> found.offset() < range.endOffset() && isBetter(found.timestamp(), found.offset()))
               .ifPresent(found -> best = found);
         }
       }
-    } finally {
-      batches.release();
+    } catch (IOException e) {
+      throw new CorruptDataException("Invalid zstd frame in " + extent.location() + ": " + e.getMessage());
     }
+  }
+
+  /** Replaces the content of {@code batch} by the next one, or returns false at the end. */
+  private static boolean readBatch(InputStream input, ByteBuf batch) throws IOException {
+    int headerBytes = input.readNBytes(batch.array(), 0, RecordBatches.HEADER_SIZE_BYTES);
+    if (headerBytes == 0) {
+      return false;
+    }
+    int recordBytes = RecordBatches.getSizeBytes(batch, 0) - headerBytes;
+    batch.writerIndex(headerBytes).ensureWritable(recordBytes);
+    batch.writerIndex(headerBytes + input.readNBytes(batch.array(), headerBytes, recordBytes));
+    return true;
   }
 
   private boolean isBetter(long candidateTimestamp, long candidateOffset) {
