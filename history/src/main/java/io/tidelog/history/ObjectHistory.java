@@ -88,7 +88,10 @@ public final class ObjectHistory implements History, AutoCloseable {
   @Override
   public CompletableFuture<Long> uploadFlush(
       long walEpoch, long holderEpoch, List<TailSlice> slices, long availableMs) {
-    return uploader.uploadFlush(walEpoch, holderEpoch, slices, availableMs);
+    List<Long> partitionIds = slices.stream().map(TailSlice::getPartitionId).toList();
+    return uploader
+        .uploadFlush(walEpoch, holderEpoch, slices, availableMs)
+        .whenComplete((_, _) -> reader.reloadIndexes(partitionIds));
   }
 
   @Override

@@ -1,18 +1,18 @@
 package io.tidelog.history.format;
 
-import java.io.IOException;
-import java.io.InputStream;
+import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
-import java.io.BufferedInputStream;
-import com.github.luben.zstd.RecyclingBufferPool;
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.CorruptDataException;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -93,7 +93,10 @@ public final class Blocks {
   /** Streams the content of a verified payload. Closing the stream releases {@code payload}. */
   public static InputStream openPayload(ByteBuf payload, long dataSizeBytes) throws IOException {
     var input = new ByteBufInputStream(payload, /* releaseOnClose= */ true);
-    return payload.readableBytes() == dataSizeBytes ? input : new BufferedInputStream(new ZstdInputStreamNoFinalizer(input, RecyclingBufferPool.INSTANCE));
+    return payload.readableBytes() == dataSizeBytes
+        ? input
+        : new BufferedInputStream(
+            new ZstdInputStreamNoFinalizer(input, RecyclingBufferPool.INSTANCE));
   }
 
   private static byte[] decompressArray(byte[] frame) {

@@ -59,12 +59,11 @@ public final class BlockReader {
   }
 
   /**
-   * Reads neighboring blocks, in position order, with one attempt, and leaves them compressed. The caller releases the
-   * payloads.
+   * Reads neighboring blocks, in position order, with one attempt, and leaves them compressed. The
+   * caller releases the payloads.
    */
-  public CompletableFuture<List<ByteBuf>> readRange(
-      List<BlockLocation> range) {
-return rangeReader.readRange(range, false);
+  public CompletableFuture<List<ByteBuf>> readRange(List<BlockLocation> range) {
+    return rangeReader.readRange(range, false);
   }
 
   public CompletableFuture<ObjectLayout> readLayout(ObjectId objectId) {

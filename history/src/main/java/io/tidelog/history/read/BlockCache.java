@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +94,10 @@ final class BlockCache {
   private long consumedBytes;
 
   private long loadingBytes;
+
+  /** The size of the payloads that searches retain, which eviction does not free. */
+  private long searchingBytes;
+
   private int loadingCount;
 
   private boolean admissionScheduled;
@@ -162,7 +165,7 @@ final class BlockCache {
     Entry entry = entries.get(location);
     if (entry == null) {
       entry = new Entry(location, dataSizeBytes, /* compressed= */ requester.search());
-enqueueEntry(entry, queue);
+      enqueueEntry(entry, queue);
     } else if (queuedPrefetches.contains(entry)
         || candidates.contains(entry)
         || (!requester.search() && queuedSearches.contains(entry))) {
@@ -216,18 +219,28 @@ enqueueEntry(entry, queue);
     }
   }
 
+  /** Records that a search has released the payload that {@link #readPayload} gave it. */
+  void finishSearch(BlockLocation location) {
+    searchingBytes -= location.sizeBytes();
+    markConsumed(location);
+    scheduleAdmission(0);
+  }
+
   void close() {
     closed = true;
     while (evictEntry()) {}
   }
 
-  /** Decompresses the payload of an unread entry for its first consumer. A search gets it as it is. */
-private ByteBuf retainPayload(Entry entry, Requester requester) {
+  /**
+   * Decompresses the payload of an unread entry for its first consumer. A search gets it as it is.
+   */
+  private ByteBuf retainPayload(Entry entry, Requester requester) {
     ByteBuf stored = requireNonNull(entry.payload);
     if (requester.search()) {
-return stored.retain().duplicate();
-}
-ByteBuf payload = stored;
+      searchingBytes += entry.location.sizeBytes();
+      return stored.retain().duplicate();
+    }
+    ByteBuf payload = stored;
     if (stored.readableBytes() != entry.dataSizeBytes) {
       payload = Blocks.decompressPayload(stored, entry.location);
       entry.payload = payload;
@@ -290,7 +303,8 @@ ByteBuf payload = stored;
           !queuedReads.isEmpty()
               || (!queuedPrefetches.isEmpty()
                   && usedBytes - consumedBytes < getPrefetchCapacityBytes() / 8 * 7);
-      if (!consumerReady && queuedSearches.isEmpty()) {
+      boolean searchReady = !queuedSearches.isEmpty() && searchingBytes < capacityBytes / 8;
+      if (!consumerReady && !searchReady) {
         return;
       }
       long delayNs = pacer.computeDelayNs();
@@ -299,7 +313,7 @@ ByteBuf payload = stored;
         return;
       }
       LinkedHashSet<Entry> consumerQueue = queuedReads.isEmpty() ? queuedPrefetches : queuedReads;
-      boolean search = !queuedSearches.isEmpty() && (searchHasTurn || !consumerReady);
+      boolean search = searchReady && (searchHasTurn || !consumerReady);
       Entry first = search ? queuedSearches.getFirst() : consumerQueue.getFirst();
       if (isCancelled(first)) {
         dequeueEntry(first);
@@ -322,7 +336,6 @@ ByteBuf payload = stored;
               .sum());
       reader.readRange(
           range.stream().map(entry -> entry.location).toList(),
-          
           payloads ->
               finishRequest(
                   range,

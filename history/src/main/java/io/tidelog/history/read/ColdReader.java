@@ -1,6 +1,5 @@
 package io.tidelog.history.read;
 
-import java.util.concurrent.Executor;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
@@ -9,8 +8,10 @@ import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.io.BlockReader;
 import io.tidelog.metadata.history.PartitionIndex;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -34,14 +35,15 @@ public final class ColdReader {
   private final IndexReader indexReader;
   private final BatchReader batchReader;
   private final DeliveryQueue deliveries;
-  /** Thousands of searches would otherwise take every core for seconds. */
-private final Executor searchExecutor;
 
-private boolean closed;
+  /** Thousands of searches would otherwise take every core for seconds. */
+  private final Executor searchExecutor;
+
+  private boolean closed;
 
   public ColdReader(HistoryContext context, ObjectStore store) {
     this.context = context;
-searchExecutor = new SerialExecutor(context.executor());
+    searchExecutor = new SerialExecutor(context.executor());
     rateLimit = new ReadRateLimit(context);
     deliveries = new DeliveryQueue(context.scheduler(), rateLimit);
     long capacityBytes = context.settings().getValue(HistorySettings.CACHE_COLD_BYTES);
@@ -71,14 +73,15 @@ searchExecutor = new SerialExecutor(context.executor());
 
   /**
    * Keeps the indexes of this broker's partitions younger than history.delete.delay.ms, so that
-   * their objects exist if the controllers stop, and samples the producers' latency. Called on the scheduler.
+   * their objects exist if the controllers stop, and samples the producers' latency. Called on the
+   * scheduler.
    */
   public void startPeriodicTasks(BooleanSupplier registered) {
     if (closed) {
       return;
     }
     rateLimit.updateRate();
-if (registered.getAsBoolean()) {
+    if (registered.getAsBoolean()) {
       indexes.refreshIndexes(
           context.view().get().topicsByNumber().values().stream()
               .flatMap(topic -> topic.partitions().stream())
@@ -140,7 +143,9 @@ if (registered.getAsBoolean()) {
                   range.partitionId(),
                   Math.max(range.startOffset(), index.logStartOffset()),
                   range.endOffset());
-          return new TimestampSearch(context.scheduler(), searchExecutor,
+          return new TimestampSearch(
+                  context.scheduler(),
+                  searchExecutor,
                   indexReader,
                   extents,
                   liveRange,
@@ -153,6 +158,18 @@ if (registered.getAsBoolean()) {
   /** Reports the latency of a Produce request, from any thread. */
   public void recordProduceLatency(long latencyNs) {
     rateLimit.recordProduceLatency(latencyNs);
+  }
+
+  /** Loads the indexes that an upload has changed, before the controllers can stop. Thread-safe. */
+  public void reloadIndexes(List<Long> partitionIds) {
+    context
+        .scheduler()
+        .execute(
+            () ->
+                partitionIds.forEach(
+                    partitionId -> {
+                      var _ = indexes.loadIndex(partitionId);
+                    }));
   }
 
   /** Shrinks the cache by {@code sizeBytes} until the next call. Any thread may call this. */

@@ -42,17 +42,15 @@ final class HedgedReader {
 
   /** Calls one of the callbacks, in a later task. The first one owns the payloads. */
   void readRange(
-      List<BlockLocation> range,
-      
-      Consumer<List<ByteBuf>> onSuccess,
-      Consumer<Throwable> onFailure) {
+      List<BlockLocation> range, Consumer<List<ByteBuf>> onSuccess, Consumer<Throwable> onFailure) {
+
     credit = Math.min(MAX_CREDIT, credit + 1);
     new Read(range, onSuccess, onFailure).startAttempt();
   }
 
   private final class Read {
     private final List<BlockLocation> range;
-    
+
     private final Consumer<List<ByteBuf>> onSuccess;
     private final Consumer<Throwable> onFailure;
     private Scheduler.Timer timer = () -> {};
@@ -62,11 +60,10 @@ final class HedgedReader {
 
     Read(
         List<BlockLocation> range,
-        
         Consumer<List<ByteBuf>> onSuccess,
         Consumer<Throwable> onFailure) {
       this.range = range;
-      
+
       this.onSuccess = onSuccess;
       this.onFailure = onFailure;
     }
@@ -81,8 +78,7 @@ final class HedgedReader {
                             / MIN_BYTES_PER_MS),
                 this::startHedge);
       }
-      scheduler.onCompletion(
-          reader.readRange(range), this::handleSuccess, this::handleFailure);
+      scheduler.onCompletion(reader.readRange(range), this::handleSuccess, this::handleFailure);
     }
 
     private void startHedge() {

@@ -1,16 +1,16 @@
 package io.tidelog.history.read;
 
-import java.util.concurrent.TimeUnit;
-import io.tidelog.history.context.HistorySettings;
 import io.prometheus.metrics.core.metrics.Gauge;
-import io.tidelog.history.context.HistoryContext;
-import java.util.Arrays;
 import io.tidelog.common.Scheduler;
+import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.context.HistorySettings;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The rate at which a broker reads data for consumers. It learns the producers' p99 latency while no
- * replay runs, and then holds a replay to the rate that raises it by {@link #ALLOWED_DELAY_NS}.
+ * The rate at which a broker reads data for consumers. It learns the producers' p99 latency while
+ * no replay runs, and then holds a replay to the rate that raises it by {@link #ALLOWED_DELAY_NS}.
  * {@link #recordProduceLatency} is thread-safe; the rest is confined to the scheduler.
  */
 final class ReadRateLimit {
@@ -50,8 +50,14 @@ final class ReadRateLimit {
   ReadRateLimit(HistoryContext context) {
     scheduler = context.scheduler();
     maxBytesPerSecond = context.settings().getValue(HistorySettings.READ_BYTES_PER_SECOND);
-    minBytesPerSecond = Math.min(maxBytesPerSecond, context.settings().getValue(HistorySettings.READ_MIN_BYTES_PER_SECOND));
-    bucketWidthNs = TimeUnit.MILLISECONDS.toNanos(context.settings().getValue(HistorySettings.READ_BACKOFF_LATENCY_MS)) / BUCKET_COUNT;
+    minBytesPerSecond =
+        Math.min(
+            maxBytesPerSecond,
+            context.settings().getValue(HistorySettings.READ_MIN_BYTES_PER_SECOND));
+    bucketWidthNs =
+        TimeUnit.MILLISECONDS.toNanos(
+                context.settings().getValue(HistorySettings.READ_BACKOFF_LATENCY_MS))
+            / BUCKET_COUNT;
     gauge = context.metrics().readRateLimit();
     sampleTimeNs = scheduler.getTimeNs() - IDLE_TIMEOUT_NS;
     replayTimeNs = sampleTimeNs;
@@ -82,7 +88,9 @@ final class ReadRateLimit {
     } else {
       double delayedShare = sumCounts(counts, findFirstDelayedBucket()) / Math.max(1, requestCount);
       double factor = Math.max(0.5, 1 + GAIN * (MAX_DELAYED_SHARE - delayedShare));
-      bytesPerSecond = Math.clamp((long) (factor * (double) bytesPerSecond), minBytesPerSecond, maxBytesPerSecond);
+      bytesPerSecond =
+          Math.clamp(
+              (long) (factor * (double) bytesPerSecond), minBytesPerSecond, maxBytesPerSecond);
     }
     if ((double) sampledBytes * 1e9 / elapsedNs > IDLE_RATE_SHARE * (double) minBytesPerSecond) {
       replayTimeNs = timeNs;
@@ -118,7 +126,10 @@ final class ReadRateLimit {
       sampledBytes += sizeBytes;
       updateRate();
       long timeNs = scheduler.getTimeNs();
-      nextTimeNs = timeNs - Math.min(BURST_NS, timeNs - nextTimeNs) + TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond;
+      nextTimeNs =
+          timeNs
+              - Math.min(BURST_NS, timeNs - nextTimeNs)
+              + TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond;
     }
   }
 }

@@ -1,8 +1,9 @@
 package io.tidelog.history.read;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+
 /** Runs one task at a time on another executor. Thread-safe. */
 final class SerialExecutor implements Executor {
   private final Executor delegate;

@@ -1,27 +1,26 @@
 package io.tidelog.history.read;
 
-import io.tidelog.history.format.Blocks;
-import io.tidelog.metadata.history.CorruptDataException;
-import io.netty.buffer.Unpooled;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.concurrent.Executor;
-import io.tidelog.common.Scheduler;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.history.context.AsyncLoops;
-import io.tidelog.history.context.HistoryContext;
+import io.tidelog.history.format.Blocks;
+import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexEntries;
 import io.tidelog.metadata.history.IndexEntry;
 import io.tidelog.metadata.history.PageReference;
 import io.tidelog.metadata.history.PartitionIndex;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimestampSearch {
   private final Scheduler scheduler;
-private final Executor executor;
+  private final Executor executor;
   private final IndexReader indexReader;
   private final BlockCache extents;
   private final OffsetRange range;
@@ -42,7 +41,8 @@ private final Executor executor;
 
   /** Creates a search; {@code timestamp} may be {@link RecordBatches#HIGHEST_TIMESTAMP}. */
   TimestampSearch(
-      Scheduler scheduler, Executor executor,
+      Scheduler scheduler,
+      Executor executor,
       IndexReader indexReader,
       BlockCache extents,
       OffsetRange range,
@@ -50,7 +50,7 @@ private final Executor executor;
       Requester requester) {
     this.requester = requester;
     this.scheduler = scheduler;
-this.executor = executor;
+    this.executor = executor;
     this.indexReader = indexReader;
     this.extents = extents;
     this.range = range;
@@ -98,8 +98,11 @@ this.executor = executor;
           case Extent extent ->
               extents
                   .readPayload(extent.location(), extent.dataSizeBytes(), requester)
-                  .whenComplete((_, _) -> extents.markConsumed(extent.location()))
-                  .thenAcceptAsync(payload -> searchBatches(extent, payload), executor);
+                  .thenCompose(
+                      payload ->
+                          CompletableFuture.runAsync(() -> searchBatches(extent, payload), executor)
+                              .whenCompleteAsync(
+                                  (_, _) -> extents.finishSearch(extent.location()), scheduler));
         };
     return visit.thenApply(_ -> true);
   }
@@ -113,15 +116,20 @@ this.executor = executor;
           && RecordBatches.getBaseOffset(batch, 0) < range.endOffset()
           && isBetter(Long.MAX_VALUE, RecordBatches.getBaseOffset(batch, 0))) {
         long maxTimestamp = RecordBatches.getMaxTimestamp(batch, 0);
-        if (RecordBatches.getEndOffset(batch, 0) > startOffset && maxTimestamp >= timestamp
+        if (RecordBatches.getEndOffset(batch, 0) > startOffset
+            && maxTimestamp >= timestamp
             && isBetter(maxTimestamp, RecordBatches.getBaseOffset(batch, 0))) {
           RecordBatches.findOffset(batch, 0, timestamp, startOffset)
-              .filter(found -> found.offset() < range.endOffset() && isBetter(found.timestamp(), found.offset()))
+              .filter(
+                  found ->
+                      found.offset() < range.endOffset()
+                          && isBetter(found.timestamp(), found.offset()))
               .ifPresent(found -> best = found);
         }
       }
     } catch (IOException e) {
-      throw new CorruptDataException("Invalid zstd frame in " + extent.location() + ": " + e.getMessage());
+      throw new CorruptDataException(
+          "Invalid zstd frame in " + extent.location() + ": " + e.getMessage());
     }
   }
 

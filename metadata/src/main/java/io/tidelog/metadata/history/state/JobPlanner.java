@@ -25,6 +25,7 @@ import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,7 +85,7 @@ final class JobPlanner {
                 && jobs.isEligible(key, request);
     MaintenanceJob job =
         isAssigned.test(new JobKey(JobKey.Kind.DELETION, 0), 0L) ? planDeletion(request) : null;
-    if (job == null) {
+    if (job == null && request.kinds().contains(JobKey.Kind.OBJECT_MERGE)) {
       job =
           planMerge(
               request,
@@ -159,12 +160,14 @@ final class JobPlanner {
   }
 
   private @Nullable ObjectMerge planMerge(FindJob request, Predicate<JobKey> isAssigned) {
+    Map<Integer, Boolean> assignmentsByWriterId = new HashMap<>();
     Set<ObjectId> reservedIds = jobs.listReservedObjects(JobKey.Kind.INDEX_UPDATE);
     List<SmallExtentObject> assigned =
         objects.getSmallExtentObjects().stream()
             .filter(
                 staged ->
-                    isAssigned.test(createMergeKey(staged))
+                    assignmentsByWriterId.computeIfAbsent(
+                            staged.brokerId(), _ -> isAssigned.test(createMergeKey(staged)))
                         && !reservedIds.contains(staged.getObjectId()))
             .toList();
     List<SmallExtentObject> inputs = selectInputs(assigned, request);
