@@ -14,8 +14,13 @@ import java.util.concurrent.Executor;
  * The log's thread only notes each tail's offsets; a worker then finds the batches.
  */
 final class Flush {
+  private static final int PREFETCH_COUNT = 64;
+
   private final Map<TailKey, SegmentSlice.Builder> buildersByKey = new LinkedHashMap<>();
   private final List<CompletableFuture<SegmentBatches>> segments;
+
+  @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
+  private int prefetchResult;
 
   /**
    * Covers the segments in [firstSegmentNumber, endSegmentNumber). No tail needs an earlier one.
@@ -70,6 +75,9 @@ final class Flush {
 
   private void addBatches(SegmentBatches segment) {
     for (int batch = 0; batch < segment.batchCount(); batch++) {
+      if (batch % PREFETCH_COUNT == 0) {
+        prefetchResult += segment.prefetchHeaders(batch, PREFETCH_COUNT);
+      }
       int index = segment.batchIndexes()[batch];
       SegmentSlice.Builder builder = buildersByKey.get(segment.getKey(index));
       if (builder != null) {

@@ -54,6 +54,18 @@ record SegmentBatches(
         .filter(index -> getKey(index).equals(key) && endsInRange(index, startOffset, endOffset));
   }
 
+  /** Loads the entry and batch headers of up to {@code count} batches into the CPU's cache. */
+  int prefetchHeaders(int firstBatch, int count) {
+    int sum = 0;
+    for (int batch = firstBatch; batch < Math.min(firstBatch + count, batchCount); batch++) {
+      sum +=
+          buffer.getByte(batchIndexes[batch] - DataEntries.HEADER_SIZE_BYTES)
+              + buffer.getByte(
+                  batchIndexes[batch] + RecordBatches.MAX_TIMESTAMP_OFFSET + Long.BYTES);
+    }
+    return sum;
+  }
+
   TailKey getKey(int index) {
     return explicitKeys.isEmpty()
         ? DataEntries.getKey(buffer, index)

@@ -8,6 +8,7 @@ import io.tidelog.wal.CorruptWalException;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /** A {@link TailSlice} over segments in memory. Immutable. */
 final class SegmentSlice implements TailSlice {
@@ -21,6 +22,8 @@ final class SegmentSlice implements TailSlice {
     private final IntArrayList bufferIndexes = new IntArrayList();
     private final IntArrayList batchSizesBytes = new IntArrayList();
     private long sizeBytes;
+    private final LongArrayList maxTimestamps = new LongArrayList();
+    private boolean hasTransactions;
 
     /** Runs on the log's thread. */
     Builder(WalTail tail, long startOffset, long endOffset) {
@@ -40,6 +43,8 @@ final class SegmentSlice implements TailSlice {
         bufferIndexes.addInt(index);
         batchSizesBytes.addInt(batchSizeBytes);
         sizeBytes += batchSizeBytes;
+        maxTimestamps.addLong(RecordBatches.getMaxTimestamp(segment.buffer(), index));
+        hasTransactions |= RecordBatches.isTransactional(segment.buffer(), index);
       }
     }
 
@@ -56,12 +61,19 @@ final class SegmentSlice implements TailSlice {
     }
   }
 
+  private static final int PREFETCH_COUNT = 16;
+
   private final TailKey key;
   private final List<AbortedTransaction> abortedTransactions;
   private final List<ByteBuf> buffers;
   private final IntArrayList bufferIndexes;
   private final IntArrayList batchSizesBytes;
   private final long sizeBytes;
+  private final LongArrayList maxTimestamps;
+  private final boolean hasTransactions;
+
+  @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
+  private int prefetchResult;
 
   private SegmentSlice(Builder builder) {
     key = builder.key;
@@ -70,6 +82,8 @@ final class SegmentSlice implements TailSlice {
     bufferIndexes = builder.bufferIndexes;
     batchSizesBytes = builder.batchSizesBytes;
     sizeBytes = builder.sizeBytes;
+    maxTimestamps = builder.maxTimestamps;
+    hasTransactions = builder.hasTransactions;
   }
 
   @Override
@@ -114,12 +128,15 @@ final class SegmentSlice implements TailSlice {
 
   @Override
   public long getBatchMaxTimestamp(int batchIndex) {
-    return RecordBatches.getMaxTimestamp(buffers.get(batchIndex), bufferIndexes.getInt(batchIndex));
+    return maxTimestamps.getLong(batchIndex);
   }
 
   @Override
   public void copyBatch(
       int batchIndex, int batchPosition, byte[] target, int targetIndex, int length) {
+    if (batchIndex % PREFETCH_COUNT == 0) {
+      prefetchBatches(batchIndex + 1);
+    }
     buffers
         .get(batchIndex)
         .getBytes(bufferIndexes.getInt(batchIndex) + batchPosition, target, targetIndex, length);
@@ -128,5 +145,25 @@ final class SegmentSlice implements TailSlice {
   @Override
   public List<AbortedTransaction> getAbortedTransactions() {
     return abortedTransactions;
+  }
+
+  @Override
+  public boolean mayHaveTransactions() {
+    return hasTransactions;
+  }
+
+  /** Each batch is on another page, so its first and last byte miss the TLB as well. */
+  private void prefetchBatches(int startIndex) {
+    int sum = 0;
+    for (int index = startIndex;
+        index < Math.min(startIndex + PREFETCH_COUNT, buffers.size());
+        index++) {
+      ByteBuf buffer = buffers.get(index);
+      int bufferIndex = bufferIndexes.getInt(index);
+      sum +=
+          buffer.getByte(bufferIndex)
+              + buffer.getByte(bufferIndex + batchSizesBytes.getInt(index) - 1);
+    }
+    prefetchResult = sum;
   }
 }
