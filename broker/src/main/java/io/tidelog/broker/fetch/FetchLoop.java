@@ -7,9 +7,11 @@ import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.HotReader;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.PriorityQueue;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -19,7 +21,11 @@ import org.agrona.collections.Long2ObjectHashMap;
  * loop, except for {@link #publishChanges}.
  */
 final class FetchLoop {
-  private record DelayedTurn(long timeNs, FetchProcessor processor) {}
+  private static final int CYCLES_PER_RESPONSE = 3;
+  private static final int CYCLES_PER_RESPONSE_OF_MANY = 5;
+
+  /** With more waiting consumers, their responses cost more than the records in them. */
+  private static final int MANY_CONSUMERS_COUNT = 64;
 
   private static final long TIME_SLICE_NS = TimeUnit.MICROSECONDS.toNanos(400);
 
@@ -38,9 +44,20 @@ final class FetchLoop {
 
   private volatile boolean hasSubscribers;
 
-  /** Tail consumers that were answered recently. */
-  private final PriorityQueue<DelayedTurn> delayedTurns =
-      new PriorityQueue<>((first, second) -> Long.signum(first.timeNs() - second.timeNs()));
+  /** The partition ids whose subscribers are notified before the next responses. */
+  private final List<long[]> pendingChanges = new ArrayList<>();
+
+  private final List<FetchEntry> changedEntries = new ArrayList<>();
+
+  /** Tail consumers that were answered recently, by the number of the cycle that answers them. */
+  private final List<List<FetchProcessor>> delayedTurns =
+      Stream.<List<FetchProcessor>>generate(ArrayList::new)
+          .limit(CYCLES_PER_RESPONSE_OF_MANY)
+          .toList();
+
+  private int delayedTurnCount;
+  private long cycleNumber;
+  private long nextCycleNs;
 
   // Each kind has its own time slice, so that no number of large responses delays tail consumers.
   private final ArrayDeque<FetchProcessor> tailTurns = new ArrayDeque<>();
@@ -56,14 +73,18 @@ final class FetchLoop {
     this.pacer = pacer;
     hotReader = directory.getLog().createHotReader();
     responseWriter = new FetchResponseWriter(hotReader, new LeaderHints(directory));
-    timer = new WakeUpTimer(scheduler, this::runTurns);
+    timer = new WakeUpTimer(scheduler, this::advanceCycle);
+    nextCycleNs = scheduler.getTimeNs();
   }
 
-  /** Notifies the subscribers of these partitions, in a later task. Any thread may call this. */
-  void publishChanges(long[] partitionIds) {
+  /**
+   * Notifies the subscribers of these partitions, in a later task if {@code urgent}, and otherwise
+   * within CYCLES_PER_RESPONSE. Any thread may call this.
+   */
+  void publishChanges(long[] partitionIds, boolean urgent) {
     // An entry that subscribes later is evaluated after that, and so sees the change.
     if (hasSubscribers) {
-      scheduler.execute(() -> notifySubscribers(partitionIds));
+      scheduler.execute(() -> addChanges(partitionIds, urgent));
     }
   }
 
@@ -101,36 +122,92 @@ final class FetchLoop {
   }
 
   /**
-   * As {@link #requestLaggingTurn}, but not within the pacer's interval of {@code lastResponseNs}.
+   * As {@link #requestLaggingTurn}, but a consumer that was answered recently waits for its cycle.
+   * A few consumers share one cycle, so that only the first reads the new batches from memory. Many
+   * are spread over the cycles by {@code phase}.
    */
-  void requestTailTurn(FetchProcessor processor, long lastResponseNs, long deadlineNs) {
+  void requestTailTurn(FetchProcessor processor, int phase, long lastResponseNs, long deadlineNs) {
     long nowNs = scheduler.getTimeNs();
-    long delayNs =
-        Math.min(
-            lastResponseNs
-                + pacer.getFetchIntervalNs(nowNs, delayedTurns.size() + tailTurns.size())
-                - nowNs,
-            deadlineNs - nowNs);
-    if (delayNs <= 0) {
+    boolean many = delayedTurnCount + tailTurns.size() > MANY_CONSUMERS_COUNT;
+    int cycleCount = many ? CYCLES_PER_RESPONSE_OF_MANY : CYCLES_PER_RESPONSE;
+    long intervalNs = cycleCount * pacer.getCycleNs(nowNs);
+    if (nowNs - lastResponseNs >= intervalNs || deadlineNs - nowNs < pacer.getCycleNs(nowNs)) {
       tailTurns.add(processor);
       scheduleTurns();
-    } else {
-      delayedTurns.add(new DelayedTurn(nowNs + delayNs, processor));
-      scheduleDelayedTurns(nowNs);
+      return;
+    }
+    long delayCycleCount =
+        Math.min(
+            1 + Math.floorMod((many ? phase : 0) - cycleNumber - 1, cycleCount),
+            Math.ceilDiv((deadlineNs - nowNs) * cycleCount, Math.max(1, intervalNs)));
+    getDelayedTurns(cycleNumber + delayCycleCount).add(processor);
+    delayedTurnCount++;
+    scheduleCycle(nowNs);
+  }
+
+  private List<FetchProcessor> getDelayedTurns(long number) {
+    return delayedTurns.get(Math.floorMod(number, delayedTurns.size()));
+  }
+
+  /** Under load a confirmation starts each cycle, so that the responses include its records. */
+  private void addChanges(long[] partitionIds, boolean urgent) {
+    pendingChanges.add(partitionIds);
+    if (urgent || pacer.getCycleNs(scheduler.getTimeNs()) == 0) {
+      notifySubscribers();
+    }
+    advanceCycle();
+  }
+
+  private void advanceCycle() {
+    long nowNs = scheduler.getTimeNs();
+    if (nowNs - nextCycleNs >= 0) {
+      long cycleNs = pacer.getCycleNs(nowNs);
+      nextCycleNs = nowNs + Math.max(cycleNs / 2, cycleNs - (nowNs - nextCycleNs));
+      timer.cancelTimer();
+      if ((cycleNumber + 1) % CYCLES_PER_RESPONSE == 0) {
+        notifySubscribers();
+      }
+      List<FetchProcessor> turns = getDelayedTurns(++cycleNumber);
+      if (!turns.isEmpty()) {
+        tailTurns.addAll(turns);
+        delayedTurnCount -= turns.size();
+        turns.clear();
+        scheduleTurns();
+      }
+    }
+    scheduleCycle(nowNs);
+  }
+
+  /** Starts the next cycle if no confirmation does, at a time at which the loop wakes up anyway. */
+  private void scheduleCycle(long nowNs) {
+    if (delayedTurnCount > 0 || !pendingChanges.isEmpty()) {
+      timer.scheduleAt(pacer.getNextPollTimeNs(nextCycleNs + pacer.getCycleNs(nowNs), nowNs));
     }
   }
 
-  private void notifySubscribers(long[] partitionIds) {
-    for (long partitionId : partitionIds) {
-      for (FetchEntry entry = subscribersByPartitionId.get(partitionId);
-          entry != null;
-          entry = entry.nextSubscriber) {
-        entry.session.onEntryChanged(entry);
+  /**
+   * Walks the lists breadth first and before any other work, so that their cache misses overlap.
+   */
+  private void notifySubscribers() {
+    for (long[] partitionIds : pendingChanges) {
+      for (long partitionId : partitionIds) {
+        FetchEntry first = subscribersByPartitionId.get(partitionId);
+        if (first != null) {
+          changedEntries.add(first);
+        }
       }
     }
-    if (!delayedTurns.isEmpty() && delayedTurns.element().timeNs() - scheduler.getTimeNs() <= 0) {
-      scheduleTurns();
+    pendingChanges.clear();
+    for (int index = 0; index < changedEntries.size(); index++) {
+      FetchEntry next = changedEntries.get(index).nextSubscriber;
+      if (next != null) {
+        changedEntries.add(next);
+      }
     }
+    for (FetchEntry entry : changedEntries) {
+      entry.session.onEntryChanged(entry);
+    }
+    changedEntries.clear();
   }
 
   /**
@@ -149,25 +226,13 @@ final class FetchLoop {
     }
   }
 
-  /** Under load a confirmation comes first, and the response then includes its records. */
-  private void scheduleDelayedTurns(long nowNs) {
-    long pollTimeNs = pacer.getNextPollTimeNs(delayedTurns.element().timeNs(), nowNs);
-    timer.scheduleAt(pacer.getNextPollTimeNs(pollTimeNs, nowNs));
-  }
-
   private void runTurns() {
-    long nowNs = scheduler.getTimeNs();
-    while (!delayedTurns.isEmpty() && delayedTurns.element().timeNs() - nowNs <= 0) {
-      tailTurns.add(delayedTurns.remove().processor());
-    }
-    timer.cancelTimer();
+    notifySubscribers();
     runTimeSlice(tailTurns);
     runTimeSlice(laggingTurns);
     hotReader.unpinSegments();
     if (!tailTurns.isEmpty() || !laggingTurns.isEmpty()) {
       scheduleTurns();
-    } else if (!delayedTurns.isEmpty()) {
-      scheduleDelayedTurns(nowNs);
     }
   }
 

@@ -197,7 +197,9 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     if (lastResponseTruncated) {
       service.getLoop(connection).requestLaggingTurn(this);
     } else {
-      service.getLoop(connection).requestTailTurn(this, lastResponseNs, deadlineNs);
+      service
+          .getLoop(connection)
+          .requestTailTurn(this, session.getPartitionHash(), lastResponseNs, deadlineNs);
     }
   }
 }

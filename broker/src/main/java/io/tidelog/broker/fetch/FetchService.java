@@ -56,18 +56,22 @@ public final class FetchService implements Log.Listener {
 
   @Override
   public void onCommitsResolved(List<? extends LeaderPartition> advanced) {
-    onPartitionsChanged(advanced);
+    publishChanges(advanced, false);
   }
 
   @Override
   public void onPartitionsChanged(List<? extends LeaderPartition> partitions) {
+    publishChanges(partitions, true);
+  }
+
+  private void publishChanges(List<? extends LeaderPartition> partitions, boolean urgent) {
     if (!partitions.isEmpty()) {
       var partitionIds = new long[partitions.size()];
       for (int index = 0; index < partitionIds.length; index++) {
         partitionIds[index] = partitions.get(index).getPartitionId();
       }
       for (FetchLoop loop : loops) {
-        loop.publishChanges(partitionIds);
+        loop.publishChanges(partitionIds, urgent);
       }
     }
   }

@@ -9,6 +9,7 @@ import io.tidelog.broker.security.DataRequestAuthorizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -34,6 +35,7 @@ final class FetchSession {
   private final ArrayList<FetchEntry> servedCandidates = new ArrayList<>();
   private int sessionId;
   private int nextEpoch;
+  private int partitionHash;
   private int fullRequestNumber;
   private long responseNumber;
   private boolean hasForgottenEntries;
@@ -60,6 +62,11 @@ final class FetchSession {
   /** Makes the client's next incremental request fail, so that it lists its partitions again. */
   void invalidateEpoch() {
     nextEpoch = FetchRequest.FINAL_EPOCH;
+  }
+
+  /** Returns a value that is equal for sessions with the same partitions. */
+  int getPartitionHash() {
+    return partitionHash;
   }
 
   List<FetchEntry> getCandidates() {
@@ -262,6 +269,7 @@ final class FetchSession {
       if (entry.partitionId >= 0) {
         service.getLoop(connection).addSubscriber(entry);
         entries.put(entry.partitionId, entry);
+        partitionHash ^= Hashing.hash(entry.partitionId);
       }
     }
     entry.topic = topic;
@@ -287,6 +295,7 @@ final class FetchSession {
 
   private void removeEntry(FetchEntry entry) {
     entries.remove(entry.partitionId);
+    partitionHash ^= Hashing.hash(entry.partitionId);
     service.getLoop(connection).removeSubscriber(entry);
     releaseEntry();
     entry.setPartition(null);

@@ -17,12 +17,6 @@ public final class Pacer {
   // A cycle with more work than this saves little more, and the work itself adds latency.
   private static final double MAX_CYCLE_BYTES = 512 << 10;
 
-  private static final int CYCLES_PER_FETCH = 3;
-  private static final int CYCLES_PER_FETCH_OF_MANY = 5;
-
-  /** With more waiting consumers on a loop, their responses cost more than the records in them. */
-  private static final int MANY_CONSUMERS_COUNT = 64;
-
   private final int maxCycleMs;
   private volatile long sampleTimeNs;
   private volatile long cycleNs;
@@ -54,12 +48,9 @@ public final class Pacer {
     return roundUp(lastPollNs, getCycleNs(nowNs));
   }
 
-  /** Returns the least time between two responses to a tail consumer. */
-  public long getFetchIntervalNs(long nowNs, int waitingConsumerCount) {
-    // Responses follow confirmations, whose time within a cycle varies.
-    int cycleCount =
-        waitingConsumerCount > MANY_CONSUMERS_COUNT ? CYCLES_PER_FETCH_OF_MANY : CYCLES_PER_FETCH;
-    return getCycleNs(nowNs) * (2 * cycleCount - 1) / 2;
+  /** Returns the length of a cycle, which is 0 at light load. */
+  public long getCycleNs(long nowNs) {
+    return nowNs - sampleTimeNs > 2 * SAMPLE_INTERVAL_NS ? 0 : cycleNs;
   }
 
   private long computeCycleMs(double elapsedMs) {
@@ -68,10 +59,6 @@ public final class Pacer {
             / (FULL_BATCHES_PER_SECOND - MIN_BATCHES_PER_SECOND);
     double limitMs = elapsedMs * MAX_CYCLE_BYTES / sizeBytes;
     return (long) Math.min(limitMs, maxCycleMs * Math.clamp(load, 0, 1));
-  }
-
-  private long getCycleNs(long nowNs) {
-    return nowNs - sampleTimeNs > 2 * SAMPLE_INTERVAL_NS ? 0 : cycleNs;
   }
 
   private static long roundUp(long timeNs, long intervalNs) {

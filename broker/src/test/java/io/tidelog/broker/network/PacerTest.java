@@ -32,19 +32,11 @@ class PacerTest {
   }
 
   @Test
-  void answersTailConsumersInEveryThirdCycle() {
-    applyLoad(4000, 6, 6000);
-
-    assertEquals(20 * MILLISECOND_NS, pacer.getFetchIntervalNs(SECOND_NS, 12));
-    assertEquals(36 * MILLISECOND_NS, pacer.getFetchIntervalNs(SECOND_NS, 900));
-  }
-
-  @Test
   void delaysNothingOnceTheLoadHasStopped() {
     applyLoad(4000, 6, 6000);
 
     assertEquals(2 * SECOND_NS, pacer.getNextPollTimeNs(2 * SECOND_NS, 2 * SECOND_NS));
-    assertEquals(0, pacer.getFetchIntervalNs(2 * SECOND_NS, 12));
+    assertEquals(0, pacer.getCycleNs(2 * SECOND_NS));
   }
 
   private void applyLoad(int requestsPerSecond, int batchCount, int sizeBytes) {
