@@ -71,6 +71,7 @@ final class BatchIndex {
   private final int capacity;
   private long nextEntryId;
   private volatile long firstIntactEntryId;
+  private volatile long publishedEntryCount;
 
   BatchIndex(long hotCacheBytes) {
     capacity =
@@ -103,6 +104,15 @@ final class BatchIndex {
     fields.put(start + SIZES, (long) sizeBytes << Integer.SIZE | offsetCount);
     fields.put(start + LINKS, previousDistance << Integer.SIZE | skipDistance);
     chain.endPosition += sizeBytes;
+  }
+
+  /** Makes {@link #getPublishedEntryCount} include all entries so far. */
+  void publishEntries() {
+    publishedEntryCount = nextEntryId;
+  }
+
+  long getPublishedEntryCount() {
+    return publishedEntryCount;
   }
 
   /**

@@ -6,18 +6,28 @@ import static io.tidelog.log.BatchIndex.START_POSITION;
 import io.tidelog.log.api.BatchRange;
 import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.ReadablePartition;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.BitUtil;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link HotReader} of a broker's log. Confined to one thread, which need not be the log's. */
 final class HotCacheReader implements HotReader {
+  /** About what a core's share of the CPU's caches holds. */
+  private static final int MAX_PREFETCH_BYTES = 2 << 20;
+
+  private static final int MAX_PREFETCH_ENTRY_COUNT = 4096;
+
   private final BatchIndex index;
   private final List<HotSegment> pinnedSegments = new ArrayList<>();
 
   /** For each batch, newest first: its index in pinnedSegments, its buffer index and its size. */
   private final IntArrayList batches = new IntArrayList();
+
+  private @Nullable HotCache lastCache;
+  private long prefetchedEntryCount;
 
   HotCacheReader(BatchIndex index) {
     this.index = index;
@@ -46,9 +56,35 @@ final class HotCacheReader implements HotReader {
   @Override
   public long prefetchState(ReadablePartition partition) {
     var owned = (OwnedPartition) partition;
-    return index.getField(owned.getLastEntryId(), BASE_OFFSET)
-        + owned.getStatus().ordinal()
-        + owned.getLogStartOffset();
+    return index.getField(owned.getLastEntryId(), BASE_OFFSET) + owned.prefetchFields();
+  }
+
+  @Override
+  public long prefetchNewBatches() {
+    long firstId = prefetchedEntryCount;
+    prefetchedEntryCount = index.getPublishedEntryCount();
+    long lastId = prefetchedEntryCount - 1;
+    if (lastCache == null || lastId < firstId || lastId - firstId > MAX_PREFETCH_ENTRY_COUNT) {
+      return 0;
+    }
+    long sum = 0;
+    for (long entryId = firstId; entryId <= lastId; entryId++) {
+      sum += index.getField(entryId, BASE_OFFSET);
+    }
+    long segmentId = index.getSegmentId(lastId);
+    int startIndex = index.getSegmentId(firstId) == segmentId ? index.getBufferIndex(firstId) : 0;
+    int endIndex = index.getBufferIndex(lastId);
+    int pinIndex =
+        endIndex - startIndex <= MAX_PREFETCH_BYTES ? pinSegment(lastCache, segmentId) : -1;
+    if (pinIndex >= 0) {
+      // The entries may belong to the cache of a later WAL.
+      ByteBuffer bytes = pinnedSegments.get(pinIndex).getBuffer().nioBuffer();
+      int limit = Math.min(endIndex, bytes.limit());
+      for (int position = startIndex; position < limit; position += BitUtil.CACHE_LINE_LENGTH) {
+        sum += bytes.get(position);
+      }
+    }
+    return sum;
   }
 
   @Override
@@ -100,13 +136,14 @@ final class HotCacheReader implements HotReader {
   /** As {@link #readBatches}, for a range in {@code cache}. */
   boolean readRange(HotCache cache, BatchRange range, BatchConsumer consumer) {
     batches.clear();
+    lastCache = cache;
     long entryId = range.getLastEntryId();
     for (int remainingBytes = range.getSizeBytes(); remainingBytes > 0; ) {
       long segmentId = index.getSegmentId(entryId);
       int bufferIndex = index.getBufferIndex(entryId);
       int sizeBytes = index.getSizeBytes(entryId);
       long previousEntryId = index.getPreviousEntryId(entryId);
-      int pinIndex = index.isIntact(entryId) ? pinSegment(cache.findById(segmentId)) : -1;
+      int pinIndex = index.isIntact(entryId) ? pinSegment(cache, segmentId) : -1;
       if (pinIndex < 0) {
         return false;
       }
@@ -126,7 +163,8 @@ final class HotCacheReader implements HotReader {
   }
 
   /** Returns the segment's index in pinnedSegments, or -1 if it has been evicted. */
-  private int pinSegment(@Nullable HotSegment segment) {
+  private int pinSegment(HotCache cache, long segmentId) {
+    HotSegment segment = cache.findById(segmentId);
     int pinIndex = pinnedSegments.lastIndexOf(segment);
     if (pinIndex >= 0 || segment == null || !segment.tryPin()) {
       return pinIndex;

@@ -92,6 +92,11 @@ final class OwnedPartition implements LeaderPartition {
     return lastEntryId;
   }
 
+  /** Loads the first, a middle and the last field in the object's layout. */
+  long prefetchFields() {
+    return partitionId + fetchedBytes + lostRanges.size();
+  }
+
   long getEndOffset() {
     return state.getEndOffset();
   }
@@ -103,6 +108,11 @@ final class OwnedPartition implements LeaderPartition {
     boolean first = lastCommitSequence != commitSequence;
     lastCommitSequence = commitSequence;
     return first;
+  }
+
+  /** Loads what {@link #confirmOffsets} needs. */
+  long prefetchOffsets() {
+    return highWatermark + state.getLastStableOffset() + tail.hotBatches.getLastEntryId();
   }
 
   void confirmOffsets(long confirmedOffset) {
@@ -218,11 +228,13 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   @Override
-  public long prefetchState(long producerId) {
-    return lastCommitSequence
-        + tail.hotBatches.getLastEntryId()
-        + tail.getRunListSizeBytes()
-        + state.prefetchProducer(producerId);
+  public long prefetchState(int step, long producerId) {
+    return switch (step) {
+      case 0 -> prefetchFields() + tail.getUploadedOffset() + state.getEndOffset();
+      case 1 ->
+          tail.hotBatches.getLastEntryId() + tail.prefetchRuns() + state.getProducerSizeBytes();
+      default -> state.prefetchProducer(producerId);
+    };
   }
 
   @Override

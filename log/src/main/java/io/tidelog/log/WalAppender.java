@@ -42,6 +42,9 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   private long firstNeededSegmentNumber;
   private boolean appendRefused;
 
+  @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
+  private long prefetchResult;
+
   /**
    * Whether the tails' run lists have reached their share of the state ring, and so of the heap.
    */
@@ -198,11 +201,17 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   @Override
   public void onCommitsConfirmed(List<CommitContents> commits) {
     for (CommitContents commit : commits) {
+      long sum = 0;
+      for (OwnedPartition partition : commit.partitions()) {
+        sum += partition.prefetchOffsets();
+      }
+      prefetchResult += sum;
       for (int index = 0; index < commit.partitions().length; index++) {
         commit.partitions()[index].confirmOffsets(commit.endOffsets()[index]);
         context.effects.advancedPartitions.add(commit.partitions()[index]);
       }
     }
+    context.batchIndex.publishEntries();
     commitTracker.confirmCommits(committer.getConfirmedCommitSequence());
     context.effects.addEffect(LogEffects.Kind.COMMITS_RESOLVED);
     checkpointer.onDataConfirmed();

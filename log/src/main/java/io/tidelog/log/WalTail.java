@@ -147,6 +147,11 @@ final class WalTail {
     return state.getSizeBytes() + getRunListSizeBytes();
   }
 
+  /** Loads the first and the last field of the run list. */
+  long prefetchRuns() {
+    return (runs.isEmpty() ? 0 : 1) + runs.getPackedSizeBytes();
+  }
+
   long getRunListSizeBytes() {
     return runs.getPackedSizeBytes();
   }

@@ -8,6 +8,7 @@ import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.log.api.BatchRange;
 import io.tidelog.log.api.ReadablePartition;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,20 @@ final class FetchEntry {
     this.topic = topic;
     this.partitionIndex = partitionIndex;
     partitionId = topic.getPartitionId(partitionIndex);
+  }
+
+  /** Loads each cache line of {@code entries}. See {@link HotReader#prefetchState}. */
+  static long prefetchEntries(List<FetchEntry> entries) {
+    long sum = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      FetchEntry entry = entries.get(index);
+      sum +=
+          entry.partitionId
+              + entry.logStartOffset
+              + (entry.partition == null ? 0 : 1)
+              + entry.hotRange.getNextOffset();
+    }
+    return sum;
   }
 
   void markAsForgotten() {

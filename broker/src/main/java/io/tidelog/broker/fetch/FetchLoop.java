@@ -169,6 +169,9 @@ final class FetchLoop {
       }
       List<FetchProcessor> turns = getDelayedTurns(++cycleNumber);
       if (!turns.isEmpty()) {
+        if (turns.size() == delayedTurnCount) {
+          prefetchResult += (int) hotReader.prefetchNewBatches();
+        }
         tailTurns.addAll(turns);
         delayedTurnCount -= turns.size();
         turns.clear();

@@ -64,12 +64,10 @@ final class FetchPlan {
     hasErrors = false;
     truncated = false;
     awaitingOwnership = false;
-    long sum = 0;
+    long sum = FetchEntry.prefetchEntries(entries);
     for (int index = 0; index < entries.size(); index++) {
       FetchEntry entry = entries.get(index);
-      sum +=
-          entry.hotRange.getSizeBytes()
-              + (entry.partition == null ? 0 : hotReader.prefetchState(entry.partition));
+      sum += entry.partition == null ? 0 : hotReader.prefetchState(entry.partition);
     }
     prefetchResult += sum;
     List<FetchEntry> ordered =

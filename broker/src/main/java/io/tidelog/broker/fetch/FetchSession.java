@@ -40,6 +40,9 @@ final class FetchSession {
   private long responseNumber;
   private boolean hasForgottenEntries;
 
+  @SuppressWarnings("UnusedVariable") // See RequestProcessor.prefetchState.
+  private long prefetchResult;
+
   /** Includes the entries of unknown partitions, which are only candidates, until one response. */
   private int entryCount;
 
@@ -105,6 +108,15 @@ final class FetchSession {
         : Errors.INVALID_FETCH_SESSION_EPOCH;
   }
 
+  /** The next request lists the partitions that got records, which are still candidates. */
+  private void prefetchCandidates() {
+    long sum = FetchEntry.prefetchEntries(candidates);
+    for (int index = 0; index < candidates.size(); index++) {
+      sum += entries.containsKey(candidates.get(index).partitionId) ? 1 : 0;
+    }
+    prefetchResult += sum;
+  }
+
   private void addCandidate(FetchEntry entry) {
     if (!entry.candidate) {
       entry.candidate = true;
@@ -137,6 +149,7 @@ final class FetchSession {
    */
   private boolean applyIncrementalRequest(FetchRequest request, WireReader reader) {
     nextEpoch = nextEpoch == Integer.MAX_VALUE ? 1 : nextEpoch + 1;
+    prefetchCandidates();
     if (!readPartitions(request, reader)) {
       invalidateEpoch();
       return false;

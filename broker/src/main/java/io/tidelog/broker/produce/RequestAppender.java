@@ -12,6 +12,7 @@ import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends or refuses each batch of a validated request. Confined to the log's thread. */
 final class RequestAppender {
+  /** The state of more partitions would leave the L2 cache before it is used. */
+  private static final int MAX_PREFETCH_COUNT = 512;
+
   private final PartitionDirectory directory;
   private final Log log;
   private final TransactionVerifier verifier;
@@ -29,6 +33,9 @@ final class RequestAppender {
   private final Pacer pacer;
   private final Runnable onVerified;
   private final AppendResult result = new AppendResult();
+  private final @Nullable LeaderPartition[] prefetchedPartitions =
+      new LeaderPartition[MAX_PREFETCH_COUNT];
+  private final long[] prefetchedProducerIds = new long[MAX_PREFETCH_COUNT];
   private final List<ProduceEntry> unverifiedEntries = new ArrayList<>();
 
   /** The entries about which each operation has asked its transaction coordinator. */
@@ -58,16 +65,24 @@ final class RequestAppender {
   }
 
   void prefetchPartitions(List<ProduceOperation> operations) {
-    long sum = 0;
+    int count = 0;
     for (ProduceOperation operation : operations) {
       ProduceRequest request = operation.request;
-      for (int index = 0; index < request.entryCount; index++) {
+      for (int index = 0; index < request.entryCount && count < MAX_PREFETCH_COUNT; index++) {
         ProduceEntry entry = request.entries[index];
-        LeaderPartition partition = log.findPartition(entry.partitionId);
-        sum += partition == null ? 0 : partition.prefetchState(entry.producerId);
+        prefetchedProducerIds[count] = entry.producerId;
+        prefetchedPartitions[count++] = log.findPartition(entry.partitionId);
+      }
+    }
+    long sum = 0;
+    for (int step = 0; step < LeaderPartition.PREFETCH_STEP_COUNT; step++) {
+      for (int index = 0; index < count; index++) {
+        LeaderPartition partition = prefetchedPartitions[index];
+        sum += partition == null ? 0 : partition.prefetchState(step, prefetchedProducerIds[index]);
       }
     }
     prefetchResult += sum;
+    Arrays.fill(prefetchedPartitions, 0, count, null);
   }
 
   /** Appends the undecided entries that need not wait, and returns whether all are decided. */

@@ -27,6 +27,12 @@ public interface HotReader {
   long prefetchState(ReadablePartition partition);
 
   /**
+   * Loads the batches that were confirmed since the previous call, and their index. One sequential
+   * pass costs a fraction of the scattered reads that it serves.
+   */
+  long prefetchNewBatches();
+
+  /**
    * Passes every batch of {@code range}, which was located from {@code offset}, in order; or none,
    * and returns false, if one was evicted.
    */
