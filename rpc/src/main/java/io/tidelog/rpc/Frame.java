@@ -3,7 +3,6 @@ package io.tidelog.rpc;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.tidelog.common.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,6 +23,8 @@ record Frame(ByteBuf head, List<ByteBuf> attachments, long sizeBytes) {
   /** The body is an error message. */
   static final int STATUS_ERROR = 1;
 
+  static final MessageCodec<String> ERROR_CODEC = MessageCodec.of(String.class);
+
   private static final int BODY_SIZE_OFFSET = 16;
   private static final int HEADER_SIZE_BYTES = 20;
 
@@ -37,13 +38,13 @@ record Frame(ByteBuf head, List<ByteBuf> attachments, long sizeBytes) {
       return new Received(callId, code, body, frame.skipBytes(body.readableBytes()));
     }
 
-    <T> T decodeBody(Class<T> type) {
-      return RecordCodec.of(type).decodeValue(body, attachmentBytes);
+    <T> T decodeBody(MessageCodec<T> codec) {
+      return codec.decodeMessage(body, attachmentBytes);
     }
   }
 
   /** Takes over the ByteBuf components of {@code message}. */
-  static <T> Frame encodeMessage(long callId, int code, Class<T> type, T message) {
+  static <T> Frame encodeMessage(long callId, int code, MessageCodec<T> codec, T message) {
     ByteBuf head =
         ByteBufAllocator.DEFAULT
             .directBuffer()
@@ -53,7 +54,7 @@ record Frame(ByteBuf head, List<ByteBuf> attachments, long sizeBytes) {
             .writeInt(0);
     var attachments = new ArrayList<ByteBuf>();
     try {
-      RecordCodec.of(type).encodeValue(message, head, attachments);
+      codec.encodeMessage(message, head, attachments);
       long sizeBytes = head.readableBytes();
       for (ByteBuf attachment : attachments) {
         sizeBytes += attachment.readableBytes();
@@ -61,8 +62,8 @@ record Frame(ByteBuf head, List<ByteBuf> attachments, long sizeBytes) {
       if (sizeBytes > MAX_SIZE_BYTES) {
         throw new RpcException(
             RpcException.Kind.LIMIT_EXCEEDED,
-            "A %s of sizeBytes=%d exceeds the limit of %d"
-                .formatted(type.getSimpleName(), sizeBytes, MAX_SIZE_BYTES));
+            "A message of sizeBytes=%d exceeds the limit of %d"
+                .formatted(sizeBytes, MAX_SIZE_BYTES));
       }
       head.setInt(0, (int) sizeBytes - Integer.BYTES)
           .setInt(BODY_SIZE_OFFSET, head.readableBytes() - HEADER_SIZE_BYTES);

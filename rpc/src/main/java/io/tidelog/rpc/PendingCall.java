@@ -51,11 +51,11 @@ final class PendingCall<R> {
   void completeCall(Frame.Received response) {
     try {
       if (response.code() == Frame.STATUS_SUCCESS) {
-        R value = response.decodeBody(method.responseType());
+        R value = response.decodeBody(method.responseCodec());
         cancelTimer();
         result.complete(value);
       } else {
-        failCall(RpcException.Kind.REMOTE_ERROR, response.decodeBody(String.class));
+        failCall(RpcException.Kind.REMOTE_ERROR, response.decodeBody(Frame.ERROR_CODEC));
       }
     } catch (CodecException e) {
       failCall(RpcException.Kind.REMOTE_ERROR, "malformed response: " + e.getMessage());

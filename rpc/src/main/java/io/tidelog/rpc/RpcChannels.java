@@ -40,7 +40,7 @@ final class RpcChannels {
                 EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS));
     channel
         .config()
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 1 << 20))
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8192, 8192, 1 << 20))
         .setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes / 2, maxQueuedBytes));
     channel.pipeline().addLast(new FrameDecoder(Handshake.MAX_FRAME_SIZE_BYTES), handshake);
   }

@@ -65,7 +65,7 @@ public final class RpcClient implements AutoCloseable {
     long callId = nextCallId.getAndIncrement();
     Frame frame;
     try {
-      frame = Frame.encodeMessage(callId, method.getId(), method.requestType(), request);
+      frame = Frame.encodeMessage(callId, method.getId(), method.requestCodec(), request);
     } catch (RpcException e) {
       return CompletableFuture.failedFuture(e);
     }

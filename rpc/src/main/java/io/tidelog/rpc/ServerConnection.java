@@ -66,7 +66,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
     long callId = request.callId();
     CompletableFuture<R> result;
     try {
-      result = endpoint.handler().apply(request.decodeBody(endpoint.method().requestType()), this);
+      result = endpoint.handler().apply(request.decodeBody(endpoint.method().requestCodec()), this);
     } catch (CodecException e) {
       result = CompletableFuture.failedFuture(e);
     } catch (RuntimeException e) {
@@ -77,7 +77,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
         .thenApply(
             response ->
                 Frame.encodeMessage(
-                    callId, Frame.STATUS_SUCCESS, endpoint.method().responseType(), response))
+                    callId, Frame.STATUS_SUCCESS, endpoint.method().responseCodec(), response))
         .whenComplete(
             (response, error) ->
                 sendResponse(
@@ -88,7 +88,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   private static Frame encodeError(long callId, String message) {
-    return Frame.encodeMessage(callId, Frame.STATUS_ERROR, String.class, message);
+    return Frame.encodeMessage(callId, Frame.STATUS_ERROR, Frame.ERROR_CODEC, message);
   }
 
   private void sendResponse(Frame response, int chargedBytes) {

@@ -72,7 +72,8 @@ class RpcFuzzTest {
     return Stream.concat(leaves.stream(), Stream.of(new Tree(leaves, Map.of("key", Set.of(1)))))
         .map(
             message -> {
-              Frame frame = Frame.encodeMessage(1, ECHO.getId(), Message.class, message);
+              Frame frame =
+                  Frame.encodeMessage(1, ECHO.getId(), MessageCodec.of(Message.class), message);
               ByteBuf bytes = Unpooled.buffer().writeBytes(frame.head());
               frame.head().release();
               frame.attachments().forEach(attachment -> bytes.writeBytes(attachment.duplicate()));

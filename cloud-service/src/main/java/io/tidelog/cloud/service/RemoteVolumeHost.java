@@ -50,7 +50,11 @@ public final class RemoteVolumeHost implements VolumeHost {
             address ->
                 request ->
                     selectClient(request)
-                        .callMethod(address, VolumeRequest.METHOD, request, RpcClient.NO_TIMEOUT));
+                        .callMethod(
+                            address,
+                            BlockTransfers.selectMethod(request),
+                            request,
+                            RpcClient.NO_TIMEOUT));
     Path lockPath =
         Path.of(
             settings.getValue(VolumeSettings.LOCK_DIRECTORY),

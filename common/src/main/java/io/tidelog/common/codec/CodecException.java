@@ -4,11 +4,11 @@ package io.tidelog.common.codec;
 public sealed class CodecException extends RuntimeException permits UnknownVariantException {
   private static final long serialVersionUID = 1;
 
-  CodecException(String message) {
+  public CodecException(String message) {
     super(message);
   }
 
-  CodecException(String message, Throwable cause) {
+  public CodecException(String message, Throwable cause) {
     super(message, cause);
   }
 }

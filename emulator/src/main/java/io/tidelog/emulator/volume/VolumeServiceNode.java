@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.cloud.service.BlockTransfers;
 import io.tidelog.cloud.service.DeviceCommand;
 import io.tidelog.cloud.service.VolumeRequest;
+import io.tidelog.cloud.service.VolumeResponse;
 import io.tidelog.common.Node;
 import io.tidelog.common.ResourceStack;
 import io.tidelog.common.settings.Settings;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A stand-in for multi-attach cloud disks: a {@link VolumeService} on files, behind RPC. */
@@ -73,8 +76,7 @@ public final class VolumeServiceNode {
         .register(registry);
 
     var server = new RpcServer(loops.getGroup(), settings);
-    server.addHandler(
-        VolumeRequest.METHOD,
+    Function<VolumeRequest, CompletableFuture<VolumeResponse>> handler =
         request -> {
           if (request instanceof VolumeRequest.SubmitCommand(_, _, _, DeviceCommand.Write write)) {
             countTransfer.accept("write", write.data().readableBytes());
@@ -83,7 +85,9 @@ public final class VolumeServiceNode {
             countTransfer.accept("read", read.sizeBytes());
           }
           return callLocked(() -> service.handleRequest(request));
-        });
+        };
+    server.addHandler(VolumeRequest.METHOD, handler);
+    server.addHandler(BlockTransfers.METHOD, handler);
     server.addHandler(
         VolumeServiceAdmin.SET_FAULT,
         request ->
