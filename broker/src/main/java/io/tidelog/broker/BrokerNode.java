@@ -58,7 +58,7 @@ public final class BrokerNode implements Node {
    */
   private static final long LOG_PROGRESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
-  private static final int UPLOAD_CONNECTION_COUNT = 16;
+  private static final int UPLOAD_CONNECTION_COUNT = 48;
   private static final int READ_CONNECTION_COUNT = 640;
   private static final int MAINTENANCE_CONNECTION_COUNT = 64;
 

@@ -36,6 +36,10 @@ final class Flusher {
   private final TailTable tails;
   private final SegmentSource segments;
   private final long flushSegmentCount;
+
+  /** The limit of a late flush, which takes more so that its fixed delays matter less. */
+  private final long maxSegmentCount;
+
   private final long intervalNs;
 
   private boolean flushing;
@@ -54,11 +58,15 @@ final class Flusher {
     this.ring = WalLayout.of(wal).dataRing();
     this.tails = tails;
     this.segments = segments;
-    long flushBytes =
-        Math.min(
-            context.getSetting(LogSettings.FLUSH_BYTES),
-            Math.min(context.hotCacheBytes / 2, ring.getSizeBytes() / 3));
-    flushSegmentCount = Math.max(1, flushBytes / ring.segmentSizeBytes());
+    maxSegmentCount =
+        Math.max(
+            1,
+            Math.min(context.hotCacheBytes / 2, ring.getSizeBytes() / 3) / ring.segmentSizeBytes());
+    flushSegmentCount =
+        Math.clamp(
+            context.getSetting(LogSettings.FLUSH_BYTES) / ring.segmentSizeBytes(),
+            1,
+            maxSegmentCount);
     intervalNs = TimeUnit.MILLISECONDS.toNanos(context.getSetting(LogSettings.FLUSH_INTERVAL_MS));
     lastFlushTimeNs = context.scheduler.getTimeNs();
 
@@ -96,7 +104,10 @@ final class Flusher {
       // Half of the memory for rereading is for the next flush, whose reads overlap this upload.
       long segmentCount =
           inMemory
-              ? flushSegmentCount
+              ? Math.clamp(
+                  backlog.lastSegmentNumber() - backlog.firstSegmentNumber(),
+                  flushSegmentCount,
+                  maxSegmentCount)
               : Math.min(flushSegmentCount, context.getColdSegmentCount(ring) / 2);
       long endSegmentNumber = backlog.firstSegmentNumber() + segmentCount;
       // Keep lastFlushTimeNs if segments remain after endSegmentNumber, so that they are due at

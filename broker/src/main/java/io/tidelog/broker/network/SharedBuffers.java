@@ -18,6 +18,11 @@ final class SharedBuffers {
    */
   private static final int BUFFER_BYTES = 256 << 10;
 
+  /**
+   * A larger response grows the buffer by copying. Only the part in use occupies the CPU's cache.
+   */
+  private static final int WRITE_BUFFER_BYTES = 1 << 20;
+
   final WireReader reader = new WireReader();
   final WireWriter writer = new WireWriter();
   private @Nullable ByteBuf readBuffer;
@@ -42,13 +47,13 @@ final class SharedBuffers {
    */
   ByteBuf takeWriteBuffer(ByteBufAllocator allocator) {
     ByteBuf buffer =
-        writeBuffer == null ? allocator.directBuffer(BUFFER_BYTES) : writeBuffer.clear();
+        writeBuffer == null ? allocator.directBuffer(WRITE_BUFFER_BYTES) : writeBuffer.clear();
     writeBuffer = null;
     return buffer;
   }
 
   void recycleWriteBuffer(ByteBuf buffer) {
-    if (writeBuffer == null && buffer.capacity() == BUFFER_BYTES) {
+    if (writeBuffer == null && buffer.capacity() == WRITE_BUFFER_BYTES) {
       writeBuffer = buffer;
     } else {
       buffer.release();

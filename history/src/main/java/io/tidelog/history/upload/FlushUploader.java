@@ -28,7 +28,7 @@ public final class FlushUploader {
   private static final long OBJECT_BYTES_PER_INTERVAL_MS = (55 << 20) / 1000 / 2;
 
   /** Flushes that follow each other more closely need the whole bandwidth. */
-  private static final long MIN_PACED_INTERVAL_MS = 6000;
+  private static final long MIN_PACED_INTERVAL_MS = 1000;
 
   private final HistoryContext context;
   private final ObjectStore store;
@@ -138,7 +138,7 @@ public final class FlushUploader {
             ? null
             : view.brokers().get(wal.holderBrokerId());
     return holder != null && holder.phase() == Broker.Phase.ACTIVE
-        ? Math.max(0, intervalMs - MIN_PACED_INTERVAL_MS) / 3
+        ? Math.max(0, intervalMs - MIN_PACED_INTERVAL_MS) * 2 / 3
         : 0;
   }
 
