@@ -148,7 +148,7 @@ final class WalTail {
   }
 
   /** Loads the first and the last field of the run list. */
-  long prefetchRuns() {
+  int prefetchRuns() {
     return (runs.isEmpty() ? 0 : 1) + runs.getPackedSizeBytes();
   }
 

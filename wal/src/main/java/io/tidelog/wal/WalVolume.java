@@ -23,6 +23,9 @@ public final class WalVolume {
 
   private static final long READ_RETRY_DELAY_MS = 20;
 
+  /** The parts of a larger frame are transferred and stored in parallel. */
+  private static final int MAX_WRITE_SIZE_BYTES = 512 << 10;
+
   private final BlockVolume volume;
   private final WalLayout layout;
   private final Scheduler scheduler;
@@ -93,8 +96,7 @@ public final class WalVolume {
     while (index < frame.writerIndex()) {
       int sizeBytes =
           ring.getContiguousBytes(
-              position + index,
-              Math.min(BlockVolume.MAX_IO_SIZE_BYTES, frame.writerIndex() - index));
+              position + index, Math.min(MAX_WRITE_SIZE_BYTES, frame.writerIndex() - index));
       parts.add(
           volume.writeBlocks(
               ring.toVolumePosition(position + index), frame.retainedSlice(index, sizeBytes)));

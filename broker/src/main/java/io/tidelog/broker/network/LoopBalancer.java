@@ -4,20 +4,29 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
  * Decides how many network loops serve connections, and evens out their load. Each active loop
- * costs wake-ups and cache misses, whereas a busy one adds latency. Confined to one thread, except
- * for {@link #getActiveCount}.
+ * costs wake-ups and cache misses, whereas a busy one adds latency. From three loops on, the first
+ * runs only the log, because each step of a commit would otherwise wait for its pass over the
+ * sockets. Confined to one thread, except where a method says otherwise.
  */
 final class LoopBalancer {
   /** A part of one loop's work that another is to take. */
   record Move(int sourceIndex, int targetIndex, double fraction) {}
 
-  // The mean utilization above which loops are added, and below which one fewer would stay.
-  private static final double MAX_UTILIZATION = 0.7;
-  private static final double REDUCED_UTILIZATION = 0.65;
+  private static final double MAX_SINGLE_UTILIZATION = 0.7;
+  private static final double MAX_MEAN_UTILIZATION = 0.6;
+
+  /** A loop is removed only if the others could take this multiple of the load. */
+  private static final double REDUCTION_HEADROOM = 1.08;
+
+  private static final int MAX_SHARED_COUNT = 2;
+
+  /** The log's part of all work, as long as it cannot be measured on a loop of its own. */
+  private static final double LOG_FRACTION = 0.2;
 
   private static final double MIN_IMBALANCE = 0.15;
   private static final int SAMPLES_BEFORE_REDUCTION = 8;
@@ -32,9 +41,15 @@ final class LoopBalancer {
     lastCpuTimesNs = new long[loopCount];
   }
 
-  /** Returns how many loops, from the first, take new connections. */
+  /** Returns how many loops, from the first, are in use. Thread-safe. */
   int getActiveCount() {
     return activeCount;
+  }
+
+  /** Returns the index of the loop for a new connection. Thread-safe. */
+  int selectLoop() {
+    int count = activeCount;
+    return ThreadLocalRandom.current().nextInt(getFirstServingIndex(count), count);
   }
 
   /** Takes each loop's total CPU time at {@code nowNs}. */
@@ -49,22 +64,23 @@ final class LoopBalancer {
     }
     sampled = true;
     lastTimeNs = nowNs;
-    int count = computeActiveCount(Arrays.stream(utilizations).sum());
+    int count = computeActiveCount(utilizations);
     activeCount = count;
     List<Integer> idlestFirst =
-        IntStream.range(0, count)
+        IntStream.range(getFirstServingIndex(count), count)
             .boxed()
             .sorted(Comparator.comparingDouble(index -> utilizations[index]))
             .toList();
     List<Move> moves = new ArrayList<>();
-    for (int index = count; index < utilizations.length; index++) {
-      for (int rank = 0; rank < count; rank++) {
-        moves.add(new Move(index, idlestFirst.get(rank), 1.0 / (count - rank)));
+    int servingCount = idlestFirst.size();
+    for (int index = 0; index < utilizations.length; index++) {
+      for (int rank = 0; rank < servingCount && !idlestFirst.contains(index); rank++) {
+        moves.add(new Move(index, idlestFirst.get(rank), 1.0 / (servingCount - rank)));
       }
     }
-    for (int rank = 0; rank < count / 2; rank++) {
+    for (int rank = 0; rank < servingCount / 2; rank++) {
       int target = idlestFirst.get(rank);
-      int source = idlestFirst.get(count - 1 - rank);
+      int source = idlestFirst.get(servingCount - 1 - rank);
       double imbalance = utilizations[source] - utilizations[target];
       if (imbalance > MIN_IMBALANCE) {
         moves.add(new Move(source, target, imbalance / 2 / utilizations[source]));
@@ -73,17 +89,33 @@ final class LoopBalancer {
     return moves;
   }
 
-  private int computeActiveCount(double totalUtilization) {
+  private static int getFirstServingIndex(int count) {
+    return count > MAX_SHARED_COUNT ? 1 : 0;
+  }
+
+  /** Returns the loops that {@code factor} times the current load needs. */
+  private long computeRequiredCount(double[] utilizations, double factor) {
+    double total = factor * Arrays.stream(utilizations).sum();
+    if (total <= MAX_SHARED_COUNT * MAX_MEAN_UTILIZATION) {
+      return total <= MAX_SINGLE_UTILIZATION ? 1 : MAX_SHARED_COUNT;
+    }
+    double logUtilization =
+        activeCount > MAX_SHARED_COUNT ? factor * utilizations[0] : LOG_FRACTION * total;
+    return 1
+        + Math.max(
+            MAX_SHARED_COUNT, (long) Math.ceil((total - logUtilization) / MAX_MEAN_UTILIZATION));
+  }
+
+  private int computeActiveCount(double[] utilizations) {
     int count = activeCount;
     lowSampleCount =
-        totalUtilization < (count - 1) * REDUCED_UTILIZATION
+        computeRequiredCount(utilizations, REDUCTION_HEADROOM) < count
             ? lowSampleCount + 1
             : Math.max(0, lowSampleCount - 2);
     if (lowSampleCount == SAMPLES_BEFORE_REDUCTION) {
       lowSampleCount = 0;
       return count - 1;
     }
-    return Math.clamp(
-        (long) Math.ceil(totalUtilization / MAX_UTILIZATION), count, lastCpuTimesNs.length);
+    return Math.clamp(computeRequiredCount(utilizations, 1), count, lastCpuTimesNs.length);
   }
 }

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -70,10 +69,7 @@ public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
 
   @Override
   public ChannelFuture register(Channel channel) {
-    return loops
-        .get(ThreadLocalRandom.current().nextInt(balancer.getActiveCount()))
-        .getEventLoop()
-        .register(channel);
+    return loops.get(balancer.selectLoop()).getEventLoop().register(channel);
   }
 
   private void balanceLoops() {

@@ -16,6 +16,7 @@ public final class Pacer {
 
   // A cycle with more work than this saves little more, and the work itself adds latency.
   private static final double MAX_CYCLE_BYTES = 512 << 10;
+  private static final double MAX_CYCLE_BATCH_COUNT = 400;
 
   private final int maxCycleMs;
   private volatile long sampleTimeNs;
@@ -57,7 +58,8 @@ public final class Pacer {
     double load =
         (batchCount * 1000 / elapsedMs - MIN_BATCHES_PER_SECOND)
             / (FULL_BATCHES_PER_SECOND - MIN_BATCHES_PER_SECOND);
-    double limitMs = elapsedMs * MAX_CYCLE_BYTES / sizeBytes;
+    double limitMs =
+        elapsedMs * Math.min(MAX_CYCLE_BYTES / sizeBytes, MAX_CYCLE_BATCH_COUNT / batchCount);
     return (long) Math.min(limitMs, maxCycleMs * Math.clamp(load, 0, 1));
   }
 

@@ -2,6 +2,7 @@ package io.tidelog.broker.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.broker.partition.PartitionDirectory;
@@ -27,6 +28,7 @@ final class AppendPipeline implements Log.Listener {
   private final Scheduler scheduler;
   private final RequestAppender appender;
   private final TrafficMetrics metrics;
+  private final MemoryBudget memory;
   private final LargeAppendWindow largeAppends;
 
   /** The connections that have blocked operations, in the order of their turns. */
@@ -36,14 +38,17 @@ final class AppendPipeline implements Log.Listener {
   private final ArrayDeque<ProduceOperation> confirmingOperations = new ArrayDeque<>();
 
   private final List<ProduceLoop> loopsWithResults = new ArrayList<>();
+  private long releasedBytes;
   private boolean deadlineCheckScheduled;
 
   AppendPipeline(
       PartitionDirectory directory,
+      MemoryBudget memory,
       TransactionVerifier verifier,
       TrafficMetrics metrics,
       Pacer pacer) {
     this.metrics = metrics;
+    this.memory = memory;
     log = directory.getLog();
     scheduler = log.getScheduler();
     largeAppends =
@@ -132,6 +137,7 @@ final class AppendPipeline implements Log.Listener {
     }
     largeAppends.recordAppend(operation.lastCommitSequence, operation.getChargedBytes());
     operation.releaseBytes();
+    releasedBytes += operation.getChargedBytes();
     if (operation.request.acks == 0 || operation.lastCommitSequence == ProduceEntry.NO_COMMIT) {
       returnOperation(operation);
     } else if (isPending(operation)) {
@@ -172,6 +178,8 @@ final class AppendPipeline implements Log.Listener {
 
   private void finishTask() {
     appender.reportTraffic();
+    memory.addUsage(-releasedBytes);
+    releasedBytes = 0;
     while (!loopsWithResults.isEmpty()) {
       loopsWithResults.removeLast().returnOperations();
     }

@@ -1,6 +1,7 @@
 package io.tidelog.broker.produce;
 
 import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.common.Scheduler;
 import java.util.ArrayDeque;
@@ -17,6 +18,9 @@ final class ProduceLoop {
   private static final int MAX_POOLED_OPERATIONS = 2048;
   private static final int MAX_POOLED_ENTRIES = 64;
 
+  /** A longer pass submits in parts, so that the log and the volume work while it reads. */
+  private static final int MAX_SUBMISSION_BYTES = 256 << 10;
+
   /** The time that one pass may spend on decompression. Workers do the rest. */
   private static final long MAX_DECOMPRESSION_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
@@ -24,8 +28,10 @@ final class ProduceLoop {
   final RequestValidator validator;
   final LeaderHints hints;
   private final AppendPipeline pipeline;
+  private final MemoryBudget memory;
   private final ArrayDeque<ProduceOperation> operationPool = new ArrayDeque<>();
   private List<ProduceOperation> validatedOperations = new ArrayList<>();
+  private long validatedBytes;
   private boolean passEndScheduled;
   private long decompressionNs;
 
@@ -33,7 +39,12 @@ final class ProduceLoop {
   private List<ProduceOperation> resolvedOperations = new ArrayList<>();
 
   ProduceLoop(
-      Scheduler scheduler, AppendPipeline pipeline, RequestValidator validator, LeaderHints hints) {
+      Scheduler scheduler,
+      AppendPipeline pipeline,
+      MemoryBudget memory,
+      RequestValidator validator,
+      LeaderHints hints) {
+    this.memory = memory;
     this.hints = hints;
     this.scheduler = scheduler;
     this.pipeline = pipeline;
@@ -60,9 +71,16 @@ final class ProduceLoop {
     schedulePassEnd();
   }
 
-  /** Gives {@code operation} to the log's thread, which owns it until it is resolved. */
+  /**
+   * Gives {@code operation} to the log's thread, which owns it until it is resolved. Charges its
+   * memory with that of its submission, since all loops share the counter.
+   */
   void submitOperation(ProduceOperation operation) {
     validatedOperations.add(operation);
+    validatedBytes += operation.getChargedBytes();
+    if (validatedBytes >= MAX_SUBMISSION_BYTES) {
+      submitValidatedOperations();
+    }
     schedulePassEnd();
   }
 
@@ -89,6 +107,12 @@ final class ProduceLoop {
   private void endPass() {
     passEndScheduled = false;
     decompressionNs = 0;
+    submitValidatedOperations();
+  }
+
+  private void submitValidatedOperations() {
+    memory.addUsage(validatedBytes);
+    validatedBytes = 0;
     List<ProduceOperation> operations = validatedOperations;
     validatedOperations = new ArrayList<>(operations.size());
     pipeline.submitOperations(operations);

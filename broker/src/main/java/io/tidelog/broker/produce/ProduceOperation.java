@@ -67,13 +67,14 @@ final class ProduceOperation implements PendingResponse {
     buffer = reader.getBuffer().retain();
     startIndex = reader.getStartIndex();
     sizeBytes = reader.getSizeBytes();
-    processor.service.memory.addUsage(getChargedBytes());
+
     if (validated) {
       submitRequest();
       return;
     }
     phase = Phase.VALIDATING;
     detachBytes();
+    processor.service.memory.addUsage(getChargedBytes());
     Connection connection = processor.connection;
     validation =
         processor.service.validateOnWorker(
@@ -104,7 +105,6 @@ final class ProduceOperation implements PendingResponse {
   }
 
   void releaseBytes() {
-    processor.service.memory.addUsage(-getChargedBytes());
     buffer.release();
     buffer = Unpooled.EMPTY_BUFFER;
     for (int index = 0; index < request.entryCount; index++) {
@@ -120,7 +120,9 @@ final class ProduceOperation implements PendingResponse {
   public void resumeRequest() {
     if (phase == Phase.VALIDATING && requireNonNull(validation).isDone()) {
       validation.join();
+      long chargedBytes = getChargedBytes();
       submitRequest();
+      processor.service.memory.addUsage(-chargedBytes);
     }
   }
 
@@ -153,7 +155,13 @@ final class ProduceOperation implements PendingResponse {
   @Override
   public void cancelRequest() {
     if (phase == Phase.VALIDATING) {
-      var _ = requireNonNull(validation).whenComplete((_, _) -> releaseBytes());
+      var _ =
+          requireNonNull(validation)
+              .whenComplete(
+                  (_, _) -> {
+                    releaseBytes();
+                    processor.service.memory.addUsage(-getChargedBytes());
+                  });
     }
   }
 

@@ -57,7 +57,7 @@ public final class ProduceService {
     this.getWorker = getWorker;
     this.metrics = metrics;
     maxDecompressedBytes = settings.getValue(ListenerSettings.DECOMPRESSED_MAX_BYTES);
-    var pipeline = new AppendPipeline(directory, verifier, metrics, pacer);
+    var pipeline = new AppendPipeline(directory, memory, verifier, metrics, pacer);
     directory.getLog().addListener(pipeline);
     loops =
         networkLoops.stream()
@@ -66,6 +66,7 @@ public final class ProduceService {
                     new ProduceLoop(
                         loop.getScheduler(),
                         pipeline,
+                        memory,
                         createValidator(),
                         new LeaderHints(directory)))
             .toList();

@@ -150,6 +150,9 @@ public final class DataRequestAuthorizer {
    * @return the throttle time for the response, in milliseconds
    */
   public int chargeBytes(int sizeBytes) {
+    if (quotas.isEmpty()) {
+      return 0;
+    }
     return pauseConnection(
         Math.max(
             quotas.chargeQuota(

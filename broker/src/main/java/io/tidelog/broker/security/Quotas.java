@@ -93,6 +93,10 @@ final class Quotas implements AutoCloseable {
     return state.getValue().image();
   }
 
+  boolean isEmpty() {
+    return state.getValue().activeManagers().isEmpty();
+  }
+
   /** Returns null unless a quota of {@code type} is defined. */
   @Nullable ClientQuotaManager findManager(QuotaType type) {
     return state.getValue().activeManagers().get(type);

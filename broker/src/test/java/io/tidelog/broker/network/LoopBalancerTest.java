@@ -28,10 +28,11 @@ class LoopBalancerTest {
   @Test
   void spreadsAHeavyLoadWithinTwoSecondsAndThenGathersALightOne() {
     applyLoad(4, 8);
-    assertEquals(6, balancer.getActiveCount());
+    assertEquals(8, balancer.getActiveCount());
+    assertEquals(0, shares[0], 1e-9, "the share of the log's loop");
     assertTrue(Arrays.stream(shares).allMatch(share -> 4 * share < 0.8), Arrays.toString(shares));
 
-    applyLoad(0.2, 60);
+    applyLoad(0.2, 64);
     assertEquals(1, balancer.getActiveCount());
     assertEquals(1, shares[0], 1e-9);
   }
