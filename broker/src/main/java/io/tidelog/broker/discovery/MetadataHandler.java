@@ -159,6 +159,7 @@ public final class MetadataHandler implements EncodingHandler {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
+    Function<Broker, @Nullable String> getRack = KafkaJsRacks.selectRacks(client, body, view);
     boolean rebootstrap = version >= FIRST_ERROR_VERSION && client.consumeRebootstrapRequest();
     List<byte[]> topics =
         body.isAllTopics()
@@ -177,7 +178,8 @@ public final class MetadataHandler implements EncodingHandler {
         topics == null ? 0 : sizeBytes,
         throttleTimeMs ->
             Unpooled.wrappedBuffer(
-                encodePrefix(view, brokers, version, client.getListenerName(), throttleTimeMs),
+                encodePrefix(
+                    view, brokers, getRack, version, client.getListenerName(), throttleTimeMs),
                 topics == null ? cache.getAllTopics(view) : cache.encodeArray(topics),
                 encodeSuffix(context, body, rebootstrap)));
   }
@@ -202,6 +204,7 @@ public final class MetadataHandler implements EncodingHandler {
   private static ByteBuf encodePrefix(
       ClusterView view,
       List<Broker> brokers,
+      Function<Broker, @Nullable String> getRack,
       short version,
       String listenerName,
       int throttleTimeMs) {
@@ -210,7 +213,7 @@ public final class MetadataHandler implements EncodingHandler {
     if (version >= FIRST_THROTTLE_VERSION) {
       writer.getBuffer().writeInt(throttleTimeMs);
     }
-    ClusterNodes.writeNodes(writer, brokers, listenerName, version > 0);
+    ClusterNodes.writeNodes(writer, brokers, listenerName, version > 0 ? getRack : null);
     if (version >= FIRST_CLUSTER_ID_VERSION) {
       writer.writeString(view.clusterId());
     }

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -33,7 +32,7 @@ public final class ClientState {
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private volatile ClientInformation information = ClientInformation.EMPTY;
   private volatile boolean consumer;
-  private volatile boolean producer;
+  private volatile boolean nonIdempotentProducer;
   private volatile boolean bootstrapConnection;
   private volatile boolean idleCloseRequested;
   private volatile long noticeTimeNs;
@@ -133,17 +132,12 @@ public final class ClientState {
     return idleCloseRequested || (bootstrapConnection && isJavaClient());
   }
 
-  /** Notes a request of {@code apiKey} on this connection. */
-  void recordApi(ApiKeys apiKey) {
-    if (apiKey == ApiKeys.PRODUCE
-        || apiKey == ApiKeys.INIT_PRODUCER_ID
-        || apiKey == ApiKeys.ADD_PARTITIONS_TO_TXN) {
-      producer = true;
-    }
+  public void markAsNonIdempotentProducer() {
+    nonIdempotentProducer = true;
   }
 
-  public boolean isProducer() {
-    return producer;
+  public boolean isNonIdempotentProducer() {
+    return nonIdempotentProducer;
   }
 
   public void markAsConsumer() {

@@ -497,7 +497,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       lastProcessor =
           processors.computeIfAbsent(apiKey, _ -> endpoint.processorFactory().apply(this));
       lastApiKey = apiKey;
-      client.recordApi(apiKey);
     }
     return requireNonNull(lastProcessor).startRequest(version, correlationId, reader);
   }

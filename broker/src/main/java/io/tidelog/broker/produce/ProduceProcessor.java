@@ -44,6 +44,7 @@ final class ProduceProcessor implements RequestProcessor {
   private final RetryTracker retries = new RetryTracker();
 
   private boolean hasStartedRequest;
+  private boolean hasValidatedRequest;
 
   /** The time from which this connection may decompress on its network loop again. */
   private long inlineDecompressionTimeNs;
@@ -89,6 +90,12 @@ final class ProduceProcessor implements RequestProcessor {
 
   /** Precedes the append of a validated request. */
   void recordAttempts(ProduceRequest request) {
+    if (!hasValidatedRequest && request.entryCount > 0 && !request.entries[0].decided) {
+      hasValidatedRequest = true;
+      if (request.entries[0].producerId < 0) {
+        connection.getClient().markAsNonIdempotentProducer();
+      }
+    }
     if (connection.getClient().isRefreshPending()) {
       forceMetadataRefresh(request);
     }

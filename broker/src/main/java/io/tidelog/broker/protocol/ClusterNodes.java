@@ -8,6 +8,7 @@ import io.tidelog.metadata.model.ClusterView;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The brokers that clients are told about. */
@@ -44,9 +45,15 @@ public final class ClusterNodes {
         .orElse(Broker.NO_BROKER);
   }
 
-  /** Writes an array of (id, host, port, rack), the layout that Metadata and leader hints share. */
+  /**
+   * Writes an array of (id, host, port, rack), the layout that Metadata and leader hints share.
+   * Without {@code getRack}, the last field is absent.
+   */
   public static void writeNodes(
-      WireWriter writer, Collection<Broker> brokers, String listenerName, boolean withRack) {
+      WireWriter writer,
+      Collection<Broker> brokers,
+      String listenerName,
+      @Nullable Function<Broker, @Nullable String> getRack) {
     List<Broker> reachable =
         brokers.stream().filter(broker -> findAddress(broker, listenerName) != null).toList();
     writer.writeLength(reachable.size());
@@ -55,8 +62,8 @@ public final class ClusterNodes {
       writer.getBuffer().writeInt(broker.brokerId());
       writer.writeString(address.host());
       writer.getBuffer().writeInt(address.port());
-      if (withRack) {
-        writer.writeString(broker.getRack());
+      if (getRack != null) {
+        writer.writeString(getRack.apply(broker));
       }
       writer.writeTaggedFieldCount(0);
     }

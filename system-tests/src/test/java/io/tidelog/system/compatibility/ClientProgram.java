@@ -27,8 +27,8 @@ enum ClientProgram {
 
   private static final Path TOOLS = Path.of("..", ".tools").toAbsolutePath().normalize();
   private static final Path PYTHON = TOOLS.resolve("python/bin/python");
-  private static final Path NODE_MODULES = TOOLS.resolve("node_modules");
-  private static final Path SCRIPTS = Path.of("src/test/resources/clients");
+  static final Path NODE_MODULES = TOOLS.resolve("node_modules");
+  static final Path SCRIPTS = Path.of("src/test/resources/clients");
 
   private final boolean idempotent;
 
