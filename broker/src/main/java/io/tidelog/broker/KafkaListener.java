@@ -102,8 +102,9 @@ public final class KafkaListener implements AutoCloseable {
             .getEndpoint(security));
 
     log.addListener(directory);
-    log.addListener(
-        new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients));
+    var detector =
+        new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients);
+    log.addListener(detector);
     log.addListener(
         new Log.Listener() {
           @Override
@@ -113,7 +114,15 @@ public final class KafkaListener implements AutoCloseable {
           }
         });
     addEndpoint(ApiKeys.API_VERSIONS, 0, 5, apiVersions);
-    addEndpoint(ApiKeys.METADATA, 0, 13, metadataHandler);
+    EncodingHandler metadata =
+        (request, client) -> {
+          CompletableFuture<Void> probes = detector.awaitProbes(log.getView());
+          return probes.isDone() || !client.isJavaClient()
+              ? metadataHandler.handleRequest(request, client)
+              : probes.thenComposeAsync(
+                  _ -> metadataHandler.handleRequest(request, client), request.executor());
+        };
+    addEndpoint(ApiKeys.METADATA, 0, 13, metadata);
     EncodingHandler sasl =
         (request, client) ->
             EncodingHandler.adaptHandler(client.getSaslHandler()).handleRequest(request, client);

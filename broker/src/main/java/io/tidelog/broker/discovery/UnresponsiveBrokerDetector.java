@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Finds failed brokers whose clients are still waiting for them. The kernel resets the connections
  * of a killed process, and refuses new ones; so does the watchdog of a frozen one. If the whole
  * host is frozen or unreachable, its clients wait for their request timeout unless the healthy
- * brokers intervene. Guarded by the log's lock.
+ * brokers intervene. Thread-safe.
  */
 public final class UnresponsiveBrokerDetector implements Log.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnresponsiveBrokerDetector.class);
@@ -31,7 +31,8 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   private final int brokerId;
   private final Consumer<CompletableFuture<Void>> onUnresponsiveBroker;
   private final Map<Broker, CompletableFuture<Void>> replacementsByFencedBroker = new HashMap<>();
-  private Map<Integer, Broker> brokers;
+  private ClusterView lastView;
+  private CompletableFuture<Void> probes = CompletableFuture.completedFuture(null);
 
   /**
    * {@code onUnresponsiveBroker} may block. Its argument completes once that broker has registered
@@ -41,13 +42,25 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
       int brokerId, ClusterView view, Consumer<CompletableFuture<Void>> onUnresponsiveBroker) {
     this.brokerId = brokerId;
     this.onUnresponsiveBroker = onUnresponsiveBroker;
-    brokers = view.brokers();
+    lastView = view;
+  }
+
+  /**
+   * Completes once the failed brokers of {@code view} have been probed. A Java client must not get
+   * that view earlier: its rebootstrap closes only the connections to the brokers of its metadata.
+   */
+  public synchronized CompletableFuture<Void> awaitProbes(ClusterView view) {
+    // The log publishes a view before it calls its listeners.
+    if (view.version() > lastView.version()) {
+      onViewChanged(view);
+    }
+    return probes;
   }
 
   @Override
-  public void onViewChanged(ClusterView view) {
+  public synchronized void onViewChanged(ClusterView view) {
     for (Broker broker : view.brokers().values()) {
-      Broker previous = brokers.get(broker.brokerId());
+      Broker previous = lastView.brokers().get(broker.brokerId());
       if ((broker.phase() == Broker.Phase.FENCED || broker.isEvacuated())
           && broker.brokerId() != brokerId
           && previous != null
@@ -55,15 +68,28 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
           && !previous.isEvacuated()) {
         var replacement = new CompletableFuture<Void>();
         replacementsByFencedBroker.put(broker, replacement);
-        Thread.ofVirtual().name("kafka-probe").start(() -> probeBroker(broker, replacement));
+        probes =
+            CompletableFuture.allOf(
+                probes,
+                CompletableFuture.runAsync(
+                        () -> probeBroker(broker, replacement),
+                        Thread.ofVirtual().name("kafka-probe")::start)
+                    .exceptionally(
+                        error -> {
+                          LOGGER.warn(
+                              "Cannot release the clients of brokerId={}",
+                              broker.brokerId(),
+                              error);
+                          return null;
+                        }));
       }
     }
-    brokers = view.brokers();
+    lastView = view;
     replacementsByFencedBroker
         .entrySet()
         .removeIf(
             entry ->
-                !entry.getKey().equals(brokers.get(entry.getKey().brokerId()))
+                !entry.getKey().equals(view.brokers().get(entry.getKey().brokerId()))
                     && entry.getValue().complete(null));
   }
 

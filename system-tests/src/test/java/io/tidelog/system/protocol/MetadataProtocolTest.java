@@ -193,9 +193,13 @@ class MetadataProtocolTest {
                 1, FIXTURE.failover.admin.fetchView().brokers().get(1).brokerEpoch()));
         TestCluster.waitUntil(
             "a rebootstrap is requested",
-            () ->
-                fetchMetadata(javaClient, "missing", false).errorCode()
-                    == Errors.REBOOTSTRAP_REQUIRED.code());
+            () -> {
+              MetadataResponseData response = fetchMetadata(javaClient, "missing", false);
+              boolean requested = response.errorCode() == Errors.REBOOTSTRAP_REQUIRED.code();
+              // A rebootstrap closes only the connections to the brokers of the previous response.
+              assertTrue(requested || response.brokers().find(1) != null);
+              return requested;
+            });
         for (WireClient client : List.of(javaClient, otherClient)) {
           MetadataResponseData response = fetchMetadata(client, "missing", false);
           assertError(Errors.NONE, response.errorCode());
