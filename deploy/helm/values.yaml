@@ -18,8 +18,9 @@ separateNodes: true
 
 broker:
   replicas: 3
-  # Resets a frozen broker's connections. It needs SYS_PTRACE, which the baseline and restricted Pod Security levels forbid.
-  watchdog: true
+  # Resets a frozen broker's connections: true, false or auto. It needs SYS_PTRACE, which the baseline and restricted
+  # Pod Security levels forbid, so auto enables it unless the namespace's label enforces one of them.
+  watchdog: auto
   resources:
     requests: {cpu: "2", memory: 6Gi}
     limits: {memory: 6Gi}

@@ -6,6 +6,17 @@
 {{ ternary "service" (get .Values.settings "volume.backend" | lower) .Values.standIns.enabled }}
 {{- end }}
 
+{{/* Is empty if the brokers run no watchdog. Without a cluster, as in `helm template`, lookup returns nothing. */}}
+{{- define "tidelog.watchdog" -}}
+{{- $mode := toString .Values.broker.watchdog | lower }}
+{{- if eq $mode "auto" }}
+{{- $level := lookup "v1" "Namespace" "" .Release.Namespace | dig "metadata" "labels" "pod-security.kubernetes.io/enforce" "privileged" }}
+{{- if eq $level "privileged" }}true{{ end }}
+{{- else if eq $mode "true" }}true
+{{- else if ne $mode "false" }}{{ fail (printf "Invalid broker.watchdog=%s: expected true, false or auto." $mode) }}
+{{- end }}
+{{- end }}
+
 {{/* Takes a format with the pod index, and the number of pods. */}}
 {{- define "tidelog.addresses" -}}
 {{ range $index := until (int (last .)) }}{{ if $index }},{{ end }}{{ printf (first $) $index }}{{ end }}

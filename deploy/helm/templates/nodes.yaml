@@ -4,6 +4,7 @@
 {{- end }}
 {{- $backend := include "tidelog.backend" . }}
 {{- $usesDevices := has $backend (list "device" "ec2") }}
+{{- $watchdog := include "tidelog.watchdog" . }}
 {{- range $role, $values := $roles }}
 {{- $labels := include "tidelog.labels" $role }}
 ---
@@ -91,7 +92,7 @@ spec:
             - name: TIDELOG_HOST_ID
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             {{- end }}
-            {{- if and (eq $role "broker") (not $values.watchdog) }}
+            {{- if and (eq $role "broker") (not $watchdog) }}
             - {name: TIDELOG_WATCHDOG_ENABLED, value: "false"}
             {{- end }}
           envFrom:
@@ -118,7 +119,7 @@ spec:
             allowPrivilegeEscalation: false
             capabilities:
               drop: [ALL]
-              {{- if $values.watchdog }}
+              {{- if and (eq $role "broker") $watchdog }}
               # Makes the default seccomp profile allow pidfd_getfd. A non-root process does not receive the capability.
               add: [SYS_PTRACE]
               {{- end }}
