@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 final class Ceph {
   static final int ENOENT = -2;
   static final int EEXIST = -17;
+  static final int EINVAL = -22;
   static final int ERANGE = -34;
   private static final int EBLOCKLISTED = -108;
 
@@ -54,6 +55,13 @@ final class Ceph {
 
   void callChecked(String name, Object... arguments) {
     checkResult(name, callUnchecked(name, arguments));
+  }
+
+  void callTolerating(int toleratedResult, String name, Object... arguments) {
+    int result = callUnchecked(name, arguments);
+    if (result != toleratedResult) {
+      checkResult(name, result);
+    }
   }
 
   void callVoid(String name, Object... arguments) {

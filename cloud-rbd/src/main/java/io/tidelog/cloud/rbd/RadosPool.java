@@ -1,5 +1,6 @@
 package io.tidelog.cloud.rbd;
 
+import static java.lang.foreign.MemorySegment.NULL;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -23,10 +24,12 @@ final class RadosPool implements AutoCloseable {
           // The caches would acknowledge a write before the OSDs do, and hide another host's fence.
           Map.entry("rbd_cache", "false"),
           Map.entry("rbd_plugins", ""),
+          // The default scheduler delays a write until the previous one to its object has
+          // completed.
+          Map.entry("rbd_io_scheduler", "none"),
           Map.entry("client_mount_timeout", "15"),
           Map.entry("rados_mon_op_timeout", "30"),
-          // By default, a request to a silent OSD waits 10 to 15 s before it asks for a new OSD
-          // map.
+          // By default, a request to a silent OSD asks for a new OSD map after 10 to 15 s.
           Map.entry("objecter_tick_interval", "0.5"),
           Map.entry("objecter_timeout", "1"),
           // That map comes from one monitor, and a silent one is by default kept for 30 to 40 s.
@@ -78,6 +81,20 @@ final class RadosPool implements AutoCloseable {
   void blocklistAddress(String address) {
     ceph.callChecked("rados_blocklist_add", cluster, address, 0);
     ceph.callChecked("rados_wait_for_latest_osdmap", cluster);
+  }
+
+  /** Throws unless the user may read, write and blocklist. The requests have no effect. */
+  void verifyPermissions() {
+    var _ = listImages();
+    ceph.callTolerating(Ceph.ENOENT, "rados_remove", context, "tidelog-access-probe");
+    // The monitor checks the permission before it finds that the address is invalid.
+    String command =
+        "{\"prefix\": \"osd blocklist\", \"blocklistop\": \"add\", \"addr\": \"probe/0\"}";
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment commands = arena.allocateFrom(ADDRESS, arena.allocateFrom(command));
+      ceph.callTolerating(
+          Ceph.EINVAL, "rados_mon_command", cluster, commands, 1L, "", 0L, NULL, NULL, NULL, NULL);
+    }
   }
 
   /** Sets an extended attribute of an object, which it creates if necessary. */

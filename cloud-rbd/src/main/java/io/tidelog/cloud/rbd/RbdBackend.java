@@ -40,12 +40,12 @@ public final class RbdBackend implements VolumeBackend {
       throw new ConfigurationException(String.valueOf(e.getMessage()));
     }
     try {
-      var _ = pool.listImages();
+      pool.verifyPermissions();
       return pool;
     } catch (VolumeException e) {
       pool.close();
       throw new ConfigurationException(
-          "volume.rbd.user=%s cannot use volume.rbd.pool=%s: %s"
+          "volume.rbd.user=%s cannot use volume.rbd.pool=%s. It needs 'profile rbd' on the monitors and on the pool: %s"
               .formatted(
                   settings.getValue(RbdSettings.USER),
                   settings.getValue(RbdSettings.POOL),

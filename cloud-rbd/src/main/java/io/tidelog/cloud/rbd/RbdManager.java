@@ -81,8 +81,9 @@ final class RbdManager implements VolumeManager {
               .isPresent()) {
             throw new VolumeException(Kind.REJECTED, "volumeId=" + volumeId + " is still attached");
           }
-          callIdempotently(Ceph.ENOENT, "rbd_remove", pool.context, volumeId);
-          callIdempotently(Ceph.ENOENT, "rados_remove", pool.context, getStateObjectName(volumeId));
+          pool.ceph.callTolerating(Ceph.ENOENT, "rbd_remove", pool.context, volumeId);
+          pool.ceph.callTolerating(
+              Ceph.ENOENT, "rados_remove", pool.context, getStateObjectName(volumeId));
         });
   }
 
@@ -108,7 +109,7 @@ final class RbdManager implements VolumeManager {
 
   private void createImage(String volumeId, long capacityBytes) {
     try (Arena arena = Arena.ofConfined()) {
-      callIdempotently(
+      pool.ceph.callTolerating(
           Ceph.EEXIST,
           "rbd_create2",
           pool.context,
@@ -147,12 +148,5 @@ final class RbdManager implements VolumeManager {
                     Long.parseLong(capacity),
                     hostIds,
                     volumeId.substring(IMAGE_PREFIX.length())));
-  }
-
-  private void callIdempotently(int toleratedResult, String name, Object... arguments) {
-    int result = pool.ceph.callUnchecked(name, arguments);
-    if (result != toleratedResult) {
-      Ceph.checkResult(name, result);
-    }
   }
 }

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The contracts of volumes and of object stores, on a real Ceph. */
 class CephContractTest {
@@ -65,6 +67,29 @@ class CephContractTest {
       retryCall(() -> owner.writeBlocks(CAPACITY_BYTES / 2, createBlocks(1, 1)));
 
       assertTrue(retryCall(() -> fence.readFence(owner)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"reader, profile rbd, profile rbd-read-only", "no-blocklist, allow r, profile rbd"})
+    void namesAUserThatLacksAPermissionAtStartup(String user, String monitorCaps, String osdCaps) {
+      String keyringFile =
+          ceph.getSettingsFile().resolveSibling("client." + user + ".keyring").toString();
+      ceph.runCommand(
+          "ceph",
+          "auth",
+          "get-or-create",
+          "client." + user,
+          "mon",
+          monitorCaps,
+          "osd",
+          osdCaps,
+          "-o",
+          keyringFile);
+      Settings settings = ceph.getSettings().withValue(RbdSettings.USER, user);
+
+      assertConfigurationError(
+          "volume.rbd.user=" + user + " cannot use",
+          () -> backend.openHost(settings, "host", null));
     }
 
     @Test
