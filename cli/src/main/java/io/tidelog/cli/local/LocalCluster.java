@@ -17,6 +17,7 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -281,6 +282,8 @@ public final class LocalCluster {
         new NodeConfigurator(directory, getDefinition()),
         stoppedIds,
         getNodes(Role.BROKER).stream().noneMatch(LocalNode::isRunning));
+    Instant startTime = Instant.now();
+    Set<String> reportedErrors = new HashSet<>();
     launchNodes(openNodes(stoppedIds), maxLaunchCount);
     Set<NodeId> launchedIds = new HashSet<>(stoppedIds);
     List<LocalNode> pendingNodes = new ArrayList<>(openNodes(ids));
@@ -295,6 +298,10 @@ public final class LocalCluster {
                   node.startProcess();
                 }
                 node.requireRunning();
+                // A node with a wrong bucket or credential keeps running, and never becomes ready.
+                node.readErrorsAfter(startTime).stream()
+                    .filter(reportedErrors::add)
+                    .forEach(error -> progress.accept(node + ": " + error));
               }
               while (!pendingNodes.isEmpty() && pendingNodes.getFirst().isReady()) {
                 pendingNodes.removeFirst();

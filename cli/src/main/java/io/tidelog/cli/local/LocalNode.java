@@ -17,7 +17,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ public final class LocalNode {
 
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
   private static final int LOG_TAIL_SIZE_BYTES = 2000;
+  private static final Pattern ERROR_LINE =
+      Pattern.compile("(?m)^(\\d{4}-[-\\d]{5}T[\\d:.]{12}Z) \\[.*?] ERROR \\w+ - (.*)");
 
   private final ClusterDirectory clusterDirectory;
   private final NodeId id;
@@ -86,6 +91,16 @@ public final class LocalNode {
 
   public boolean isReady() {
     return checkHealth() == NodeHttpClient.Health.READY;
+  }
+
+  /** Returns the messages of the recent errors that the node has logged after {@code startTime}. */
+  List<String> readErrorsAfter(Instant startTime) {
+    return ERROR_LINE
+        .matcher(readLogTail())
+        .results()
+        .filter(line -> Instant.parse(line.group(1)).isAfter(startTime))
+        .map(line -> line.group(2))
+        .toList();
   }
 
   public MetricSamples scrapeMetrics() throws IOException {

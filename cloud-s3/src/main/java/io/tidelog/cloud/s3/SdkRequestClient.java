@@ -260,18 +260,20 @@ final class SdkRequestClient implements AutoCloseable {
     if (failure instanceof ObjectStoreException classified) {
       return classified;
     }
-    Kind kind = Kind.UNAVAILABLE;
     if (failure instanceof AwsServiceException response) {
-      kind =
+      // Ceph sends no message, and the SDK's message omits the code.
+      String errorCode =
+          response.awsErrorDetails() == null
+              ? ""
+              : String.valueOf(response.awsErrorDetails().errorCode());
+      return new ObjectStoreException(
           response.isThrottlingException()
               ? Kind.THROTTLED
-              : S3Errors.classifyError(
-                  response.statusCode(),
-                  response.awsErrorDetails() == null
-                      ? ""
-                      : String.valueOf(response.awsErrorDetails().errorCode()));
+              : S3Errors.classifyError(response.statusCode(), errorCode),
+          description + " failed: " + errorCode + " " + failure.getMessage(),
+          failure);
     }
     return new ObjectStoreException(
-        kind, description + " failed: " + failure.getMessage(), failure);
+        Kind.UNAVAILABLE, description + " failed: " + failure.getMessage(), failure);
   }
 }

@@ -112,6 +112,7 @@ final class S3ServerVariantsTest {
             store.deleteObjects(List.of("a")))) {
       assertEquals(Kind.DENIED, getFailure(request).getKind());
       assertTrue(getFailure(request).getMessage().contains("No kms:Decrypt"));
+      assertTrue(getFailure(request).getMessage().contains(errorCode));
     }
   }
 

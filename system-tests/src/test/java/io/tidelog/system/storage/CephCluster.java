@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.utils.Utils;
@@ -33,11 +34,14 @@ final class CephCluster implements AutoCloseable {
   }
 
   Settings getSettings() {
-    return new Settings(
-        readFile(getSettingsFile())
-            .lines()
-            .map(line -> line.split("=", 2))
-            .collect(Collectors.toMap(parts -> parts[0], parts -> parts[1])));
+    return new Settings(getEntries());
+  }
+
+  Map<String, String> getEntries() {
+    return readFile(getSettingsFile())
+        .lines()
+        .map(line -> line.split("=", 2))
+        .collect(Collectors.toMap(parts -> parts[0], parts -> parts[1]));
   }
 
   /** Runs one of Ceph's programs as the administrator, and returns its output. */

@@ -1,10 +1,15 @@
 package io.tidelog.system.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.ClusterDefinition;
+import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
@@ -13,6 +18,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -77,6 +84,32 @@ class CephClusterTest {
     PausedBrokerCheck.verifyTakeover(cluster);
 
     assertTrue(ceph.runCommand("ceph", "osd", "blocklist", "ls").contains("127.0.0.1"));
+  }
+
+  @Test
+  @Order(0)
+  void namesAWrongSecretKeyWhileItStarts() {
+    try (TestCluster other = TestCluster.reserveCluster()) {
+      LocalCluster nodes =
+          LocalCluster.createCluster(
+                  other.getDirectory(),
+                  ClusterDefinition.of(other.getBasePort(), 1, 1, TestCluster.FAST_SETTINGS)
+                      .withSettings(ceph.getEntries())
+                      .withSettings(Map.of("object.secret.key", "wrong-" + UUID.randomUUID()))
+                      .withStandIns(Role.VOLUME_SERVICE, null)
+                      .withStandIns(Role.OBJECT_SERVICE, null))
+              .withProgress(
+                  line -> {
+                    if (line.contains("SignatureDoesNotMatch")) {
+                      throw new CancellationException(line);
+                    }
+                  });
+
+      String line = assertThrows(CancellationException.class, nodes::startCluster).getMessage();
+
+      assertTrue(line.contains("credentials"), line);
+      assertFalse(other.getBroker(0).isReady());
+    }
   }
 
   @Test
