@@ -24,9 +24,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a broker's settings under Kafka's names. The empty resource name stands for the
@@ -92,11 +94,8 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
       return overrides.entrySet().stream()
           .map(
               entry ->
-                  ConfigDescription.describeValue(
-                      entry.getKey(),
-                      entry.getValue(),
-                      false,
-                      ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG))
+                  describeDynamicValue(
+                      entry.getKey(), entry.getValue(), ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG))
           .toList();
     }
     if (!resourceName.equals(brokerName)) {
@@ -121,10 +120,9 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
     DYNAMIC_SETTINGS.forEach(
         (key, setting) ->
             configs.add(
-                ConfigDescription.describeValue(
+                describeDynamicValue(
                     key,
                     formatValue(settings.getValue(setting)),
-                    false,
                     settings.hasValue(setting)
                         ? ConfigSource.STATIC_BROKER_CONFIG
                         : ConfigSource.DEFAULT_CONFIG)));
@@ -155,32 +153,34 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
 
   @Override
   public void validateOverrides(String resourceName, Map<String, String> overrides) {
-    overrides.forEach(
-        (key, value) -> {
-          TopicDefaults.Synonym synonym = TopicDefaults.findSynonym(key);
-          Setting<?> setting = DYNAMIC_SETTINGS.get(key);
-          if (synonym != null) {
-            if (!resourceName.isEmpty()) {
-              throw new InvalidRequestException(
-                  "The topic default "
-                      + key
-                      + " cannot differ between brokers, because partitions move; set it with --entity-default");
-            }
-            topics.validateOverrides("", Map.of(synonym.topicKey(), synonym.convertValue(value)));
-          } else if (setting != null) {
-            try {
-              var _ = new Settings(Map.of(setting.key(), value)).getValue(setting);
-            } catch (ConfigurationException e) {
-              throw new InvalidConfigurationException(e.getMessage(), e);
-            }
-          } else if (!THROTTLE_KEYS.contains(key)) {
-            throw new InvalidRequestException(
-                "Cannot update the broker config " + key + " dynamically: use the node's settings");
-          } else if (!value.matches("\\d{1,19}")) {
-            throw new InvalidConfigurationException(
-                "The value of " + key + " must be a non-negative integer");
-          }
-        });
+    try {
+      overrides.forEach((key, value) -> validateOverride(resourceName, key, value));
+    } catch (InvalidConfigurationException | ConfigurationException e) {
+      // Kafka answers INVALID_CONFIG for a topic, but INVALID_REQUEST for a broker.
+      throw new InvalidRequestException(e.getMessage(), e);
+    }
+  }
+
+  private void validateOverride(String resourceName, String key, String value) {
+    TopicDefaults.Synonym synonym = TopicDefaults.findSynonym(key);
+    Setting<?> setting = DYNAMIC_SETTINGS.get(key);
+    if (synonym != null) {
+      if (!resourceName.isEmpty()) {
+        throw new InvalidRequestException(
+            "The topic default "
+                + key
+                + " cannot differ between brokers, because partitions move; set it with --entity-default");
+      }
+      topics.validateOverrides("", Map.of(synonym.topicKey(), synonym.convertValue(value)));
+    } else if (setting != null) {
+      var _ = new Settings(Map.of(setting.key(), value)).getValue(setting);
+    } else if (!THROTTLE_KEYS.contains(key)) {
+      throw new InvalidRequestException(
+          "Cannot update the broker config " + key + " dynamically: use the node's settings");
+    } else if (!value.matches("\\d{1,19}")) {
+      throw new InvalidConfigurationException(
+          "The value of " + key + " must be a non-negative integer");
+    }
   }
 
   /** A topic default is also stored under the topic setting's name, for the controller. */
@@ -204,6 +204,32 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
       }
     }
     return new TopicCommand.UpdateEntries(updates, removedKeys, command.maxBytesByKeyPrefix());
+  }
+
+  private ConfigDescription describeDynamicValue(String key, String value, ConfigSource source) {
+    return new ConfigDescription(
+        key,
+        value,
+        false,
+        findDefinition(key),
+        List.of(new ConfigDescription.Source(key, value, source)));
+  }
+
+  private ConfigDef.@Nullable ConfigKey findDefinition(String key) {
+    Setting<?> setting = DYNAMIC_SETTINGS.get(key);
+    if (setting == null) {
+      return TopicDefaults.findDefinition(key);
+    }
+    ConfigDef.Type type =
+        switch (settings.getValue(setting)) {
+          case Integer _ -> ConfigDef.Type.INT;
+          case Boolean _ -> ConfigDef.Type.BOOLEAN;
+          default -> ConfigDef.Type.STRING;
+        };
+    return new ConfigDef()
+        .define(key, type, ConfigDef.Importance.MEDIUM, setting.description())
+        .configKeys()
+        .get(key);
   }
 
   private static String formatValue(Object value) {

@@ -96,7 +96,7 @@ final class TopicDefaults {
                     topicSetting.definition(),
                     topicSetting.synonyms())
                 : ConfigDescription.describeDefault(
-                        name, getBuiltInDefault(name), false, topicSetting.definition())
+                        name, getBuiltInDefault(name), false, findDefinition(name))
                     .withOverride(staticValues, ConfigSource.STATIC_BROKER_CONFIG));
       }
     }
@@ -111,7 +111,13 @@ final class TopicDefaults {
     String primaryName = synonyms.isEmpty() ? key.name : synonyms.getFirst().name();
     String value = ConfigDef.convertToString(key.defaultValue, key.type);
     List<ConfigDescription.Source> sources = new ArrayList<>();
-    sources.add(new ConfigDescription.Source(primaryName, value, ConfigSource.DEFAULT_CONFIG));
+    // Kafka defines some defaults in hours, under the last synonym.
+    String lastName = synonyms.size() > 1 ? synonyms.getLast().name() : primaryName;
+    sources.add(
+        lastName.endsWith(".hours")
+            ? new ConfigDescription.Source(
+                lastName, getBuiltInDefault(lastName), ConfigSource.DEFAULT_CONFIG)
+            : new ConfigDescription.Source(primaryName, value, ConfigSource.DEFAULT_CONFIG));
     if (staticValues.containsKey(key.name)) {
       value = staticValues.get(key.name);
       sources.addFirst(
@@ -129,8 +135,17 @@ final class TopicDefaults {
     return new ConfigDescription(key.name, value, false, key, sources);
   }
 
+  static ConfigDef.@Nullable ConfigKey findDefinition(String brokerConfigName) {
+    Synonym synonym = findSynonym(brokerConfigName);
+    return synonym == null
+        ? null
+        : LogConfig.SERVER_CONFIG_DEF
+            .configKeys()
+            .getOrDefault(brokerConfigName, LogConfig.configKeys().get(synonym.topicKey()));
+  }
+
   private static @Nullable String getBuiltInDefault(String brokerConfigName) {
-    ConfigDef.ConfigKey key = LogConfig.SERVER_CONFIG_DEF.configKeys().get(brokerConfigName);
+    ConfigDef.ConfigKey key = findDefinition(brokerConfigName);
     return key == null ? null : ConfigDef.convertToString(key.defaultValue, key.type);
   }
 

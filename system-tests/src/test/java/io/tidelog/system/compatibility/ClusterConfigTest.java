@@ -28,8 +28,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -108,7 +108,7 @@ class ClusterConfigTest {
         List.of("7200000", ConfigEntry.ConfigSource.STATIC_BROKER_CONFIG),
         List.of(initial.value(), initial.source()));
     assertThrows(
-        InvalidConfigurationException.class, () -> setConfig(CLUSTER, "log.retention.hours", "1h"));
+        InvalidRequestException.class, () -> setConfig(CLUSTER, "log.retention.hours", "1h"));
 
     runTool(
         "ConfigCommand",
@@ -119,7 +119,7 @@ class ClusterConfigTest {
             "retention.ms=-1",
             "log.retention.ms=1000",
             "log.retention.ms=7200000",
-            "log.retention.ms=604800000"),
+            "log.retention.hours=168"),
         describeRetention("overriding").synonyms().stream()
             .map(synonym -> synonym.name() + "=" + synonym.value())
             .toList());
@@ -154,8 +154,7 @@ class ClusterConfigTest {
         List.of(
             getResult(result.numPartitions("defaulted")),
             getResult(result.replicationFactor("defaulted"))));
-    assertThrows(
-        InvalidConfigurationException.class, () -> setConfig(CLUSTER, "num.partitions", "0"));
+    assertThrows(InvalidRequestException.class, () -> setConfig(CLUSTER, "num.partitions", "0"));
   }
 
   @Test
