@@ -76,7 +76,7 @@ public final class ProblemFinder {
         Kind.WAL_CORRUPT,
         "A corrupt WAL was found by",
         broker ->
-            cluster.unavailablePartitionCount() > 0
+            (cluster.unavailablePartitionCount() > 0 || holdsClosedWal(cluster, broker))
                 && getMetric(broker, "tidelog_log_events_total", "event=\"wal_corrupt\"") > 0);
     checkBrokers(
         cluster,
@@ -109,6 +109,13 @@ public final class ProblemFinder {
       String noun = brokerIds.size() == 1 ? " broker " : " brokers ";
       problems.add(Problem.of(kind, description + noun + String.join(", ", brokerIds)));
     }
+  }
+
+  /** A WAL with damaged records is never uploaded, although its partitions have new owners. */
+  private static boolean holdsClosedWal(ClusterStatus cluster, BrokerStatus status) {
+    return cluster.wals().stream()
+        .map(ClusterStatus.WalStatus::wal)
+        .anyMatch(wal -> !wal.isWritable() && wal.holderBrokerId() == status.broker().brokerId());
   }
 
   private boolean isUnresponsive(BrokerStatus status) {

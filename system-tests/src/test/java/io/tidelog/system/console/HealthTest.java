@@ -14,20 +14,31 @@ import io.tidelog.cli.health.Problem.Kind;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.cli.status.StatusCollector;
 import io.tidelog.cloud.s3.ObjectFault;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.system.CommandRun;
+import io.tidelog.system.KafkaClients;
+import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
+import io.tidelog.system.failover.FailoverFixture;
+import io.tidelog.wal.WalLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -74,6 +85,90 @@ class HealthTest {
     assertTrue(runRemoteCheck(1, "log.level=warn").getOutput().contains("Controller 2 at "));
     controller.startProcess();
     assertProblems();
+  }
+
+  @Test
+  void reportsAWrongClock() throws IOException {
+    Path faketime = Programs.requireProgram("faketime");
+    String library =
+        CommandRun.startCommand(
+                new ProcessBuilder(faketime.toString(), "-m", "now", "printenv", "LD_PRELOAD"))
+            .assertExitCode(0)
+            .getOutput()
+            .strip();
+    try (var skewed =
+        TestCluster.startCluster(
+            2,
+            Map.of(
+                "broker-1/launch.prefix",
+                "env FAKETIME=+2h FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 LD_PRELOAD="
+                    + library))) {
+      assertProblemReported(skewed, Kind.CLOCK_SKEW, "broker-1");
+    }
+  }
+
+  @Test
+  void reportsAFailingJobADeadVolumeServiceAndASilentBroker() throws IOException {
+    try (var failing =
+            TestCluster.startCluster(
+                1,
+                Map.of(
+                    "history.poll.interval.ms", "100", "history.orphan.scan.interval.ms", "1000"));
+        var objectService = failing.createObjectServiceAdmin()) {
+      objectService.setFaultProbability(ObjectFault.UNAVAILABLE, 1);
+      assertProblemReported(failing, Kind.MAINTENANCE_FAILING, "has failed");
+
+      failing.getBroker(0).pauseProcess();
+
+      assertProblemReported(failing, Kind.NO_BROKER, "No broker accepts writes");
+
+      failing.getCluster().getNode(Role.VOLUME_SERVICE, 0).killProcess();
+      assertProblemReported(failing, Kind.VOLUME_SERVICE_UNAVAILABLE, "Volume service 0 at ");
+    }
+  }
+
+  @Test
+  void reportsAFleetWithoutMemoryForAnotherFailure() throws IOException {
+    // A heap of 256 MiB holds 16,384 partitions.
+    try (var fleet =
+            TestCluster.startCluster(
+                3,
+                Map.of(
+                    "broker/jvm.options",
+                    "-Xmx256m -XX:SoftMaxHeapSize=200m -XX:TieredStopAtLevel=1"));
+        Admin admin = fleet.createKafkaAdmin()) {
+      KafkaClients.getResult(
+          admin.createTopics(List.of(new NewTopic("telemetry", 17_000, (short) 1))).all());
+      fleet.getBroker(2).killProcess();
+      assertProblemReported(fleet, Kind.FLEET_DEGRADED, "After another failure");
+    }
+  }
+
+  @Test
+  void reportsDamagedRecordsInARecoveredWal() throws IOException {
+    try (var fixture = new FailoverFixture(2, Map.of("flush.interval.ms", "1h"))) {
+      fixture.restoreBrokers();
+      var topic = new VerifiedTopic(fixture.cluster.getBootstrap(), "telemetry", 1);
+      fixture.moveTopic("telemetry", 1);
+      topic.produceRecords(20_000);
+      Wal wal = fixture.getWal(1).wal();
+      Path volumeFile =
+          fixture
+              .cluster
+              .getCluster()
+              .getNode(Role.VOLUME_SERVICE, 0)
+              .getDataDirectory()
+              .resolve("volumes", wal.volumeId() + ".data");
+      try (var volume =
+          FileChannel.open(volumeFile, StandardOpenOption.WRITE, StandardOpenOption.DSYNC)) {
+        volume.write(
+            ByteBuffer.allocate(1 << 16), WalLayout.of(wal).dataRing().volumeOffset() + (3 << 20));
+      }
+
+      fixture.getBroker(1).killProcess();
+
+      assertProblemReported(fixture.cluster, Kind.WAL_CORRUPT, "broker 0");
+    }
   }
 
   @Test
@@ -137,6 +232,24 @@ class HealthTest {
         .assertExitCode(expectedExitCode);
   }
 
+  /** Waits for a problem of {@code kind}, beside which its consequences may be reported. */
+  private static void assertProblemReported(TestCluster target, Kind kind, String expectedCause)
+      throws IOException {
+    TestCluster.waitUntil(kind + " is exported", () -> listExportedKinds(target).contains(kind));
+    String output =
+        runCommand(1, "status", "--check", "--json", "--dir", target.getDirectory()).getOutput();
+    assertTrue(
+        new ObjectMapper()
+            .readTree(output)
+            .get("problems")
+            .valueStream()
+            .anyMatch(
+                problem ->
+                    problem.get("kind").asText().equals(kind.name())
+                        && problem.get("cause").asText().contains(expectedCause)),
+        output);
+  }
+
   private static void assertProblems(Kind... kinds) throws IOException {
     List<Kind> expected = List.of(kinds);
     // Only the status command of a local cluster sees the nodes' processes.
@@ -144,8 +257,10 @@ class HealthTest {
         expected.stream().filter(kind -> kind != Kind.NODE_NOT_READY).toList();
     Polling.pollUntil(
         TestCluster.TIMEOUT,
-        () -> listExportedKinds().equals(expectedExports) && listStatusKinds().equals(expected));
-    assertEquals(expectedExports, listExportedKinds());
+        () ->
+            listExportedKinds(cluster).equals(expectedExports)
+                && listStatusKinds().equals(expected));
+    assertEquals(expectedExports, listExportedKinds(cluster));
     String output =
         runCommand(
                 kinds.length == 0 ? 0 : 1,
@@ -166,8 +281,8 @@ class HealthTest {
         .toList();
   }
 
-  private static List<Kind> listExportedKinds() {
-    var uri = URI.create(cluster.getCluster().getConsoleUrl() + "metrics/problems");
+  private static List<Kind> listExportedKinds(TestCluster target) {
+    var uri = URI.create(target.getCluster().getConsoleUrl() + "metrics/problems");
     try (var input = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
       var samples =
           MetricSamples.parseSamples(new String(input.readAllBytes(), StandardCharsets.UTF_8));

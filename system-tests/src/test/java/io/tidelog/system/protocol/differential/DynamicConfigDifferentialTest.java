@@ -183,7 +183,7 @@ class DynamicConfigDifferentialTest {
                 .get(key);
     TestCluster.waitUntil(
         key + " is " + expectedValue,
-        () -> describe.get() instanceof ConfigEntry entry && expectedValue.equals(entry.value()));
+        () -> describe.get() != null && expectedValue.equals(describe.get().value()));
     ConfigEntry entry = describe.get();
     return List.of(entry.source(), entry.type(), entry.isReadOnly(), entry.synonyms());
   }
