@@ -1,5 +1,6 @@
 package io.tidelog.broker.discovery;
 
+import io.tidelog.broker.network.ReservedBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -127,7 +128,7 @@ final class TopicMetadataCache {
   ByteBuf encodeArray(List<byte[]> topics) {
     var writer = new WireWriter();
     writer.wrapBuffer(
-        ByteBufAllocator.DEFAULT.directBuffer(
+        ReservedBuffer.allocateResponse(
             Long.BYTES + topics.stream().mapToInt(bytes -> bytes.length).sum()),
         format.version() >= MetadataHandler.FIRST_FLEXIBLE_VERSION);
     writer.writeLength(topics.size());

@@ -13,8 +13,8 @@ public final class BrokerIdentities {
   /** The heap for connections, coordinators and the view of the other brokers' partitions. */
   private static final long RESERVED_HEAP_BYTES = 192L << 20;
 
-  /** One owned partition and one in recovery, with the collector's headroom. */
-  private static final long HEAP_BYTES_PER_PARTITION = 4 << 10;
+  /** One partition each that is owned, followed and in recovery, with the collector's headroom. */
+  private static final long HEAP_BYTES_PER_PARTITION = 8 << 10;
 
   private static final int MIN_PARTITION_CAPACITY = 1_000;
 

@@ -12,7 +12,9 @@ public final class HandlerProcessor implements RequestProcessor {
   /** How long an unread response may hold memory that other responses wait for. */
   private static final long SLOW_READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
-  private final Connection connection;
+  private static final int COPY_STEP_BYTES = 256 << 10;
+
+private final Connection connection;
   private final EncodingHandler handler;
   private final RequestExecutors executors;
   private @Nullable DispatchedRequest lastStarted;
@@ -30,7 +32,7 @@ public final class HandlerProcessor implements RequestProcessor {
     var request = new DispatchedRequest(executors, handler, connection.getClient());
     lastStarted = request;
     request.startRequest(
-        ByteBufUtil.getBytes(reader.getBuffer(), reader.getStartIndex(), reader.getSizeBytes()),
+        copyRequest(reader),
         connection.getResources().maxRequestFieldCount());
     var _ = request.response.whenComplete((_, _) -> connection.wakeUp());
     return new PendingResponse() {
@@ -69,6 +71,15 @@ public final class HandlerProcessor implements RequestProcessor {
     if (isBlockingResponses(lastAnswered, nowNs) || isBlockingResponses(lastStarted, nowNs)) {
       connection.closeChannel("it reads its response slowly while other responses wait for memory");
     }
+  }
+
+  /** Copies in steps, because a safepoint waits for a copy and its page faults. */
+  private static byte[] copyRequest(WireReader reader) {
+    var bytes = new byte[reader.getSizeBytes()];
+    for (int index = 0; index < bytes.length; index += COPY_STEP_BYTES) {
+      reader.getBuffer().getBytes(reader.getStartIndex() + index, bytes, index, Math.min(COPY_STEP_BYTES, bytes.length - index));
+    }
+    return bytes;
   }
 
   private static boolean isBlockingResponses(@Nullable DispatchedRequest request, long nowNs) {

@@ -1,5 +1,6 @@
 package io.tidelog.broker.network;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
@@ -12,7 +13,7 @@ import java.nio.ByteBuffer;
  * copy. A page takes memory once it is written. The JDK would zero the whole buffer in one call,
  * which can take 150 ms for 16 MiB and delays every safepoint meanwhile.
  */
-final class ReservedBuffer extends UnpooledUnsafeDirectByteBuf {
+public final class ReservedBuffer extends UnpooledUnsafeDirectByteBuf {
   private final long address;
   private int usableBytes;
 
@@ -27,8 +28,12 @@ final class ReservedBuffer extends UnpooledUnsafeDirectByteBuf {
         .capacity(capacity);
   }
 
-  @Override
-  public int capacity() {
+  /** Returns a direct buffer of fixed capacity, which is of this class only if it is large. */
+  public static ByteBuf allocateResponse(int sizeBytes) {
+    return sizeBytes > Connection.MAX_INLINE_REQUEST_BYTES ? allocateBuffer(sizeBytes, sizeBytes) : ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
+  }
+
+  @Override public int capacity() {
     // The superclass's constructor calls this before usableBytes is set.
     return usableBytes == 0 ? super.capacity() : usableBytes;
   }

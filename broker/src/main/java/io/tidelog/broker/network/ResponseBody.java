@@ -86,7 +86,7 @@ public record ResponseBody(long sizeBytes, long unsharedBytes, IntFunction<ByteB
       message.addSize(new MessageSizeAccumulator(), cache, version);
     }
     // The network thread would copy a heap buffer.
-    ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
+    ByteBuf buffer = ReservedBuffer.allocateResponse(sizeBytes);
     try {
       message.write(new ByteBufferAccessor(buffer.nioBuffer(0, sizeBytes)), cache, version);
       return buffer.writerIndex(sizeBytes).retain();

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What brokers register, as Kafka clients and operators see it. */
 class FleetCapacityTest {
-  /** A heap of 256 MiB holds 16,384 partitions. */
+  /** A heap of 256 MiB holds 8,192 partitions. */
   @RegisterExtension
   private static final FailoverFixture FIXTURE =
       new FailoverFixture(
@@ -40,7 +40,7 @@ class FleetCapacityTest {
       createTopic(admin, "first");
       assertThrows(PolicyViolationException.class, () -> createTopic(admin, "second"));
       CommandRun.runCommand(1, "scale", 1, "--dir", FIXTURE.cluster.getDirectory())
-          .assertErrorContains("of the 17000 partitions");
+          .assertErrorContains("of the 8500 partitions");
       KafkaClients.getResult(admin.deleteTopics(List.of("first")).all());
     }
   }
@@ -65,6 +65,6 @@ class FleetCapacityTest {
 
   private static void createTopic(Admin admin, String name) {
     KafkaClients.getResult(
-        admin.createTopics(List.of(new NewTopic(name, 17_000, (short) 1))).all());
+        admin.createTopics(List.of(new NewTopic(name, 8500, (short) 1))).all());
   }
 }
