@@ -1,10 +1,9 @@
 package io.tidelog.broker.discovery;
 
-import io.tidelog.broker.network.ReservedBuffer;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.network.ReservedBuffer;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.broker.protocol.Messages;
 import io.tidelog.broker.protocol.ReportedReplicas;

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,6 +31,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.server.authorizer.Authorizer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +62,10 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   private final GroupMetadataPublisher publisher;
 
   private volatile boolean closed;
+
+  /** Lets requests for an active shard skip the log's thread. May be stale. */
+  private final AtomicReferenceArray<@Nullable GroupShard> publishedShards =
+      new AtomicReferenceArray<>(CoordinatorTopic.PARTITION_COUNT);
 
   // Confined to the log's thread.
   private final ShardTable<GroupShard> shards;
@@ -355,6 +361,9 @@ public final class GroupService implements Log.Listener, AutoCloseable {
     if (publisher.getReadiness().isDone() && !closed) {
       shards.reconcileShards();
       stateLimit.setShards(shards.getShards());
+      for (int index = 0; index < publishedShards.length(); index++) {
+        publishedShards.set(index, shards.findShard(index));
+      }
     }
   }
 
@@ -364,17 +373,23 @@ public final class GroupService implements Log.Listener, AutoCloseable {
 
   private <T> CompletableFuture<T> callShard(
       KafkaRequest request, String groupId, Function<GroupShard, CompletableFuture<T>> operation) {
-    return publisher
-        .getReadiness()
-        .thenCompose(
-            _ -> logAccess.callAsCoordinator(CoordinatorTopic.GROUPS, groupId, this::awaitLoading))
-        .thenComposeAsync(operation, request.executor())
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    Errors.forException(failure) == Errors.NOT_LEADER_OR_FOLLOWER
-                        ? Errors.NOT_COORDINATOR.exception()
-                        : failure));
+    GroupShard shard = publishedShards.get(CoordinatorTopic.getPartitionIndex(groupId));
+    CompletableFuture<T> result =
+        shard != null && shard.isActive()
+            ? CompletableFuture.completedFuture(shard).thenCompose(operation)
+            : publisher
+                .getReadiness()
+                .thenCompose(
+                    _ ->
+                        logAccess.callAsCoordinator(
+                            CoordinatorTopic.GROUPS, groupId, this::awaitLoading))
+                .thenComposeAsync(operation, request.executor());
+    return result.exceptionallyCompose(
+        failure ->
+            CompletableFuture.failedFuture(
+                Errors.forException(failure) == Errors.NOT_LEADER_OR_FOLLOWER
+                    ? Errors.NOT_COORDINATOR.exception()
+                    : failure));
   }
 
   private CompletableFuture<GroupShard> awaitLoading(LeaderPartition partition) {

@@ -42,6 +42,11 @@ final class GroupShard implements ShardTable.Shard {
     return storedBytes + reservedBytes.get();
   }
 
+  /** Returns whether the shard is loaded and its partition takes appends. Thread-safe. */
+  boolean isActive() {
+    return loading.isDone() && partition.getStatus() == LeaderPartition.Status.ACTIVE;
+  }
+
   /** Returns a future that completes once loading has ended, whatever its outcome. */
   CompletableFuture<Void> getLoading() {
     return loading;

@@ -1,7 +1,6 @@
 package io.tidelog.broker.network;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.protocol.WireReader;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +13,7 @@ public final class HandlerProcessor implements RequestProcessor {
 
   private static final int COPY_STEP_BYTES = 256 << 10;
 
-private final Connection connection;
+  private final Connection connection;
   private final EncodingHandler handler;
   private final RequestExecutors executors;
   private @Nullable DispatchedRequest lastStarted;
@@ -31,9 +30,7 @@ private final Connection connection;
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
     var request = new DispatchedRequest(executors, handler, connection.getClient());
     lastStarted = request;
-    request.startRequest(
-        copyRequest(reader),
-        connection.getResources().maxRequestFieldCount());
+    request.startRequest(copyRequest(reader), connection.getResources().maxRequestFieldCount());
     var _ = request.response.whenComplete((_, _) -> connection.wakeUp());
     return new PendingResponse() {
       @Override
@@ -77,7 +74,13 @@ private final Connection connection;
   private static byte[] copyRequest(WireReader reader) {
     var bytes = new byte[reader.getSizeBytes()];
     for (int index = 0; index < bytes.length; index += COPY_STEP_BYTES) {
-      reader.getBuffer().getBytes(reader.getStartIndex() + index, bytes, index, Math.min(COPY_STEP_BYTES, bytes.length - index));
+      reader
+          .getBuffer()
+          .getBytes(
+              reader.getStartIndex() + index,
+              bytes,
+              index,
+              Math.min(COPY_STEP_BYTES, bytes.length - index));
     }
     return bytes;
   }

@@ -1,7 +1,7 @@
 package io.tidelog.broker.network;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
 import io.netty.util.internal.PlatformDependent;
@@ -30,10 +30,13 @@ public final class ReservedBuffer extends UnpooledUnsafeDirectByteBuf {
 
   /** Returns a direct buffer of fixed capacity, which is of this class only if it is large. */
   public static ByteBuf allocateResponse(int sizeBytes) {
-    return sizeBytes > Connection.MAX_INLINE_REQUEST_BYTES ? allocateBuffer(sizeBytes, sizeBytes) : ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
+    return sizeBytes > Connection.MAX_INLINE_REQUEST_BYTES
+        ? allocateBuffer(sizeBytes, sizeBytes)
+        : ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
   }
 
-  @Override public int capacity() {
+  @Override
+  public int capacity() {
     // The superclass's constructor calls this before usableBytes is set.
     return usableBytes == 0 ? super.capacity() : usableBytes;
   }

@@ -64,7 +64,6 @@ class FleetCapacityTest {
   }
 
   private static void createTopic(Admin admin, String name) {
-    KafkaClients.getResult(
-        admin.createTopics(List.of(new NewTopic(name, 8500, (short) 1))).all());
+    KafkaClients.getResult(admin.createTopics(List.of(new NewTopic(name, 8500, (short) 1))).all());
   }
 }
