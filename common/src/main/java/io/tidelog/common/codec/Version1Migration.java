@@ -177,6 +177,8 @@ public final class Version1Migration {
           transcodeField(input, encoder, FieldType.ELEMENT_FIELD, argument);
         }
       }
+    } else if (type.name().equals(Version1ProducerEntries.SNAPSHOT_TYPE_NAME)) {
+      Version1ProducerEntries.transcodeSnapshot(input, encoder.getOutput());
     } else if (declaration.kind() == Schema.Kind.RECORD) {
       for (int index = 0; index < declaration.members().size(); index++) {
         transcodeField(input, encoder, index + 1, declaration.members().get(index).type());

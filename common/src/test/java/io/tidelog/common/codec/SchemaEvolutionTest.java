@@ -175,6 +175,19 @@ class SchemaEvolutionTest {
   }
 
   @Test
+  void rejectsAVersion1ProducerCountBeforeAllocatingForIt() {
+    var migration = new Version1Migration(Version1Migration.readListing());
+    // endOffset, timeSeconds, maxExpiredProducerId, entryCount=2^27 and an empty array.
+    byte[] state = {0, 0, 0, -128, -128, -128, -128, 1, 0};
+
+    var error =
+        assertThrows(
+            CodecException.class, () -> migration.transcodeValue("partition-state", state));
+
+    assertEquals("entryCount=134217728 does not fit into sizeBytes=0", error.getMessage());
+  }
+
+  @Test
   void noVersion1VariantBeginsLikeACurrentValue() {
     Schema.parseListing(Version1Migration.readListing()).declarationsByName().values().stream()
         .filter(declaration -> declaration.kind() == Schema.Kind.VARIANTS)

@@ -19,6 +19,7 @@ import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.history.Shards;
 import io.tidelog.metadata.history.SmallExtentObject;
 import io.tidelog.metadata.history.UsageEntry;
+import io.tidelog.metadata.history.state.Version1History;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import java.util.Comparator;
 import java.util.List;
@@ -243,10 +244,6 @@ final class IndexSurvey {
     }
   }
 
-  /**
-   * A root of format version 1 has no endOffset. It ends where the recent extents or the tails
-   * begin.
-   */
   private CompletableFuture<Void> addDamagedRoot(PartitionHistory history) {
     IndexRoot root = requireNonNull(history.root());
     addRoot(history);
@@ -256,13 +253,7 @@ final class IndexSurvey {
         .thenAccept(
             result -> {
               PartitionIndex index = result.indexes().getFirst();
-              long endOffset =
-                  root.endOffset() > 0
-                      ? root.endOffset()
-                      : index.decodeFoldableExtents().stream()
-                          .mapToLong(Extent::startOffset)
-                          .findFirst()
-                          .orElse(index.getUploadedOffset());
+              long endOffset = Version1History.findRootEndOffset(root, index);
               damagedPages.add(
                   new DamagedPage(
                       history.partitionId(),

@@ -25,7 +25,7 @@ final class KeyedRecords {
   /**
    * The stored form.
    *
-   * @param records those of open transactions; in format version 1, also the committed ones
+   * @param records the confirmed records that are not in {@code committedRecords}
    */
   record Snapshot(
       List<KeyedRecord> records, List<byte[]> unconfirmedBatches, byte[] committedRecords) {

@@ -3,12 +3,10 @@ package io.tidelog.log.state;
 import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
 import static io.tidelog.log.state.ProducerEntries.NO_ENTRY;
 
-import io.tidelog.common.codec.Version1ProducerEntries;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.ProducerDescription;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,13 +30,8 @@ import java.util.function.LongUnaryOperator;
 ///
 /// Time is the seconds for which the partition has had an owner, so a wrong clock expires nothing.
 final class ProducerTable {
-  /** The stored form. {@code entrySizeBytes} is 0 in format version 1. */
-  record Snapshot(
-      int timeSeconds,
-      long maxExpiredProducerId,
-      int entryCount,
-      byte[] entries,
-      int entrySizeBytes) {}
+  /** The stored form. */
+  record Snapshot(int timeSeconds, long maxExpiredProducerId, int entryCount, byte[] entries) {}
 
   private static final int NEXT_SEQUENCE = 8;
   private static final int UPDATE_TIME = 12;
@@ -74,28 +67,15 @@ final class ProducerTable {
   }
 
   static ProducerTable fromSnapshot(Snapshot snapshot) {
-    byte[] bytes =
-        snapshot.entrySizeBytes() == 0
-            ? PackedEntries.packEntries(
-                ByteBuffer.wrap(
-                        Version1ProducerEntries.convertEntries(
-                            snapshot.entryCount(), snapshot.entries(), snapshot.timeSeconds()))
-                    .order(ByteOrder.LITTLE_ENDIAN),
-                snapshot.entryCount())
-            : snapshot.entries();
     return new ProducerTable(
-        ProducerEntries.decodeEntries(snapshot.entryCount(), bytes),
+        ProducerEntries.decodeEntries(snapshot.entryCount(), snapshot.entries()),
         snapshot.timeSeconds(),
         snapshot.maxExpiredProducerId());
   }
 
   Snapshot toSnapshot() {
     return new Snapshot(
-        timeSeconds,
-        maxExpiredProducerId,
-        entries.getEntryCount(),
-        entries.encodeEntries(),
-        ENTRY_SIZE_BYTES);
+        timeSeconds, maxExpiredProducerId, entries.getEntryCount(), entries.encodeEntries());
   }
 
   /** Returns the size of the entries without empty slots or packing. */

@@ -4,12 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.codec.CodecException;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.wal.CorruptWalException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,14 +57,11 @@ class ProducerSnapshotTest {
     assertTrue(snapshot.entries().length < table.getSizeBytes() * 2 / 3);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, ProducerEntries.ENTRY_SIZE_BYTES})
-  void rejectsAnEntryCountBeforeAllocatingForIt(int entrySizeBytes) {
-    var snapshot = new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12], entrySizeBytes);
+  @Test
+  void rejectsAnEntryCountBeforeAllocatingForIt() {
+    var snapshot = new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12]);
 
-    Class<? extends RuntimeException> expected =
-        entrySizeBytes == 0 ? CodecException.class : CorruptWalException.class;
-    assertThrows(expected, () -> ProducerTable.fromSnapshot(snapshot));
+    assertThrows(CorruptWalException.class, () -> ProducerTable.fromSnapshot(snapshot));
   }
 
   private static String checkRetry(ProducerTable table, Batch batch) {

@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * @param defaultFactor that of the partitions without an element in {@code factorsByPartitionIndex}
  */
 public record ReplicationFactors(int defaultFactor, Map<Integer, Integer> factorsByPartitionIndex) {
-  /** A topic of format version 1 reads {@code defaultFactor} as 0. */
+  /** An absent {@code defaultFactor} is decoded as 0. */
   public ReplicationFactors {
     defaultFactor = Math.max(1, defaultFactor);
   }

@@ -16,14 +16,8 @@ import io.tidelog.metadata.protocol.CommandResult.Item;
 import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.HistoryCommand.CommitFlush;
-import io.tidelog.metadata.protocol.HistoryCommand.CommitIndex;
-import io.tidelog.metadata.protocol.HistoryCommand.CommitKeyCompaction;
-import io.tidelog.metadata.protocol.HistoryCommand.CommitMerge;
-import io.tidelog.metadata.protocol.HistoryCommand.CompleteErasure;
-import io.tidelog.metadata.protocol.HistoryCommand.CompleteOrphanScan;
 import io.tidelog.metadata.protocol.HistoryCommand.FinishJob;
 import io.tidelog.metadata.protocol.HistoryCommand.JobResult;
-import io.tidelog.metadata.protocol.HistoryCommand.RemoveDeletedObjects;
 import io.tidelog.metadata.protocol.HistoryCommand.ReplaceUsageTable;
 import io.tidelog.metadata.protocol.HistoryCommand.RetryJobs;
 import io.tidelog.metadata.protocol.HistoryCommand.StartJob;
@@ -64,18 +58,7 @@ final class HistoryTransitions {
         yield SUCCESS;
       }
       case ReplaceUsageTable replacement -> replaceUsageTable(replacement);
-      case CommitMerge merge ->
-          replayResult(
-              merge,
-              merge.brokerEpoch(),
-              merge.objects().stream().map(HistoryCommand.NewObject::objectId).toList(),
-              merge.timeMs());
-      case CommitIndex index ->
-          replayResult(index, index.brokerEpoch(), index.objects(), index.timeMs());
-      case RemoveDeletedObjects _, CompleteOrphanScan _ ->
-          results.applyResult((JobResult) command, 0);
-      case CommitKeyCompaction _, CompleteErasure _ ->
-          new Item(Status.INVALID, "A job's result belongs in a FinishJob");
+      case JobResult result -> Version1History.replayResult(result, host, objects, results);
     };
   }
 
@@ -122,19 +105,6 @@ final class HistoryTransitions {
           job, command.timeMs(), result == null ? command.failure() : outcome.message());
     }
     return outcome;
-  }
-
-  /**
-   * Applies a log entry of format version 1, in which the commit boundary identifies a repetition.
-   */
-  private Item replayResult(
-      JobResult result, long brokerEpoch, List<ObjectId> objectIds, long timeMs) {
-    if (host.findRegistration(brokerEpoch) == null) {
-      return refuseBrokerEpoch(brokerEpoch);
-    }
-    return objectIds.isEmpty() || advanceCommitBoundary(objectIds.getLast())
-        ? results.applyResult(result, timeMs)
-        : SUCCESS;
   }
 
   private Item replaceUsageTable(ReplaceUsageTable command) {
@@ -211,7 +181,7 @@ final class HistoryTransitions {
     host.advanceTailStart(partitionId, upload.leaderEpoch(), endOffset, upload.openAtEnd());
   }
 
-  private static Item refuseBrokerEpoch(long brokerEpoch) {
+  static Item refuseBrokerEpoch(long brokerEpoch) {
     return new Item(Status.STALE_EPOCH, "brokerEpoch=" + brokerEpoch + " is not registered");
   }
 
