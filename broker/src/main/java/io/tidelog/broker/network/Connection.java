@@ -17,7 +17,7 @@ import io.tidelog.common.Completions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -67,7 +67,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final boolean encrypted;
   private final ClientState client;
 
-  private final Map<ApiKeys, RequestProcessor> processors = new EnumMap<>(ApiKeys.class);
+  private final Map<ApiKeys, RequestProcessor> processors = new LinkedHashMap<>(4);
   private final ArrayDeque<PendingResponse> pendingResponses = new ArrayDeque<>(8);
   private final AtomicBoolean wakeUpQueued = new AtomicBoolean();
   private final Runnable wakeUpTask = this::onWakeUp;

@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 public final class NetworkLoop {
   private static final long TIMEOUT_CHECK_INTERVAL_MS = 1000;
 
+  /** A connection below this cost has been idle for seconds, and moves only once it is used. */
+  private static final long MIN_ACTIVE_COST = 4000;
+
+  /** A move costs each loop about 20 microseconds. */
+  private static final int MAX_MOVE_COUNT = 256;
+
   private final int index;
   private final EventLoop eventLoop;
   private final Scheduler scheduler;
@@ -95,11 +101,16 @@ public final class NetworkLoop {
    */
   void moveConnections(double fraction, NetworkLoop target) {
     List<Connection> candidates =
-        connections.stream().filter(connection -> !connection.isMoving()).toList();
+        connections.stream()
+            .filter(
+                connection ->
+                    connection.getRecentCost() >= MIN_ACTIVE_COST && !connection.isMoving())
+            .toList();
     double remainingCost =
         fraction * (double) candidates.stream().mapToLong(Connection::getRecentCost).sum();
     // Taking every nth connection keeps the mix of producers and consumers on both loops.
     double dueCost = 0;
+    int moveCount = 0;
     for (Connection connection : candidates) {
       double cost = (double) connection.getRecentCost();
       dueCost += fraction * cost;
@@ -107,6 +118,9 @@ public final class NetworkLoop {
         dueCost -= cost;
         remainingCost -= cost;
         connection.moveToLoop(target);
+        if (++moveCount == MAX_MOVE_COUNT) {
+          return;
+        }
       }
     }
   }
