@@ -2,6 +2,7 @@ package io.tidelog.system;
 
 import static io.tidelog.system.CommandRun.runCommand;
 import static io.tidelog.system.QuorumRepairTest.waitForOutput;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -132,6 +133,34 @@ class QuorumRestoreTest {
         laterTopic.produceRecords(10);
         laterTopic.verifyRecords();
       }
+      topic.verifyRecords();
+    }
+  }
+
+  @Test
+  void refusesTheShortenedLogOfALoneControllerAndRestoresAStoppedCluster() throws IOException {
+    try (var cluster = TestCluster.startCluster(1, Map.of())) {
+      var topic = new VerifiedTopic(cluster.getBootstrap(), "damaged-entry", 1);
+      topic.produceRecords(100);
+      LocalNode controller = cluster.getCluster().getNode(Role.CONTROLLER, 0);
+      controller.killProcess();
+      try (var files = Files.walk(controller.getDataDirectory())) {
+        Path log =
+            files
+                .filter(file -> file.toString().contains("log_inprogress"))
+                .findFirst()
+                .orElseThrow();
+        String content = Files.readString(log, ISO_8859_1);
+        Files.writeString(log, content.replace("damaged-entry", "Damaged-entry"), ISO_8859_1);
+      }
+
+      controller.startProcess();
+      waitForOutput("log is damaged or older", "quorum", "status", "--dir", cluster.getDirectory());
+
+      cluster.getCluster().stopCluster();
+      loseControllers(cluster);
+      runCommand(0, createRestoreArguments(cluster));
+      cluster.getCluster().startCluster();
       topic.verifyRecords();
     }
   }

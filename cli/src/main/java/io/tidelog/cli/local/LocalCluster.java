@@ -176,6 +176,16 @@ public final class LocalCluster {
     startNodes(getDefinition().listNodes(), Integer.MAX_VALUE, LocalNode.READY_TIMEOUT);
   }
 
+  /** Starts only the stand-ins for the volumes and the bucket, and waits until they are ready. */
+  public void startServices() {
+    directory.setStopped(false);
+    List<NodeId> ids =
+        getDefinition().listNodes().stream()
+            .filter(id -> id.role() == Role.VOLUME_SERVICE || id.role() == Role.OBJECT_SERVICE)
+            .toList();
+    startNodes(ids, Integer.MAX_VALUE, LocalNode.READY_TIMEOUT);
+  }
+
   /**
    * Stops every process and keeps the data. Brokers do not drain: their WALs are recovered at the
    * next start.

@@ -3,6 +3,7 @@ package io.tidelog.cli.quorum;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.command.TargetOptions;
+import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.ControllerStorage;
@@ -59,6 +60,11 @@ final class RestoreCommand implements Runnable {
   @Override
   public void run() {
     Settings settings = target.loadSettings();
+    LocalCluster cluster = target.findLocalCluster();
+    if (cluster != null && cluster.getDirectory().isStopped()) {
+      cluster.startServices();
+      System.out.println("Started the cluster's storage services. `tidelog down` stops them.");
+    }
     if (dataDirectory != null) {
       requireStoppedControllers(settings);
     }
@@ -104,8 +110,7 @@ final class RestoreCommand implements Runnable {
       for (QuorumClient.Member member : client.describeMembers()) {
         if (member.status() != null) {
           throw new OperationException(
-              "Controller %d is running. Stop all controllers and brokers first."
-                  .formatted(member.nodeId()));
+              "Controller %d is running. Stop all controllers first.".formatted(member.nodeId()));
         }
       }
     }
