@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -21,11 +20,6 @@ import org.agrona.collections.Long2ObjectHashMap;
  * loop, except for {@link #publishChanges}.
  */
 final class FetchLoop {
-  private static final int CYCLES_PER_RESPONSE = 3;
-  private static final int CYCLES_PER_RESPONSE_OF_MANY = 5;
-
-  /** With more waiting consumers, their responses cost more than the records in them. */
-  private static final int MANY_CONSUMERS_COUNT = 64;
 
   private static final long TIME_SLICE_NS = TimeUnit.MICROSECONDS.toNanos(400);
 
@@ -49,14 +43,7 @@ final class FetchLoop {
 
   private final List<FetchEntry> changedEntries = new ArrayList<>();
 
-  /** Tail consumers that were answered recently, by the number of the cycle that answers them. */
-  private final List<List<FetchProcessor>> delayedTurns =
-      Stream.<List<FetchProcessor>>generate(ArrayList::new)
-          .limit(CYCLES_PER_RESPONSE_OF_MANY)
-          .toList();
-
-  private int delayedTurnCount;
-  private long cycleNumber;
+  private final DelayedTurns<FetchProcessor> delayedTurns = new DelayedTurns<>();
   private long nextCycleNs;
 
   // Each kind has its own time slice, so that no number of large responses delays tail consumers.
@@ -79,7 +66,7 @@ final class FetchLoop {
 
   /**
    * Notifies the subscribers of these partitions, in a later task if {@code urgent}, and otherwise
-   * within CYCLES_PER_RESPONSE. Any thread may call this.
+   * within three cycles. Any thread may call this.
    */
   void publishChanges(long[] partitionIds, boolean urgent) {
     // An entry that subscribes later is evaluated after that, and so sees the change.
@@ -123,30 +110,19 @@ final class FetchLoop {
 
   /**
    * As {@link #requestLaggingTurn}, but a consumer that was answered recently waits for its cycle.
-   * A few consumers share one cycle, so that only the first reads the new batches from memory. Many
-   * are spread over the cycles by {@code phase}.
+   * See {@link DelayedTurns#addTurn} for {@code phase}.
    */
   void requestTailTurn(FetchProcessor processor, int phase, long lastResponseNs, long deadlineNs) {
     long nowNs = scheduler.getTimeNs();
-    boolean many = delayedTurnCount + tailTurns.size() > MANY_CONSUMERS_COUNT;
-    int cycleCount = many ? CYCLES_PER_RESPONSE_OF_MANY : CYCLES_PER_RESPONSE;
-    long intervalNs = cycleCount * pacer.getCycleNs(nowNs);
-    if (nowNs - lastResponseNs >= intervalNs || deadlineNs - nowNs < pacer.getCycleNs(nowNs)) {
+    long cycleNs = pacer.getCycleNs(nowNs);
+    int period = delayedTurns.getPeriod(tailTurns.size());
+    if (nowNs - lastResponseNs >= period * cycleNs || deadlineNs - nowNs < cycleNs) {
       tailTurns.add(processor);
       scheduleTurns();
-      return;
+    } else {
+      delayedTurns.addTurn(processor, period, phase, (deadlineNs - nowNs) / cycleNs);
+      scheduleCycle(nowNs);
     }
-    long delayCycleCount =
-        Math.min(
-            1 + Math.floorMod((many ? phase : 0) - cycleNumber - 1, cycleCount),
-            Math.ceilDiv((deadlineNs - nowNs) * cycleCount, Math.max(1, intervalNs)));
-    getDelayedTurns(cycleNumber + delayCycleCount).add(processor);
-    delayedTurnCount++;
-    scheduleCycle(nowNs);
-  }
-
-  private List<FetchProcessor> getDelayedTurns(long number) {
-    return delayedTurns.get(Math.floorMod(number, delayedTurns.size()));
   }
 
   /** Under load a confirmation starts each cycle, so that the responses include its records. */
@@ -164,17 +140,11 @@ final class FetchLoop {
       long cycleNs = pacer.getCycleNs(nowNs);
       nextCycleNs = nowNs + Math.max(cycleNs / 2, cycleNs - (nowNs - nextCycleNs));
       timer.cancelTimer();
-      if ((cycleNumber + 1) % CYCLES_PER_RESPONSE == 0) {
+      if (delayedTurns.isSharedCycleNext()) {
         notifySubscribers();
       }
-      List<FetchProcessor> turns = getDelayedTurns(++cycleNumber);
-      if (!turns.isEmpty()) {
-        if (turns.size() == delayedTurnCount) {
-          prefetchResult += (int) hotReader.prefetchNewBatches();
-        }
-        tailTurns.addAll(turns);
-        delayedTurnCount -= turns.size();
-        turns.clear();
+      if (delayedTurns.advanceCycle(tailTurns)) {
+        prefetchResult += delayedTurns.isEmpty() ? (int) hotReader.prefetchNewBatches() : 0;
         scheduleTurns();
       }
     }
@@ -183,7 +153,7 @@ final class FetchLoop {
 
   /** Starts the next cycle if no confirmation does, at a time at which the loop wakes up anyway. */
   private void scheduleCycle(long nowNs) {
-    if (delayedTurnCount > 0 || !pendingChanges.isEmpty()) {
+    if (!delayedTurns.isEmpty() || !pendingChanges.isEmpty()) {
       timer.scheduleAt(pacer.getNextPollTimeNs(nextCycleNs + pacer.getCycleNs(nowNs), nowNs));
     }
   }
