@@ -72,9 +72,6 @@ final class DegradedNodeScenario implements Scenario {
               new SupervisorCommand.SetDegradation(broker.brokerId(), broker.brokerEpoch(), null));
     }
     harness.waitUntilSettled(options.brokerCount);
-    if (fault == PartialFault.SLOW_VOLUMES) {
-      returnWalsToService(harness);
-    }
     Map<Long, Integer> brokerIds = new HashMap<>();
     for (long partitionId : Measurements.listLoadedPartitions(harness)) {
       brokerIds.put(partitionId, brokerIds.size() % options.brokerCount);
@@ -113,21 +110,6 @@ final class DegradedNodeScenario implements Scenario {
     figures.addFigure("most partitions on it until the fault ends", returnedCount);
     endFault.run();
     measureRefill(harness, figures);
-  }
-
-  /** Replaces the controller leader, which avoids the service, and then WALs until half use it. */
-  private void returnWalsToService(ClusterHarness harness) {
-    harness.getCluster().getNodes(Role.CONTROLLER).forEach(LocalNode::killProcess);
-    harness.getCluster().startCluster();
-    LocalNode service = fault.listNodes(harness).getLast();
-    for (int brokerId = 0; brokerId < options.brokerCount; brokerId++) {
-      Wal wal = harness.findWritableWal(brokerId).orElseThrow().wal();
-      while (isOnNode(wal, service) != (brokerId >= options.brokerCount / 2)) {
-        harness.getAdmin().submitCommand(new BrokerCommand.RetireWal(wal.walEpoch(), true));
-        harness.waitUntilSettled(options.brokerCount);
-        wal = harness.findWritableWal(brokerId).orElseThrow().wal();
-      }
-    }
   }
 
   private static boolean isOnNode(Wal wal, LocalNode node) {

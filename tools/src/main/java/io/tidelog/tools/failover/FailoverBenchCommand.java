@@ -133,6 +133,10 @@ public final class FailoverBenchCommand implements Callable<Integer> {
   }
 
   private Scenario createPartialScenario(PartialFault fault) {
+    if (fault == PartialFault.SLOW_VOLUMES && !options.allNodes && runCount > 1) {
+      throw new ConfigurationException(
+          "slow-volumes needs --runs 1, because no WAL is on the slow service afterwards.");
+    }
     return options.allNodes
         ? new FleetFaultScenario(options, fault)
         : new DegradedNodeScenario(options, fault);
