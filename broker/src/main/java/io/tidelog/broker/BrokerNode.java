@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.inspection.BrokerInspection;
+import io.tidelog.broker.membership.BrokerBackends;
 import io.tidelog.broker.membership.BrokerIdentities;
 import io.tidelog.broker.membership.BrokerMonitor;
 import io.tidelog.broker.membership.BrokerRetirement;
@@ -12,11 +13,9 @@ import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.NetworkLoops;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.security.BrokerSecurity;
+import io.tidelog.broker.warmup.WarmUp;
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.cloud.s3.S3ObjectStore;
-import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeHost;
-import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Node;
 import io.tidelog.common.Scheduler;
@@ -24,7 +23,7 @@ import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.BrokerProbes;
 import io.tidelog.controller.client.ControllerSession;
-import io.tidelog.controller.client.RpcControllerClient;
+import io.tidelog.controller.client.SessionClient;
 import io.tidelog.controller.client.SynchronizedClock;
 import io.tidelog.history.HistoryStores;
 import io.tidelog.history.ObjectHistory;
@@ -32,9 +31,11 @@ import io.tidelog.log.BrokerLog;
 import io.tidelog.log.LogDependencies;
 import io.tidelog.log.LogStatistics;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
@@ -72,7 +73,7 @@ public final class BrokerNode implements Node {
   private final int brokerId;
   private final NetworkLoops networkLoops;
   private final Scheduler scheduler;
-  private final RpcControllerClient controller;
+  private final SessionClient controller;
   private final ClusterClock clock;
   private final RpcServer rpcServer;
   private final VolumeHost volumeHost;
@@ -85,13 +86,14 @@ public final class BrokerNode implements Node {
   private final ControllerSession session;
   private final BrokerMonitor monitor;
   private final BrokerRetirement retirement;
+  private final WarmUp warmUp;
   private volatile long brokerEpoch = ControllerSession.NO_EPOCH;
   private volatile boolean listening;
 
   /** Confined to the scheduler. */
   private boolean listenerStarted;
 
-  private BrokerNode(Settings settings, PrometheusRegistry metrics) {
+  private BrokerNode(Settings settings, BrokerBackends backends, PrometheusRegistry metrics) {
     brokerId = settings.getValue(NodeSettings.NODE_ID);
     security = new BrokerSecurity(settings, this::getView, metrics);
     var pacer = new Pacer(settings, System.nanoTime());
@@ -99,18 +101,16 @@ public final class BrokerNode implements Node {
     EventLoop logLoop = networkLoops.getLogLoop();
     scheduler = networkLoops.getLogScheduler();
     var heartbeatScheduler = new EventLoopScheduler(controllerLoop.next(), new Object());
-    controller = new RpcControllerClient(settings, controllerLoop.next());
+    controller = backends.openController(controllerLoop.next());
     clock = SynchronizedClock.startClock(brokerId, heartbeatScheduler, controller);
     rpcServer = new RpcServer(rpcLoop, settings);
     var rpcClient = new RpcClient(rpcLoop.next(), settings);
-    volumeHost =
-        VolumeBackend.loadBackend(settings)
-            .openHost(settings, VolumeSettings.getHostId(settings), logLoop);
+    volumeHost = backends.openVolumeHost(logLoop);
     stores =
         new HistoryStores(
-            new S3ObjectStore(settings, "upload", UPLOAD_CONNECTION_COUNT),
-            new S3ObjectStore(settings, "cold-read", READ_CONNECTION_COUNT),
-            new S3ObjectStore(settings, "maintenance", MAINTENANCE_CONNECTION_COUNT));
+            backends.openObjectStore("upload", UPLOAD_CONNECTION_COUNT),
+            backends.openObjectStore("cold-read", READ_CONNECTION_COUNT),
+            backends.openObjectStore("maintenance", MAINTENANCE_CONNECTION_COUNT));
     history =
         ObjectHistory.startHistory(
             settings,
@@ -152,6 +152,7 @@ public final class BrokerNode implements Node {
             security,
             metrics,
             history::recordProduceLatency);
+    warmUp = new WarmUp(settings, BrokerNode::startScratchBroker);
     monitor =
         new BrokerMonitor(
             settings,
@@ -165,7 +166,11 @@ public final class BrokerNode implements Node {
         new BrokerRetirement(settings, controller, listener.getServer()::disconnectClients);
     session =
         new ControllerSession(
-            BrokerIdentities.createIdentity(settings, volumeHost.getHostId(), listener.getPort()),
+            BrokerIdentities.createIdentity(
+                settings,
+                volumeHost.getHostId(),
+                listener.getPort(),
+                backends.chooseRpcPort(rpcServer)),
             scheduler,
             heartbeatScheduler,
             this::isLogProgressing,
@@ -180,12 +185,28 @@ public final class BrokerNode implements Node {
 
   /** Binds the ports and registers with the controllers. Throws ConfigurationException. */
   public static BrokerNode startNode(Settings settings, PrometheusRegistry metrics) {
-    var node = new BrokerNode(new BrokerMemory(settings).getScaledSettings(), metrics);
-    node.rpcServer.startListening();
-    node.scheduler.execute(node.log::startTicks);
-    node.monitor.startMonitoring();
-    node.session.startSession();
+    var node =
+        new BrokerNode(
+            new BrokerMemory(settings).getScaledSettings(),
+            new BrokerBackends.Configured(settings),
+            metrics);
+    node.startServices();
+    // The first heartbeat must already report the warm-up.
+    node.scheduler.onCompletion(
+        node.controller.runQuery(new ClusterQuery.DescribeCluster()),
+        status -> {
+          node.warmUp.startIfFleetIsBusy(status);
+          node.session.startSession();
+        },
+        _ -> node.session.startSession());
     return node;
+  }
+
+  static WarmUp.ScratchBroker startScratchBroker(Settings settings, BrokerBackends backends) {
+    var node = new BrokerNode(settings, backends, new PrometheusRegistry());
+    node.startServices();
+    node.session.startSession();
+    return new WarmUp.ScratchBroker(node.listener.getPort(), node::close);
   }
 
   @Override
@@ -214,6 +235,7 @@ public final class BrokerNode implements Node {
 
   @Override
   public void close() {
+    warmUp.close();
     session.close();
     monitor.close();
     listener.close();
@@ -227,6 +249,12 @@ public final class BrokerNode implements Node {
     List.of(stores.upload(), stores.read(), stores.maintenance()).forEach(ObjectStore::close);
     List.of(logWorker, searchWorker, historyWorker).forEach(ExecutorService::shutdownNow);
     List.of(networkLoops, controllerLoop, rpcLoop, historyLoop).forEach(Transport::closeGroup);
+  }
+
+  private void startServices() {
+    rpcServer.startListening();
+    scheduler.execute(log::startTicks);
+    monitor.startMonitoring();
   }
 
   private ClusterView getView() {
@@ -243,7 +271,7 @@ public final class BrokerNode implements Node {
         log.getPartitionLoads(),
         statistics.unuploadedBytes(),
         statistics.walUsedBytes(),
-        monitor.getHealth(),
+        warmUp.isRunning() ? BrokerHealth.WARMING_UP : monitor.getHealth(),
         controlPlane.getCoordinatorState());
   }
 
@@ -255,6 +283,9 @@ public final class BrokerNode implements Node {
       return;
     }
     brokerEpoch = epoch;
+    if (log.hasOpenWal()) {
+      warmUp.close();
+    }
     retirement.onPhase(broker.phase());
     if (!listenerStarted && broker.isRunning()) {
       listenerStarted = true;

@@ -21,13 +21,13 @@ public final class BrokerIdentities {
   private BrokerIdentities() {}
 
   public static ControllerSession.Identity createIdentity(
-      Settings settings, String hostId, int kafkaPort) {
+      Settings settings, String hostId, int kafkaPort, int rpcPort) {
     String host = settings.getValue(NodeSettings.ADVERTISED_HOST);
     return new ControllerSession.Identity(
         settings.getValue(NodeSettings.NODE_ID),
         hostId,
         new Address(host, kafkaPort),
-        new Address(host, settings.getValue(NodeSettings.RPC_PORT)),
+        new Address(host, rpcPort),
         settings.getValue(NodeSettings.ZONE),
         computePartitionCapacity(Runtime.getRuntime().maxMemory()),
         new BrokerConfiguration(

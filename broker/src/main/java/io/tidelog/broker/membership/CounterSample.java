@@ -60,6 +60,7 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
         computeMinLatencyMs(latency.getClassicBuckets(), previousLatency.getClassicBuckets()),
         (int) (1000 * (latency.getSum() - previousLatency.getSum()) / Math.max(1, produceCount)),
         taskDelayMs,
+        false,
         sumCounter(LOG_EVENTS, point -> "flush_failed".equals(point.getLabels().get("event"))),
         roundTripMsByPeerId,
         roundTripMsByClientHash);

@@ -7,8 +7,11 @@ import io.tidelog.metadata.protocol.ControllerClient;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls of a {@link ControllerSession}, with the retry rules of {@link ControllerClient}. */
-public interface SessionClient extends ControllerClient {
+public interface SessionClient extends ControllerClient, AutoCloseable {
   CompletableFuture<Void> sendHeartbeat(Heartbeat heartbeat);
 
   CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll);
+
+  @Override
+  default void close() {}
 }

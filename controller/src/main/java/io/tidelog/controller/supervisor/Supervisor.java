@@ -81,7 +81,7 @@ public final class Supervisor implements AutoCloseable {
     var slowServices = new SlowVolumeServices(context, volumeManager);
     degradations =
         new DegradationManager(context, detector, loads, symptoms, takeovers, slowServices);
-    wals = new WalManager(context, detector, takeovers, slowServices);
+    wals = new WalManager(context, detector, loads, takeovers, slowServices);
     followers = new FollowerPlanner(context);
     volumeDriver = new VolumeDriver(context, volumeManager, slowServices);
     volumePlanner =

@@ -18,10 +18,12 @@ import java.util.Set;
  */
 final class WalManager {
   private static final long OPEN_TIMEOUT_MS = 15_000;
+  private static final long WARM_UP_TIMEOUT_MS = 30_000;
   private static final long STANDBY_TIMEOUT_MS = 15_000;
 
   private final LeaderContext context;
   private final FailureDetector detector;
+  private final LoadTracker loads;
   private final TakeoverPlanner takeovers;
   private final SlowVolumeServices slowServices;
   private final long capacityBytes;
@@ -31,8 +33,10 @@ final class WalManager {
   WalManager(
       LeaderContext context,
       FailureDetector detector,
+      LoadTracker loads,
       TakeoverPlanner takeovers,
       SlowVolumeServices slowServices) {
+    this.loads = loads;
     this.takeovers = takeovers;
     this.slowServices = slowServices;
     this.context = context;
@@ -61,7 +65,8 @@ final class WalManager {
             && spare.isAttached(broker.hostId())
             && spare.capacityBytes() == capacityBytes
             && !releasedVolumeNumbers.contains(spare.volumeNumber())
-            && !awaitsStandby(spare)) {
+            && !awaitsStandby(spare)
+            && !awaitsWarmUp(broker, spare)) {
           context.submitCommand(
               new SupervisorCommand.AssignWal(
                   broker.brokerId(), broker.brokerEpoch(), spare.volumeNumber()));
@@ -75,14 +80,27 @@ final class WalManager {
    * unless the cluster has no partitions or they have no other WAL.
    */
   private boolean awaitsStandby(Volume spare) {
-    long nowMs = context.getTimeMs();
-    long attachTimeMs =
-        attachTimeMsByVolumeNumber.computeIfAbsent(spare.volumeNumber(), _ -> nowMs);
-    return Collections.frequency(spare.attachments().values(), Volume.Attachment.ATTACHED) == 1
+    return getWaitDurationMs(spare) < STANDBY_TIMEOUT_MS
+        && Collections.frequency(spare.attachments().values(), Volume.Attachment.ATTACHED) == 1
         && spare.attachments().containsValue(Volume.Attachment.ATTACHING)
-        && nowMs - attachTimeMs < STANDBY_TIMEOUT_MS
-        && context.getPartitions().getPartitionCount() > 0
-        && !takeovers.hasUnplacedPartitions();
+        && canPartitionsWait();
+  }
+
+  /** The first report of a registration shows whether the broker is warming up. */
+  private boolean awaitsWarmUp(Broker broker, Volume spare) {
+    LoadTracker.Report report = loads.findReport(broker);
+    return (report == null || report.health().warmingUp())
+        && getWaitDurationMs(spare) < WARM_UP_TIMEOUT_MS
+        && canPartitionsWait();
+  }
+
+  private long getWaitDurationMs(Volume spare) {
+    long nowMs = context.getTimeMs();
+    return nowMs - attachTimeMsByVolumeNumber.computeIfAbsent(spare.volumeNumber(), _ -> nowMs);
+  }
+
+  private boolean canPartitionsWait() {
+    return context.getPartitions().getPartitionCount() > 0 && !takeovers.hasUnplacedPartitions();
   }
 
   private void reconcileWal(Wal wal) {

@@ -95,6 +95,20 @@ class BalancerTest {
   }
 
   @Test
+  void waitsForAWarmUpUnlessPartitionsHaveNoOtherBroker() {
+    var fleet = new SimulatedFleet(1, 1, Map.of());
+    fleet.createTopic(60);
+    fleet.startBroker(1);
+    fleet.getBroker(1).warmingUp = true;
+    fleet.scheduler.runFor(15_000);
+    assertEquals(0, fleet.getPartitionCount(1));
+
+    fleet.getBroker(0).killProcess();
+
+    assertTrue(fleet.runUntil(() -> fleet.fencedCount == 1 && fleet.isAvailable()) <= 1_000);
+  }
+
+  @Test
   void onlyDrainsIfDisabled() {
     var fleet = new SimulatedFleet(1, 3, Map.of("balancer.enabled", "false"));
     fleet.createTopic(60, 0, 0, 0, 0, 0, 2);

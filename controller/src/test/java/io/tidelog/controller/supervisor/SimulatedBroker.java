@@ -30,6 +30,7 @@ final class SimulatedBroker {
 
   final int brokerId;
   boolean paused;
+  boolean warmingUp;
   boolean cutOffFromController;
 
   /** Whether it never completes a recovery or a handoff, although it sends heartbeats. */
@@ -166,6 +167,7 @@ final class SimulatedBroker {
             latencyMs,
             latencyMs + congestionMs,
             taskDelayMs,
+            warmingUp,
             fleet.failedUploadCount,
             measurePeerRoundTrips(),
             hasClients ? Map.of(1, clientRoundTripMs) : Map.of()));

@@ -12,7 +12,6 @@ import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.tools.harness.VirtualNetwork;

@@ -1,0 +1,49 @@
+package io.tidelog.broker.membership;
+
+import io.netty.channel.EventLoop;
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.s3.S3ObjectStore;
+import io.tidelog.cloud.volume.VolumeBackend;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.RpcControllerClient;
+import io.tidelog.controller.client.SessionClient;
+import io.tidelog.rpc.RpcServer;
+
+/** Opens the services outside a broker. The broker closes them. */
+public interface BrokerBackends {
+  /** Returns the port to register. A server without a configured port starts to listen here. */
+  int chooseRpcPort(RpcServer server);
+
+  SessionClient openController(EventLoop eventLoop);
+
+  VolumeHost openVolumeHost(EventLoop eventLoop);
+
+  ObjectStore openObjectStore(String name, int connectionCount);
+
+  /** The services that {@code settings} name. */
+  record Configured(Settings settings) implements BrokerBackends {
+    @Override
+    public int chooseRpcPort(RpcServer server) {
+      return settings.getValue(NodeSettings.RPC_PORT);
+    }
+
+    @Override
+    public SessionClient openController(EventLoop eventLoop) {
+      return new RpcControllerClient(settings, eventLoop);
+    }
+
+    @Override
+    public VolumeHost openVolumeHost(EventLoop eventLoop) {
+      return VolumeBackend.loadBackend(settings)
+          .openHost(settings, VolumeSettings.getHostId(settings), eventLoop);
+    }
+
+    @Override
+    public ObjectStore openObjectStore(String name, int connectionCount) {
+      return new S3ObjectStore(settings, name, connectionCount);
+    }
+  }
+}
