@@ -190,6 +190,7 @@ public final class BrokerNode implements Node {
             new BrokerMemory(settings).getScaledSettings(),
             new BrokerBackends.Configured(settings),
             metrics);
+    node.rpcServer.startListening();
     node.startServices();
     // The first heartbeat must already report the warm-up.
     node.scheduler.onCompletion(
@@ -252,7 +253,6 @@ public final class BrokerNode implements Node {
   }
 
   private void startServices() {
-    rpcServer.startListening();
     scheduler.execute(log::startTicks);
     monitor.startMonitoring();
   }
