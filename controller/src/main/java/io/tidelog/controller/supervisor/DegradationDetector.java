@@ -68,6 +68,7 @@ final class DegradationDetector {
   private final LoadTracker loads;
   private final Map<Integer, Symptom> symptoms = new HashMap<>();
   private final Map<Integer, Long> stallTimeMsByBrokerId = new HashMap<>();
+  private final CommonOutage clientOutage = new CommonOutage();
   private final Set<Long> reachedWalEpochs = new HashSet<>();
   private final Map<Long, Long> trafficExpectedMsByWalEpoch = new HashMap<>();
 
@@ -120,13 +121,17 @@ final class DegradationDetector {
         timesMsByPeerId.values().stream().flatMap(List::stream).sorted().toList();
     int peerBaselineMs = peerTimesMs.isEmpty() ? 0 : peerTimesMs.get(peerTimesMs.size() / 4);
     List<Sample> producing = samples.stream().filter(this::hasLatency).toList();
+    if (holdsForMajority(samples, sample -> hasUnreachableClients(sample.report()))) {
+      clientOutage.recordOutage(context.getTimeMs());
+    }
     symptoms.clear();
     for (Sample sample : samples) {
       Cause cause;
       if (hasSlowPeerPaths(sample, timesMsByPeerId, peerBaselineMs)) {
         cause = Cause.PEER_NETWORK;
-      } else if ((isTrafficMissing(sample) && !producing.isEmpty())
-          || hasSlowClientPaths(sample, timesMsByClientHash)) {
+      } else if (((isTrafficMissing(sample) && !producing.isEmpty())
+              || hasSlowClientPaths(sample, timesMsByClientHash))
+          && !clientOutage.isRecent(context.getTimeMs())) {
         cause = Cause.CLIENT_NETWORK;
       } else {
         cause = findLatencyCause(sample, producing);
@@ -145,11 +150,14 @@ final class DegradationDetector {
     long endTimeMs = cause == Cause.PEER_NETWORK ? context.getTimeMs() : report.timeMs();
     boolean coversWindow =
         cause == Cause.SLOW_VOLUME
-            || (cause == Cause.CLIENT_NETWORK
-                && holdsForMajority(
-                    report.health().roundTripMsByClientHash().values(),
-                    timeMs -> timeMs == BrokerHealth.MAX_ROUND_TRIP_MS));
+            || (cause == Cause.CLIENT_NETWORK && hasUnreachableClients(report));
     return new Symptom(cause, endTimeMs - (coversWindow ? REPORT_WINDOW_MS : 0), endTimeMs);
+  }
+
+  private static boolean hasUnreachableClients(LoadTracker.Report report) {
+    return holdsForMajority(
+        report.health().roundTripMsByClientHash().values(),
+        timeMs -> timeMs == BrokerHealth.MAX_ROUND_TRIP_MS);
   }
 
   private List<Sample> collectSamples() {

@@ -97,6 +97,16 @@ class DegradationTest {
   }
 
   @Test
+  void waitsForTheLastRetransmissionsAfterACutOfAllBrokers() {
+    SimulatedFleet fleet = createLoadedFleet(4);
+    fleet.getRunningBrokers().forEach(broker -> broker.clientRoundTripMs = UNREACHABLE_MS);
+    fleet.scheduler.runFor(30_000);
+    List.of(0, 1, 2).forEach(id -> fleet.getBroker(id).clientRoundTripMs = 0);
+
+    assertEquals(35_000, (double) fleet.runUntil(() -> fleet.getDegradation(3) != null), 5_000);
+  }
+
+  @Test
   void movesNothingInThirtyMinutesOfOverloadWithUnevenLatencies() {
     SimulatedFleet fleet = createLoadedFleet(6);
     fleet.getRunningBrokers().forEach(broker -> broker.maxBytesPerSecond = 5e6);
