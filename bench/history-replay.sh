@@ -58,7 +58,7 @@ replay_topics() {
   local filled_bytes stored_bytes start_ms before
   read -r filled_bytes stored_bytes start_ms _ <"$directory/$prefix.fill"
   before=$(get_read_counters)
-  "$tidelog" bench --dir "$directory" --topic-prefix "$prefix" --groups 1 --warmup 0 --duration 3600 "${options[@]}" \
+  "$tidelog" bench --dir "$directory" --topic-prefix "$prefix" --groups 1 --warmup 0 --duration 36000 "${options[@]}" \
     ${start_time:+--start-time $start_time} --replay-from "$(date -u -d "@$((start_ms / 1000))" +%FT%TZ)" 2>"$directory/replay.log" |
     grep -E '^(Throughput|CPU server|Verification)' | sed 's/^/Replay /'
   echo "$before $(get_read_counters)" | awk -v filled="$filled_bytes" -v stored="$stored_bytes" '{
@@ -70,7 +70,7 @@ replay_topics() {
 look_up_timestamps() {
   local start_ms end_ms percent timestamps=()
   read -r _ _ start_ms end_ms <"$directory/$prefix.fill"
-  for percent in "${@:2}"; do timestamps+=($((start_ms + (end_ms - start_ms) * percent / 100))); done
+  for percent in "${@:2}"; do timestamps+=($((start_ms + (end_ms - start_ms) * (percent + RANDOM % 10) / 100))); done
   "${JAVA_HOME:+$JAVA_HOME/bin/}java" -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -cp "$root_directory/tools/target/lib/*" \
     "$root_directory/bench/TimestampLookups.java" "127.0.0.1:$port" "$prefix-" "${start_time:-$(date -u +%FT%TZ)}" "$1" "${timestamps[@]}"
 }

@@ -73,7 +73,7 @@ public final class ListOffsetsHandler implements ApiHandler {
               new OffsetLookups.Query(
                   topic.name(),
                   partition.partitionIndex(),
-                  partition.currentLeaderEpoch(),
+                  partition.currentLeaderEpoch(), /* findsFirstMatch= */ timestamp >= 0,
                   leader -> findOffset(leader, timestamp, readCommitted, request.client())));
           results.add(result);
         }

@@ -42,7 +42,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
             new OffsetLookups.Query(
                 topic.topic(),
                 partition.partition(),
-                partition.currentLeaderEpoch(),
+                partition.currentLeaderEpoch(), /* findsFirstMatch= */ false,
                 leader ->
                     CompletableFuture.completedFuture(
                         findEpochEnd(leader, partition.leaderEpoch()))));

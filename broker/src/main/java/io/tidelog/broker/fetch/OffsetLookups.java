@@ -19,15 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the per-partition lookups of ListOffsets and OffsetForLeaderEpoch. Their answers move a
- * consumer's position, so none is given before this broker has proved that it owned the partition.
+ * consumer's position, so none that a later record could change is given before this broker has proved that it owned the partition.
  * Thread-safe.
  */
 final class OffsetLookups {
-  /** A lookup in one partition. Completing the future of {@code lookUp} ends its reads. */
+  /**
+   * A lookup in one partition. Completing the future of {@code lookUp} ends its reads.
+   *
+   * @param findsFirstMatch whether later records cannot change an answer other than NOT_FOUND
+   */
   record Query(
       String topicName,
       int partitionIndex,
-      int expectedLeaderEpoch,
+      int expectedLeaderEpoch, boolean findsFirstMatch,
       Function<ReadablePartition, CompletableFuture<TimestampedOffset>> lookUp) {}
 
   /** The answer to a query. */
@@ -73,7 +77,7 @@ final class OffsetLookups {
     return startRunners(unstarted, Math.min(queries.size(), MAX_CONCURRENT_COUNT))
         .thenCompose(
             _ ->
-                log.confirmOwnership()
+                lookups.stream().allMatch(Lookup::isFinal) ? CompletableFuture.completedFuture(true) : log.confirmOwnership()
                     .completeOnTimeout(false, TIMEOUT_NS / 4, TimeUnit.NANOSECONDS))
         .thenApplyAsync(
             confirmed -> lookups.stream().map(lookup -> lookup.getAnswer(confirmed)).toList(),
@@ -143,7 +147,11 @@ final class OffsetLookups {
       return CompletableFuture.completedFuture(null);
     }
 
-    Answer getAnswer(boolean confirmed) {
+    boolean isFinal() {
+return query.findsFirstMatch() && !answer.value().equals(NOT_FOUND);
+}
+
+Answer getAnswer(boolean confirmed) {
       return partition == null
               || (confirmed && partition.getStatus() == ReadablePartition.Status.ACTIVE)
           ? answer

@@ -66,7 +66,7 @@ final class RangeReader {
             - position;
     return sendRequest(objectId, position, sizeBytes)
         .thenApplyAsync(
-            buffer -> decodeBlocks(buffer, range, assumed, decompresses), context.executor())
+            buffer -> decodeBlocks(buffer, range, assumed, decompresses), decompresses ? context.executor() : Runnable::run)
         .exceptionallyCompose(
             failure -> {
               if (!ReadFailures.isMissingOrCorrupt(failure)) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Caches verified blocks and admits their reads. A read starts only once its memory is reserved and
  * the byte rate allows it. Blocks that a consumer has finished are evicted first; read-ahead uses
  * at most three quarters of the capacity and never evicts a block that is yet to be read. A
- * prefetched block stays compressed until it is read. Consumers and timestamp searches take turns.
+ * block is decompressed only while a consumer is reading it. Consumers and timestamp searches take turns.
  * One request also serves the neighbors of its block that are queued or are candidates, which are
  * the blocks that a consumer is expected to need later. Confined to the scheduler, on which its
  * futures complete.
@@ -55,14 +55,18 @@ final class BlockCache {
     final long dataSizeBytes;
     final List<Waiter> waiters = new ArrayList<>(1);
     @Nullable ByteBuf payload;
-    long weightBytes;
+
+/** The content of a compressed payload, while a consumer is reading it. */
+@Nullable ByteBuf decompressed;
+
+long weightBytes;
     long accessTimeNs;
     boolean readAlone;
 
-    Entry(BlockLocation location, long dataSizeBytes, boolean compressed) {
+    Entry(BlockLocation location, long dataSizeBytes) {
       this.location = location;
       this.dataSizeBytes = dataSizeBytes;
-      weightBytes = (compressed ? location.sizeBytes() : dataSizeBytes) + ENTRY_OVERHEAD_BYTES;
+      weightBytes = (long) location.sizeBytes() + ENTRY_OVERHEAD_BYTES;
     }
   }
 
@@ -164,7 +168,7 @@ final class BlockCache {
     misses.inc();
     Entry entry = entries.get(location);
     if (entry == null) {
-      entry = new Entry(location, dataSizeBytes, /* compressed= */ requester.search());
+      entry = new Entry(location, dataSizeBytes);
       enqueueEntry(entry, queue);
     } else if (queuedPrefetches.contains(entry)
         || candidates.contains(entry)
@@ -185,7 +189,7 @@ final class BlockCache {
   void expectBlock(BlockLocation location, long dataSizeBytes, boolean prefetches) {
     Entry entry = entries.get(location);
     if (entry == null || candidates.remove(entry)) {
-      entry = entry == null ? new Entry(location, dataSizeBytes, /* compressed= */ true) : entry;
+      entry = entry == null ? new Entry(location, dataSizeBytes) : entry;
       entry.accessTimeNs = scheduler.getTimeNs();
       enqueueEntry(
           entry,
@@ -214,7 +218,12 @@ final class BlockCache {
   void markConsumed(BlockLocation location) {
     Entry entry = entries.get(location);
     if (entry != null && unread.remove(entry)) {
-      consumed.add(entry);
+      if (entry.decompressed != null) {
+  entry.decompressed.release();
+  entry.decompressed = null;
+  addWeight(entry, -entry.dataSizeBytes);
+}
+consumed.add(entry);
       consumedBytes += entry.weightBytes;
     }
   }
@@ -238,20 +247,25 @@ final class BlockCache {
     ByteBuf stored = requireNonNull(entry.payload);
     if (requester.search()) {
       searchingBytes += entry.location.sizeBytes();
+    }
+    if (requester.search() || stored.readableBytes() == entry.dataSizeBytes) {
       return stored.retain().duplicate();
     }
-    ByteBuf payload = stored;
-    if (stored.readableBytes() != entry.dataSizeBytes) {
-      payload = Blocks.decompressPayload(stored, entry.location);
-      entry.payload = payload;
-      stored.release();
+    ByteBuf decompressed = entry.decompressed;
+    if (decompressed == null) {
+      decompressed = Blocks.decompressPayload(stored, entry.location);
+      entry.decompressed = decompressed;
+      addWeight(entry, entry.dataSizeBytes);
+      // The entry is the last of the unread ones, so it is not evicted.
+      while (usedBytes > capacityBytes && consumed.size() + unread.size() > 1 && evictEntry()) {}
     }
-    usedBytes += entry.dataSizeBytes + ENTRY_OVERHEAD_BYTES - entry.weightBytes;
-    entry.weightBytes = entry.dataSizeBytes + ENTRY_OVERHEAD_BYTES;
-    // The entry is the last of the unread ones, so it is not evicted.
-    while (usedBytes > capacityBytes && consumed.size() + unread.size() > 1 && evictEntry()) {}
+    return decompressed.retain().duplicate();
+  }
+
+  private void addWeight(Entry entry, long weightBytes) {
+    entry.weightBytes += weightBytes;
+    usedBytes += weightBytes;
     usedBytesGauge.set((double) usedBytes);
-    return payload.retain().duplicate();
   }
 
   private void markUnread(Entry entry) {

@@ -1,22 +1,30 @@
 package io.tidelog.history.read;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-
-/** Runs one task at a time on another executor. Thread-safe. */
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+/** Runs tasks, which must not throw, one after another on one thread of a pool. Thread-safe. */
 final class SerialExecutor implements Executor {
-  private final Executor delegate;
+  private final Executor pool;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger unfinishedCount = new AtomicInteger();
 
-  @GuardedBy("this")
-  private CompletableFuture<Void> lastTask = CompletableFuture.completedFuture(null);
-
-  SerialExecutor(Executor delegate) {
-    this.delegate = delegate;
+  SerialExecutor(Executor pool) {
+    this.pool = pool;
   }
 
   @Override
-  public synchronized void execute(Runnable task) {
-    lastTask = lastTask.exceptionally(_ -> null).thenRunAsync(task, delegate);
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (unfinishedCount.getAndIncrement() == 0) {
+      pool.execute(this::runTasks);
+    }
+  }
+
+  private void runTasks() {
+    do {
+      tasks.remove().run();
+    } while (unfinishedCount.decrementAndGet() > 0);
   }
 }
