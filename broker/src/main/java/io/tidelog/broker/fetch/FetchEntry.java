@@ -81,6 +81,9 @@ final class FetchEntry {
 
   @Nullable ColdRead coldRead;
 
+  /** Saves a search of the hot cache for each response while the entry awaits a cold read. */
+  boolean missedHotCache;
+
   FetchEntry(FetchSession session, WireTopic topic, int partitionIndex) {
     this.session = session;
     this.topic = topic;
@@ -110,6 +113,7 @@ final class FetchEntry {
   void setFetchOffset(long offset) {
     if (offset != fetchOffset) {
       fetchOffset = offset;
+      missedHotCache = false;
       ownershipCheck = null;
       discardColdRead();
     }
@@ -117,6 +121,7 @@ final class FetchEntry {
 
   void setPartition(@Nullable ReadablePartition newPartition) {
     partition = newPartition;
+    missedHotCache = false;
     ownershipCheck = null;
     discardColdRead();
   }

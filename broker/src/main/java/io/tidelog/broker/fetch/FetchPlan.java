@@ -112,16 +112,18 @@ final class FetchPlan {
       entry.recordBytes = planColdBytes(coldResult.batches(), limitBytes, allowOversize);
       coldBytes += entry.recordBytes;
       truncated = true;
-    } else if (hotReader.locateBatches(
-        requireNonNull(entry.partition),
-        entry.fetchOffset,
-        endOffset,
-        limitBytes,
-        allowOversize,
-        entry.hotRange)) {
+    } else if (!entry.missedHotCache
+        && hotReader.locateBatches(
+            requireNonNull(entry.partition),
+            entry.fetchOffset,
+            endOffset,
+            limitBytes,
+            allowOversize,
+            entry.hotRange)) {
       entry.recordBytes = entry.hotRange.getSizeBytes();
       truncated |= entry.hotRange.getNextOffset() < endOffset;
     } else {
+      entry.missedHotCache = true;
       evaluator.startColdRead(entry);
     }
   }

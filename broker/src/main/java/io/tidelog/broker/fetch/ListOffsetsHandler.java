@@ -73,7 +73,8 @@ public final class ListOffsetsHandler implements ApiHandler {
               new OffsetLookups.Query(
                   topic.name(),
                   partition.partitionIndex(),
-                  partition.currentLeaderEpoch(), /* findsFirstMatch= */ timestamp >= 0,
+                  partition.currentLeaderEpoch(),
+                  /* findsFirstMatch= */ timestamp >= 0,
                   leader -> findOffset(leader, timestamp, readCommitted, request.client())));
           results.add(result);
         }

@@ -42,7 +42,8 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
             new OffsetLookups.Query(
                 topic.topic(),
                 partition.partition(),
-                partition.currentLeaderEpoch(), /* findsFirstMatch= */ false,
+                partition.currentLeaderEpoch(),
+                /* findsFirstMatch= */ false,
                 leader ->
                     CompletableFuture.completedFuture(
                         findEpochEnd(leader, partition.leaderEpoch()))));

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the per-partition lookups of ListOffsets and OffsetForLeaderEpoch. Their answers move a
- * consumer's position, so none that a later record could change is given before this broker has proved that it owned the partition.
- * Thread-safe.
+ * consumer's position, so none that a later record could change is given before this broker has
+ * proved that it owned the partition. Thread-safe.
  */
 final class OffsetLookups {
   /**
@@ -31,7 +31,8 @@ final class OffsetLookups {
   record Query(
       String topicName,
       int partitionIndex,
-      int expectedLeaderEpoch, boolean findsFirstMatch,
+      int expectedLeaderEpoch,
+      boolean findsFirstMatch,
       Function<ReadablePartition, CompletableFuture<TimestampedOffset>> lookUp) {}
 
   /** The answer to a query. */
@@ -77,8 +78,10 @@ final class OffsetLookups {
     return startRunners(unstarted, Math.min(queries.size(), MAX_CONCURRENT_COUNT))
         .thenCompose(
             _ ->
-                lookups.stream().allMatch(Lookup::isFinal) ? CompletableFuture.completedFuture(true) : log.confirmOwnership()
-                    .completeOnTimeout(false, TIMEOUT_NS / 4, TimeUnit.NANOSECONDS))
+                lookups.stream().allMatch(Lookup::isFinal)
+                    ? CompletableFuture.completedFuture(true)
+                    : log.confirmOwnership()
+                        .completeOnTimeout(false, TIMEOUT_NS / 4, TimeUnit.NANOSECONDS))
         .thenApplyAsync(
             confirmed -> lookups.stream().map(lookup -> lookup.getAnswer(confirmed)).toList(),
             executor);
@@ -148,10 +151,10 @@ final class OffsetLookups {
     }
 
     boolean isFinal() {
-return query.findsFirstMatch() && !answer.value().equals(NOT_FOUND);
-}
+      return query.findsFirstMatch() && !answer.value().equals(NOT_FOUND);
+    }
 
-Answer getAnswer(boolean confirmed) {
+    Answer getAnswer(boolean confirmed) {
       return partition == null
               || (confirmed && partition.getStatus() == ReadablePartition.Status.ACTIVE)
           ? answer

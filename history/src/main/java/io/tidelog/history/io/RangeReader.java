@@ -66,7 +66,8 @@ final class RangeReader {
             - position;
     return sendRequest(objectId, position, sizeBytes)
         .thenApplyAsync(
-            buffer -> decodeBlocks(buffer, range, assumed, decompresses), decompresses ? context.executor() : Runnable::run)
+            buffer -> decodeBlocks(buffer, range, assumed, decompresses),
+            decompresses ? context.executor() : Runnable::run)
         .exceptionallyCompose(
             failure -> {
               if (!ReadFailures.isMissingOrCorrupt(failure)) {

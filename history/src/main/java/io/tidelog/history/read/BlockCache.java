@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Caches verified blocks and admits their reads. A read starts only once its memory is reserved and
  * the byte rate allows it. Blocks that a consumer has finished are evicted first; read-ahead uses
- * at most three quarters of the capacity and never evicts a block that is yet to be read. A
- * block is decompressed only while a consumer is reading it. Consumers and timestamp searches take turns.
+ * at most three quarters of the capacity and never evicts a block that is yet to be read. A block
+ * is decompressed only while a consumer is reading it. Consumers and timestamp searches take turns.
  * One request also serves the neighbors of its block that are queued or are candidates, which are
  * the blocks that a consumer is expected to need later. Confined to the scheduler, on which its
  * futures complete.
@@ -56,10 +56,10 @@ final class BlockCache {
     final List<Waiter> waiters = new ArrayList<>(1);
     @Nullable ByteBuf payload;
 
-/** The content of a compressed payload, while a consumer is reading it. */
-@Nullable ByteBuf decompressed;
+    /** The content of a compressed payload, while a consumer is reading it. */
+    @Nullable ByteBuf decompressed;
 
-long weightBytes;
+    long weightBytes;
     long accessTimeNs;
     boolean readAlone;
 
@@ -219,11 +219,11 @@ long weightBytes;
     Entry entry = entries.get(location);
     if (entry != null && unread.remove(entry)) {
       if (entry.decompressed != null) {
-  entry.decompressed.release();
-  entry.decompressed = null;
-  addWeight(entry, -entry.dataSizeBytes);
-}
-consumed.add(entry);
+        entry.decompressed.release();
+        entry.decompressed = null;
+        addWeight(entry, -entry.dataSizeBytes);
+      }
+      consumed.add(entry);
       consumedBytes += entry.weightBytes;
     }
   }

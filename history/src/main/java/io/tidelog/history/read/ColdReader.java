@@ -21,7 +21,7 @@ import java.util.function.Function;
  * state is confined to the scheduler.
  */
 public final class ColdReader {
-  private static final int MAX_LOADING_EXTENT_COUNT = 192;
+  private static final int MAX_LOADING_EXTENT_COUNT = 256;
   private static final int MAX_LOADING_PAGE_COUNT = 384;
 
   private static final long INDEX_REFRESH_INTERVAL_MS = 1000;

@@ -25,7 +25,10 @@ final class HedgedReader {
   private static final long LONG_RETRY_DELAY_MS = 500;
   private static final long HEDGE_SUSPENSION_NS = TimeUnit.SECONDS.toNanos(5);
   private static final int READS_PER_HEDGE = 20;
-  private static final int MAX_CREDIT = 16 * READS_PER_HEDGE;
+  private static final int MAX_CREDIT = 32 * READS_PER_HEDGE;
+
+  /** Kept for reads that are still running after a second delay, when many were merely slow. */
+  private static final int RESERVED_CREDIT = MAX_CREDIT / 2;
 
   private final Scheduler scheduler;
   private final HistoryMetrics metrics;
@@ -76,16 +79,19 @@ final class HedgedReader {
                     * (HEDGE_DELAY_MS
                         + range.stream().mapToLong(BlockLocation::sizeBytes).sum()
                             / MIN_BYTES_PER_MS),
-                this::startHedge);
+                () -> startHedge(RESERVED_CREDIT));
       }
       scheduler.onCompletion(reader.readRange(range), this::handleSuccess, this::handleFailure);
     }
 
-    private void startHedge() {
-      if (credit >= READS_PER_HEDGE && scheduler.getTimeNs() - hedgingResumeTimeNs >= 0) {
+    private void startHedge(int reservedCredit) {
+      if (credit >= reservedCredit + READS_PER_HEDGE
+          && scheduler.getTimeNs() - hedgingResumeTimeNs >= 0) {
         credit -= READS_PER_HEDGE;
         metrics.hedgedReads().inc();
         startAttempt();
+      } else {
+        timer = scheduler.scheduleMs(HEDGE_DELAY_MS, () -> startHedge(0));
       }
     }
 

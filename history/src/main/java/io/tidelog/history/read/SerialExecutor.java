@@ -1,9 +1,10 @@
 package io.tidelog.history.read;
 
+import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+
 /** Runs tasks, which must not throw, one after another on one thread of a pool. Thread-safe. */
 final class SerialExecutor implements Executor {
   private final Executor pool;

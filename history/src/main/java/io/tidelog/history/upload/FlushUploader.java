@@ -59,8 +59,8 @@ public final class FlushUploader {
             DEFAULT_FLUSH_INTERVAL_MS);
     lastFlushStartTimeNs = nowNs;
     long timeMs = clock.getTimeMs();
-    // The last plain object takes up to another half of availableMs.
-    long compressionDeadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(availableMs) / 3;
+    // The last object of a paced flush starts by the same time.
+    long compressionDeadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(availableMs) * 2 / 3;
     long uploadTimeMs = Math.clamp(availableMs, MIN_UPLOAD_TIME_MS, intervalMs);
     var planner =
         new FlushPlanner(
