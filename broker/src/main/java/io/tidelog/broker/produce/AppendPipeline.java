@@ -130,12 +130,9 @@ final class AppendPipeline implements Log.Listener {
     // The client of a closed connection retries on another, which this request must not follow.
     if (nowNs - operation.deadlineNs >= 0 || (processor.blocked && processor.closed)) {
       appender.expireRequest(operation);
-    } else if (nowNs - operation.earliestAppendNs < 0
-        || !largeAppends.admitRequest(operation.getChargedBytes())
-        || !appender.appendRequest(operation, nowNs)) {
+    } else if (nowNs - operation.earliestAppendNs < 0 || !appendSlices(operation, nowNs)) {
       return false;
     }
-    largeAppends.recordAppend(operation.lastCommitSequence, operation.getChargedBytes());
     operation.releaseBytes();
     releasedBytes += operation.getChargedBytes();
     if (operation.request.acks == 0 || operation.lastCommitSequence == ProduceEntry.NO_COMMIT) {
@@ -146,6 +143,23 @@ final class AppendPipeline implements Log.Listener {
       resolveOperation(operation, nowNs);
     }
     return true;
+  }
+
+  /** Returns whether all entries are decided. A slice waits for the commit of the previous one. */
+  private boolean appendSlices(ProduceOperation operation, long nowNs) {
+    while (largeAppends.admitRequest(operation.getChargedBytes())) {
+      int endIndex = operation.request.findSliceEnd();
+      if (!appender.appendRequest(operation, endIndex, nowNs)) {
+        return false;
+      }
+      if (endIndex == operation.request.entryCount) {
+        largeAppends.recordAppend(operation.lastCommitSequence, operation.getChargedBytes());
+        return true;
+      }
+      largeAppends.recordAppend(
+          operation.lastCommitSequence, LargeAppendWindow.MAX_UNCONFIRMED_BYTES);
+    }
+    return false;
   }
 
   /** Reads the outcome of each commit; a pending one has timed out. */

@@ -12,7 +12,7 @@ final class LargeAppendWindow {
   private static final int MIN_LARGE_REQUEST_BYTES = 128 << 10;
 
   /** What a volume of 500 MB/s writes in 17 ms. One request may exceed it. */
-  private static final long MAX_UNCONFIRMED_BYTES = 8 << 20;
+  static final long MAX_UNCONFIRMED_BYTES = 8 << 20;
 
   private record Append(long commitSequence, long sizeBytes) {}
 

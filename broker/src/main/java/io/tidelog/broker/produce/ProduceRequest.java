@@ -68,6 +68,18 @@ final class ProduceRequest {
     reader.skipTaggedFields();
   }
 
+  /** Returns the end of the entries that one task of the log's thread may append. */
+  int findSliceEnd() {
+    if (entryCount <= WireReader.MAX_INLINE_ELEMENT_COUNT) {
+      return entryCount;
+    }
+    int index = 0;
+    while (index < entryCount && entries[index].decided) {
+      index++;
+    }
+    return Math.min(entryCount, index + WireReader.MAX_INLINE_ELEMENT_COUNT);
+  }
+
   void refuseUnauthorizedEntries(DataRequestAuthorizer guard) {
     boolean transactionAllowed =
         transactionalId == null || guard.isTransactionAllowed(transactionalId);

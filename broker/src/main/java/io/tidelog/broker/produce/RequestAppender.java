@@ -85,8 +85,11 @@ final class RequestAppender {
     Arrays.fill(prefetchedPartitions, 0, count, null);
   }
 
-  /** Appends the undecided entries that need not wait, and returns whether all are decided. */
-  boolean appendRequest(ProduceOperation operation, long nowNs) {
+  /**
+   * Appends the entries below {@code endIndex} that need not wait, and returns whether all of them
+   * are decided.
+   */
+  boolean appendRequest(ProduceOperation operation, int endIndex, long nowNs) {
     if (!pendingVerifications.isEmpty() && pendingVerifications.containsKey(operation)) {
       return false;
     }
@@ -95,7 +98,7 @@ final class RequestAppender {
     boolean complete = true;
     boolean walFull = false;
     // After a full WAL, a smaller batch must not overtake a larger one of the same partition.
-    for (int index = 0; index < request.entryCount && !walFull; index++) {
+    for (int index = 0; index < endIndex && !walFull; index++) {
       ProduceEntry entry = request.entries[index];
       LeaderPartition partition = entry.decided ? null : findWritablePartition(entry, nowNs);
       walFull = partition != null && !appendEntry(operation, entry, partition);

@@ -129,6 +129,30 @@ class DataPathLimitsTest {
   }
 
   @Test
+  void appendsARequestOfManyBatchesInOrderBeforeTheNextRequest() {
+    WireClient client = createTopic("sliced", 1, Map.of());
+    ProduceRequestData request = Batches.createProduceRequest("sliced", createBatch("value"));
+    var topic = request.topicData().iterator().next();
+    topic.setPartitionData(Collections.nCopies(20_000, topic.partitionData().getFirst()));
+
+    client.sendRequest(request, ProtocolFixture.PRODUCE_VERSION);
+    client.sendRequest(
+        Batches.createProduceRequest("sliced", createBatch("next")),
+        ProtocolFixture.PRODUCE_VERSION);
+
+    var results =
+        ((ProduceResponseData) client.receiveResponse())
+            .responses()
+            .iterator()
+            .next()
+            .partitionResponses();
+    for (int offset = 0; offset < 20_000; offset++) {
+      assertAppended(offset, results.get(offset));
+    }
+    assertAppended(20_000, Batches.getOnlyResult((ProduceResponseData) client.receiveResponse()));
+  }
+
+  @Test
   void keepsNoUnknownPartitionAfterItsResponse() {
     // Keeping them would take 1 GB, which is twice the heap.
     FetchRequestData request = Batches.createFetchRequest("absent", 0, 60_000).setSessionEpoch(0);
