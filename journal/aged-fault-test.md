@@ -55,3 +55,24 @@ for every transactional librdkafka producer, a longer timeout for all clients af
 `purge()` without a fault. All three were narrowed.
 
 **Congested links.** The test machines' kernel has no `netem`, so a token bucket with a 200 ms queue supplies delay and loss.
+
+## Failures of the short run on a busy machine
+
+**`SLOW_MOVE` of the purging producer.** Its send failed after 2.2 s, which I first read as its timeout of 2 s. But 0.5 s of that was
+linger. Forty such producers with debug logs failed 8 times in 150 s without a fault, for two reasons:
+
+| Cause | Count | Change |
+|---|---|---|
+| A drained broker closed a connection with a Produce request in flight | 2 | A fault of the broker. It now closes a connection only when that is idle |
+| A WAL write took over 2 s, which a move may too | 6 | An error of the test. That producer's timeout is now 10 s, so that a timeout is itself a violation |
+
+The first cause also explains the only violation of seed 51: a drain ended 0.65 s before the producer did.
+
+**`COPIED_HISTORY`.** Brokers received 5.2 MB during the idle move, against the usual 0.7 MB. Merges and erasures run on their own
+schedule and read that much, although that run recorded no counter to prove it. Their reads are now subtracted, and all uncounted traffic
+still counts. Stopping the object store for the measurement would have hidden a copy that is made in the background.
+
+**A full budget without faults.** The budget filled 60 s after the test's start, which a slow start could put inside the period in which
+no send may take 5 s. That minute now counts from the start of the clients.
+
+Using librdkafka 2.14 in the short run would avoid the defect after `purge()`, but its transactional producer hung in one of four runs.

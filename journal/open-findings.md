@@ -15,17 +15,17 @@
 
 - **Seed 25308** was a wrong answer. A read of objects took the aborted transactions from the partition's state when it began.
   It finished after key compaction had removed an abort marker, so a consumer would have dropped that producer's later, committed
-  records. The state's list now applies only to markers beyond the result. The seed passes with that change alone.
+  records. The state's list now applies only to markers beyond the result. The seed passes with that change alone, and
+  `CompactedMarkerReadTest` fails without it.
+- **Seed 23580** was the simulated client's defect that `cc1adf0` fixed. It closed a connection with sequences 5 to 7 pending, and
+  sent sequence 8 on a new one 1 ms later without failing them.
 - **Aged seed 41:** a scan lacked one key's records, and the next, 0.3 s later, had them again. By reading, a broker that regains a
   partition uses the index that it cached up to 5 s before. An index from before the current leader epoch is now reloaded. The run's
-  logs were not examined to confirm that this was its cause, and the long run was not repeated.
+  logs were not examined to confirm that this was its cause, but the long run has since passed with that seed.
 - That change shifted `HistorySimulationTest`, whose eleventh seed then reported an intact object as truncated. After an invalid range,
   the reader loads the object's layout with a second request, which can be damaged or see another version. It now tries three times.
 
 ## Open
 
-- Seed 23580 is a false sequence error. It resembles the simulated client's defect that `cc1adf0` fixed, but was not traced.
-- `FaultRunnerTest` failed once in the aged profile on a busy machine. A send of the purging librdkafka 2.0.2 producer timed out
-  after 2.2 s without a fault, which counts as `SLOW_MOVE`.
 - `simulation/check-guards` caught its first ten removals. The simulation of the eleventh had not ended after 23 minutes.
 - The slowest extreme requests are denied Produce and Fetch requests with hundreds of topic names of 32 KB.

@@ -30,7 +30,7 @@ From the sources of Java 4.4, librdkafka 2.0.2 and its current branch, franz-go 
 | Accept the second attempt | The model finds the loss if librdkafka's race spans one backoff |
 | **Accept the third attempt** | Verified for a race of up to two rounds: 17.9 million states with five batches. Leaves one of Sarama's four default attempts for a change of leader |
 
-No count is safe against a race of unbounded length, because the broker receives the same requests as from a producer that
+No count detects a race of unbounded length, because the broker receives the same requests as from a producer that
 resumes. So the count decides only where nothing else can. A broker now replaces an id block that is older than a second, and a
 topic records the next id at its creation. A new producer's id then exceeds every id that a partition may have lost, and the
 partition requires sequence 0 from it however often another batch arrives. The model checks that case with an unbounded race.
@@ -38,6 +38,37 @@ partition requires sequence 0 from it however often another batch arrives. The m
 With default settings and an expiry of 5 s, Sarama resumed in 0.24 s, in 0.61 s after a move, and in 0.57 s in a re-created topic.
 franz-go needed 5.1 s, because it refreshes metadata before each retry, and 20 s when the leader also paused for 5 s. Neither
 reported a failure, and their offsets were consecutive. These are single runs, with the clients' compression libraries replaced.
+
+A second run used the unmodified releases, with 20 producers of each and bursts of 10 records. No record was reordered or lost.
+
+| After an expiry, and | Sarama 1.62.0 | franz-go 1.22.5 |
+|---|---|---|
+| Nothing else | 0.26 s | 5.2 s |
+| A move | 0.46 s | 5.1 s |
+| Two moves in quick succession | 20 of 200 sends exhausted its three default retries | 15.1 s |
+| A pause of the leader for 5 s | 1.7 s | 1.9 s |
+| The topic's re-creation | 0.43 s | `UNKNOWN_TOPIC_ID`, since it keeps the old id |
+
+## A race of unbounded length
+
+The rule first left a loss: librdkafka's thread stalls for two backoffs, the overtaking batch is accepted, and its success
+acknowledges the overtaken one. I had concluded that no server could prevent this, since none can detect it. But the loss needs
+both the acceptance and the client's inference, and only error code 0 triggers the inference.
+
+| Answer to the accepted batch | Result in librdkafka |
+|---|---|
+| Success | Calls `rd_kafka_dr_implicit_ack`. The thread can requeue just before that, however long the broker has waited |
+| A sequence error, as a probe | Recovers if there is a race, and is fatal if there is none |
+| Remember the sequence of every expired producer | Unbounded state, and no help in a re-created topic |
+| **`DUPLICATE_SEQUENCE_NUMBER` with the offset** | Reports that batch as delivered at that offset, and no other |
+
+Any later success would make the same inference, so the answer lasts for the epoch. The entry already had a flag for that.
+Only librdkafka gets it, since the other clients have no such race. The count of three now decides only whether the overtaken
+batch is stored or fails.
+
+librdkafka writes a debug message inside the race, without a lock. `StalledProducerThreadTest` blocks in the log callback there.
+Without the new answer, 2.0.2 acknowledged a record that was not stored, with offset -1001. The model finds the same loss
+without it, and verifies 2,595,793 states with it.
 
 ## Wrong guesses
 
