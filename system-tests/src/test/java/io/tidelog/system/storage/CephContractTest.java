@@ -1,9 +1,13 @@
 package io.tidelog.system.storage;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreContract;
+import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.rbd.RbdSettings;
 import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.cloud.volume.VolumeBackend;
@@ -13,6 +17,7 @@ import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -111,6 +116,47 @@ class CephContractTest {
   @Nested
   class RgwTest extends ObjectStoreContract {
     @AutoClose private final ObjectStore store = new S3ObjectStore(ceph.getSettings(), "test", 8);
+
+    @Test
+    void leavesNoVersionOfADeletedKey() {
+      sendRequest("PUT", "versioned", "");
+      sendRequest(
+          "PUT",
+          "versioned?versioning=",
+          "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+      try (var versioned =
+          new S3ObjectStore(
+              ceph.getSettings().withValue(ObjectStoreSettings.BUCKET, "versioned"), "test", 1)) {
+        for (String key : List.of("a", "a", "ab")) {
+          awaitResult(versioned.putObject(key, new ByteArrayBody(new byte[1])));
+        }
+        awaitResult(versioned.deleteObjects(List.of("a")));
+      }
+
+      String listing = sendRequest("GET", "versioned?versions=", "");
+      assertTrue(listing.matches("(?s).*<Key>ab</Key><VersionId>(?!null<).*"), listing);
+      assertFalse(listing.contains("<Key>a</Key>"), listing);
+    }
+
+    @CanIgnoreReturnValue
+    private static String sendRequest(String method, String path, String body) {
+      Map<String, String> entries = ceph.getEntries();
+      return ceph.runCommand(
+          "curl",
+          "-sS",
+          "--fail",
+          "--noproxy",
+          "*",
+          "-X" + method,
+          "--data",
+          body,
+          "--aws-sigv4",
+          "aws:amz:us-east-1:s3",
+          "-utidelog:" + entries.get("object.secret.key"),
+          "-Hx-amz-content-sha256: UNSIGNED-PAYLOAD",
+          "-HContent-Type: text/xml",
+          entries.get("object.endpoints") + "/" + path);
+    }
 
     @AfterEach
     void deleteObjects() {
