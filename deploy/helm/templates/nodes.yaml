@@ -56,14 +56,22 @@ spec:
       securityContext:
         fsGroup: 10001
         seccompProfile: {type: RuntimeDefault}
-      {{- if $.Values.separateNodes }}
       affinity:
+        {{- if eq $backend "ec2" }}
+        # An EBS volume attaches only within its zone, so its standbys, and all controllers, must be there too.
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: tidelog}
+        {{- end }}
+        {{- if $.Values.separateNodes }}
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{ $labels }}
-      {{- end }}
+        {{- end }}
       nodeSelector: {{ toJson ($values.nodeSelector | default dict) }}
       topologySpreadConstraints:
         - maxSkew: 1

@@ -92,6 +92,19 @@ class HelmChartTest {
   }
 
   @Test
+  void keepsAllPodsInOneZoneOnlyIfVolumesAreZonal() throws Exception {
+    renderChart(ENDPOINT);
+    assertNull(getPods("controller").findValue("podAffinity"));
+
+    renderChart(ENDPOINT, "settings.volume\\.backend=ec2");
+    for (String role : List.of("broker", "controller")) {
+      assertEquals(
+          List.of("topology.kubernetes.io/zone"),
+          getPods(role).findValue("podAffinity").findValuesAsText("topologyKey"));
+    }
+  }
+
+  @Test
   void addressesEveryPod() throws Exception {
     renderChart("standIns.enabled=true", "standIns.replicas=2", "controller.replicas=5");
 
