@@ -57,3 +57,25 @@ disk wake-ups to kernel threads, where they cost the same but no longer appear i
 Four wake-ups remain: the socket, the data write, the cache flush and the 0.5 ms delay. The client's 85 to 110 µs are
 its timer, one send and one receive, and did not change. Doubling the size of a write adds about 3%, so the remaining
 lever is `wal.commit.interval.us`: 5 CPU seconds per GB at 2 ms, and half of that at 4 ms.
+
+## Zones
+
+Placing volumes by hand in their brokers' network group had lowered the acknowledgement p99 by 4 to 12 times. The client token's number
+used to select the node. Within one zone those numbers are not consecutive: with alternating brokers and an even node count, half of the
+nodes would stay empty. The manager therefore counts per zone and remembers each token's node. A new leader may create a second volume
+for a token, which the audit deletes later. A zone whose nodes are all slow is left, or its brokers would release every new spare.
+
+## Several connections per volume
+
+A prototype sent writes round-robin over four connections, and fence reads over a fifth. Two brokers on one machine, one of each kind,
+took the load in turn, with the volume service on another machine.
+
+| MB/s | Connections | Acknowledgement p50, ms | p99, ms |
+|---|---|---|---|
+| 25 | 1 | 19, 23, 25, 20 | 42, 235, 126, 260 |
+| 25 | 5 | 19, 23, 21, 17 | 72, 287, 32, 112 |
+| 60 | 1 | 59, 45, 62 | 277, 356, 279 |
+| 60 | 5 | 24, 47, 56 | 207, 320, 354 |
+
+One connection carried 60 MB/s, which is nearly twice a broker's target, and five had the lower p99 in only four of seven pairs. That does not
+justify them.
