@@ -12,7 +12,6 @@ import io.tidelog.tools.bench.traffic.RecordSizes;
 import io.tidelog.tools.bench.traffic.Traffic;
 import io.tidelog.tools.client.ClientLibrary;
 import io.tidelog.tools.client.ClusterClient;
-import io.tidelog.tools.client.ConsumerClient;
 import io.tidelog.tools.client.ProducerClient;
 import io.tidelog.tools.client.TopicLayout;
 import java.time.Duration;
@@ -22,8 +21,10 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
@@ -33,7 +34,6 @@ import org.apache.kafka.common.Uuid;
  */
 public final class VerifiedRecords {
   public static final int VALUE_SIZE_BYTES = 1024;
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
   private final Map<String, Object> config;
   private final Duration timeout;
@@ -105,29 +105,18 @@ public final class VerifiedRecords {
   public void verifyRecords() {
     requireNoViolation("A send failed");
     var group = new DeliveryVerifier("reader", 0, traffic, metrics, partitionIndexes, startOffsets);
-    long startNs = System.nanoTime();
-    try (ConsumerClient consumer = ClientLibrary.JAVA.createConsumer(config)) {
-      consumer.assignPositions(group.getPositions());
-      while (partitionIndexes.stream()
-              .anyMatch(index -> group.getNextOffset(index) < getEndOffset(index))
-          && System.nanoTime() - startNs < timeout.toNanos()) {
-        consumer
-            .pollRecords(POLL_TIMEOUT)
-            .forEach(
-                (partition, records) -> {
-                  int index = layout.getIndex(partition);
-                  records.stream()
-                      .filter(record -> record.offset() < getEndOffset(index))
-                      .forEach(
-                          record ->
-                              group.recordDelivery(
-                                  index,
-                                  record.offset(),
-                                  record.key(),
-                                  record.value(),
-                                  System.nanoTime()));
-                });
-      }
+    long[] endOffsets =
+        IntStream.range(0, startOffsets.length).mapToLong(this::getEndOffset).toArray();
+    try (var cluster = new ClusterClient(config, timeout)) {
+      cluster.readRecords(
+          layout,
+          partitionIndexes,
+          startOffsets,
+          endOffsets,
+          IsolationLevel.READ_UNCOMMITTED,
+          (record, index) ->
+              group.recordDelivery(
+                  index, record.offset(), record.key(), record.value(), System.nanoTime()));
     }
     for (int index : partitionIndexes) {
       group.verifyPosition(index, getEndOffset(index));
@@ -156,11 +145,8 @@ public final class VerifiedRecords {
   public void deleteRecords() {
     try (var cluster = new ClusterClient(config, timeout)) {
       cluster.deleteRecords(
-          partitionIndexes.stream()
-              .collect(
-                  Collectors.toMap(
-                      layout::getPartition,
-                      index -> RecordsToDelete.beforeOffset(getEndOffset(index)))));
+          layout.mapPartitions(
+              partitionIndexes, index -> RecordsToDelete.beforeOffset(getEndOffset(index))));
     }
   }
 

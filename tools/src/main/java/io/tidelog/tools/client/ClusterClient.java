@@ -1,14 +1,17 @@
 package io.tidelog.tools.client;
 
 import io.tidelog.common.settings.ConfigurationException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
@@ -17,7 +20,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
@@ -146,8 +150,7 @@ public final class ClusterClient implements AutoCloseable {
    * matches {@code spec}.
    */
   public long[] listOffsets(TopicLayout layout, List<Integer> partitionIndexes, OffsetSpec spec) {
-    Map<TopicPartition, OffsetSpec> request =
-        partitionIndexes.stream().collect(Collectors.toMap(layout::getPartition, _ -> spec));
+    Map<TopicPartition, OffsetSpec> request = layout.mapPartitions(partitionIndexes, _ -> spec);
     long[] offsets = new long[layout.getPartitionCount()];
     startStep("Listing offsets")
         .retryCall(() -> admin.listOffsets(request).all())
@@ -155,23 +158,45 @@ public final class ClusterClient implements AutoCloseable {
     return offsets;
   }
 
+  /**
+   * Passes each record between the offsets, with its partition index, to {@code action}. Stops at
+   * the step timeout.
+   */
+  public void readRecords(
+      TopicLayout layout,
+      List<Integer> partitionIndexes,
+      long[] startOffsets,
+      long[] endOffsets,
+      IsolationLevel isolation,
+      ObjIntConsumer<ConsumerRecord<ByteBuffer, ByteBuffer>> action) {
+    var consumerConfig = new HashMap<>(config);
+    consumerConfig.put("isolation.level", isolation.toString());
+    try (ConsumerClient consumer = ClientLibrary.JAVA.createConsumer(consumerConfig)) {
+      var _ =
+          consumer.readRange(
+              layout.mapPartitions(partitionIndexes, index -> startOffsets[index]),
+              partition -> endOffsets[layout.getIndex(partition)],
+              stepTimeout,
+              record -> {
+                int index = layout.getIndex(new TopicPartition(record.topic(), record.partition()));
+                if (record.offset() < endOffsets[index]) {
+                  action.accept(record, index);
+                }
+              });
+    }
+  }
+
   /** Commits for a group that has no members. */
   public void commitOffsets(String groupId, Map<TopicPartition, Long> offsets) {
     Deadline deadline = startStep("Committing offsets of group " + groupId);
-    offsets.keySet().stream()
-        .gather(Gatherers.windowFixed(MAX_PARTITIONS_PER_REQUEST))
-        .forEach(
-            partitions -> {
-              Map<TopicPartition, OffsetAndMetadata> request =
-                  partitions.stream()
-                      .collect(
-                          Collectors.toMap(
-                              partition -> partition,
-                              partition ->
-                                  new OffsetAndMetadata(
-                                      Objects.requireNonNull(offsets.get(partition)))));
-              deadline.retryCall(() -> admin.alterConsumerGroupOffsets(groupId, request).all());
-            });
+    for (var entries :
+        JavaConsumer.toKafkaOffsets(offsets).entrySet().stream()
+            .gather(Gatherers.windowFixed(MAX_PARTITIONS_PER_REQUEST))
+            .toList()) {
+      var request =
+          entries.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+      deadline.retryCall(() -> admin.alterConsumerGroupOffsets(groupId, request).all());
+    }
   }
 
   /** Returns the offsets of those {@code partitions} that have one. */

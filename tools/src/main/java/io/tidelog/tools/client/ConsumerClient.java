@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -35,6 +36,28 @@ public interface ConsumerClient extends AutoCloseable {
 
   /** Returns the next offset that the consumer will fetch. */
   long getPosition(TopicPartition partition);
+
+  /**
+   * Passes the records from {@code positions} to {@code action}, until each partition has reached
+   * its end offset. Later records may be passed too. Returns whether that took less than {@code
+   * timeout}.
+   */
+  default boolean readRange(
+      Map<TopicPartition, Long> positions,
+      ToLongFunction<TopicPartition> getEndOffset,
+      Duration timeout,
+      Consumer<ConsumerRecord<ByteBuffer, ByteBuffer>> action) {
+    assignPositions(positions);
+    long startNs = System.nanoTime();
+    while (positions.keySet().stream()
+        .anyMatch(partition -> getPosition(partition) < getEndOffset.applyAsLong(partition))) {
+      if (System.nanoTime() - startNs > timeout.toNanos()) {
+        return false;
+      }
+      pollRecords(Duration.ofMillis(100)).values().forEach(records -> records.forEach(action));
+    }
+    return true;
+  }
 
   /** Returns whether the commit of every partition was acknowledged. */
   boolean commitOffsets(Map<TopicPartition, Long> offsets);

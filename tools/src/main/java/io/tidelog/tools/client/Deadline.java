@@ -2,6 +2,7 @@ package io.tidelog.tools.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.Polling;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -40,13 +41,7 @@ public final class Deadline {
   /** Returns whether {@code condition} held before the deadline, and does not throw. */
   @CanIgnoreReturnValue
   public boolean pollUntil(BooleanSupplier condition) {
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - endTimeNs > 0) {
-        return false;
-      }
-      LockSupport.parkNanos(POLL_INTERVAL_NS);
-    }
-    return true;
+    return Polling.pollUntil(Duration.ofNanos(endTimeNs - System.nanoTime()), condition);
   }
 
   public void waitUntil(BooleanSupplier condition) {

@@ -36,8 +36,7 @@ final class JavaConsumer implements ConsumerClient {
         new KafkaConsumer<>(fullConfig, new ByteBufferDeserializer(), new ByteBufferDeserializer());
   }
 
-  private static Map<TopicPartition, OffsetAndMetadata> toKafkaOffsets(
-      Map<TopicPartition, Long> offsets) {
+  static Map<TopicPartition, OffsetAndMetadata> toKafkaOffsets(Map<TopicPartition, Long> offsets) {
     return offsets.entrySet().stream()
         .collect(
             Collectors.toMap(Map.Entry::getKey, entry -> new OffsetAndMetadata(entry.getValue())));

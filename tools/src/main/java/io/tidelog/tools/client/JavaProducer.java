@@ -58,6 +58,11 @@ final class JavaProducer implements ProducerClient {
   }
 
   @Override
+  public void flushRecords() {
+    producer.flush();
+  }
+
+  @Override
   public void initTransactions() {
     producer.initTransactions();
   }

@@ -6,29 +6,25 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.tidelog.cloud.blocking.NativeLibrary;
 import io.tidelog.common.settings.ConfigurationException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
-import java.lang.invoke.MethodHandle;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls librdkafka's C API on a 64-bit platform. Thread-safe. An argument's C type follows from its
- * Java type: Integer is int, Long is int64_t or size_t, and String or MemorySegment is a pointer.
+ * Calls librdkafka's C API on a 64-bit platform. Thread-safe. {@link NativeLibrary} describes how
+ * arguments are passed.
  */
 public final class Librdkafka implements ClientLibrary {
   /** A view of an {@code rd_kafka_message_t}, which is valid until its event is destroyed. */
@@ -86,12 +82,11 @@ public final class Librdkafka implements ClientLibrary {
   private static final int LIST_ELEMENT_SIZE_BYTES = 64;
   private static final int DESTROY_WITHOUT_CONSUMER_CLOSE = 0x8;
 
-  private final SymbolLookup symbols;
-  private final Map<String, MethodHandle> handlesByName = new ConcurrentHashMap<>();
+  private final NativeLibrary functions;
 
   public Librdkafka(String library) {
     try {
-      symbols = SymbolLookup.libraryLookup(library, Arena.global());
+      functions = new NativeLibrary(SymbolLookup.libraryLookup(library, Arena.global()));
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(
           "Cannot load "
@@ -204,8 +199,7 @@ public final class Librdkafka implements ClientLibrary {
       if (element.get(JAVA_INT, 48) == 0) {
         offsets.put(
             new TopicPartition(
-                element.get(ADDRESS, 0).reinterpret(Integer.MAX_VALUE).getString(0),
-                element.get(JAVA_INT, 8)),
+                NativeLibrary.readString(element.get(ADDRESS, 0)), element.get(JAVA_INT, 8)),
             element.get(JAVA_LONG, 16));
       }
     }
@@ -221,11 +215,11 @@ public final class Librdkafka implements ClientLibrary {
   }
 
   MemorySegment callPointer(String name, Object... arguments) {
-    return (MemorySegment) callFunction(name, ADDRESS, arguments);
+    return MemorySegment.ofAddress(callFunction(name, JAVA_LONG, arguments));
   }
 
   String callString(String name, Object... arguments) {
-    return callPointer(name, arguments).reinterpret(Integer.MAX_VALUE).getString(0);
+    return NativeLibrary.readString(callPointer(name, arguments));
   }
 
   /** Calls a function that returns an error code, which must be 0. */
@@ -236,39 +230,7 @@ public final class Librdkafka implements ClientLibrary {
     }
   }
 
-  private Object callFunction(
-      String name, @Nullable MemoryLayout resultLayout, Object[] arguments) {
-    try (Arena arena = Arena.ofConfined()) {
-      return handlesByName
-          .computeIfAbsent(name, _ -> linkFunction(name, resultLayout, arguments))
-          .invokeWithArguments(
-              Arrays.stream(arguments)
-                  .map(
-                      argument ->
-                          argument instanceof String text ? arena.allocateFrom(text) : argument)
-                  .toArray());
-    } catch (Throwable e) {
-      throw new LinkageError("Cannot call rd_kafka_" + name, e);
-    }
-  }
-
-  private MethodHandle linkFunction(
-      String name, @Nullable MemoryLayout resultLayout, Object[] arguments) {
-    MemoryLayout[] layouts =
-        Arrays.stream(arguments)
-            .map(
-                argument ->
-                    switch (argument) {
-                      case Integer _ -> JAVA_INT;
-                      case Long _ -> JAVA_LONG;
-                      default -> ADDRESS;
-                    })
-            .toArray(MemoryLayout[]::new);
-    return Linker.nativeLinker()
-        .downcallHandle(
-            symbols.findOrThrow("rd_kafka_" + name),
-            resultLayout == null
-                ? FunctionDescriptor.ofVoid(layouts)
-                : FunctionDescriptor.of(resultLayout, layouts));
+  private long callFunction(String name, @Nullable ValueLayout resultLayout, Object[] arguments) {
+    return functions.callFunction("rd_kafka_" + name, resultLayout, arguments).value();
   }
 }

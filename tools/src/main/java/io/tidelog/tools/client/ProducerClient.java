@@ -41,6 +41,11 @@ public interface ProducerClient {
     return getPendingCount() == 0;
   }
 
+  /** Sends the buffered records, and waits for their callbacks. */
+  default void flushRecords() {
+    while (!waitForCallbacks(Duration.ofSeconds(1))) {}
+  }
+
   /** Also ends the transaction that the previous producer of the transactional id left open. */
   void initTransactions();
 

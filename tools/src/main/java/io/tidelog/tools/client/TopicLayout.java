@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -63,6 +65,11 @@ public final class TopicLayout {
   public TopicPartition getPartition(int partitionIndex) {
     TopicRange topic = getTopic(partitionIndex);
     return new TopicPartition(topic.name(), partitionIndex - topic.firstIndex());
+  }
+
+  public <V> Map<TopicPartition, V> mapPartitions(
+      List<Integer> partitionIndexes, Function<Integer, V> getValue) {
+    return partitionIndexes.stream().collect(Collectors.toMap(this::getPartition, getValue));
   }
 
   /** Returns the leader at the start of the run, or -1 if there was none. */

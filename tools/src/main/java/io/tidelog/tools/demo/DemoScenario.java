@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
@@ -102,8 +101,7 @@ final class DemoScenario {
     List<Integer> partitionIndexes = layout.listPartitionIndexes();
     long[] endOffsets = client.listOffsets(layout, partitionIndexes, OffsetSpec.latest());
     Map<TopicPartition, Long> positions =
-        partitionIndexes.stream()
-            .collect(Collectors.toMap(layout::getPartition, index -> endOffsets[index]));
+        layout.mapPartitions(partitionIndexes, index -> endOffsets[index]);
     listIdleGroups().forEach(groupId -> client.commitOffsets(groupId, positions));
     return positions;
   }

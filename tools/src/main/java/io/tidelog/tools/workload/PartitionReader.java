@@ -100,19 +100,14 @@ record PartitionReader(WorkloadContext context, AdminOperations admin, TopicPart
     ClientFactory clients = context.getClients();
     try (ConsumerClient consumer =
         clients.createConsumer(ClientLibrary.JAVA, "partition-reader", committedOnly, Map.of())) {
-      consumer.assignPositions(Map.of(partition, startOffset));
-      long deadlineNs =
-          context.getTimeNs() + Workload.PROGRESS_TIMEOUT.plus(clients.maxOutage()).toNanos();
-      while (consumer.getPosition(partition) < endOffset) {
-        if (context.getTimeNs() > deadlineNs) {
-          throw new KafkaException(
-              "The read of %s to endOffset=%d with committedOnly=%s stopped at position=%d"
-                  .formatted(partition, endOffset, committedOnly, consumer.getPosition(partition)));
-        }
-        consumer
-            .pollRecords(ClientFactory.POLL_TIMEOUT)
-            .getOrDefault(partition, List.of())
-            .forEach(action);
+      if (!consumer.readRange(
+          Map.of(partition, startOffset),
+          _ -> endOffset,
+          Workload.PROGRESS_TIMEOUT.plus(clients.maxOutage()),
+          action)) {
+        throw new KafkaException(
+            "The read of %s to endOffset=%d with committedOnly=%s stopped at position=%d"
+                .formatted(partition, endOffset, committedOnly, consumer.getPosition(partition)));
       }
     }
   }

@@ -1,33 +1,31 @@
 package io.tidelog.tools.bench.control;
 
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.tools.client.ClientLibrary;
+import io.tidelog.tools.client.ConsumerClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Times synchronous offset commits of many groups. */
 final class OffsetScenario {
   /** A member's share at the target size: 3 groups read 40,000 partitions with 5,000 members. */
   private static final int PARTITION_COUNT = 24;
 
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final String groupId;
+  private final ConsumerClient consumer;
   private final List<TopicPartition> partitions;
-  private Map<TopicPartition, OffsetAndMetadata> offsets = Map.of();
+  private Map<TopicPartition, Long> offsets = Map.of();
   private long commitCount;
 
   private OffsetScenario(ControlRun run, String groupId, List<TopicPartition> partitions) {
     this.partitions = partitions;
+    this.groupId = groupId;
     consumer =
-        new KafkaConsumer<>(
-            run.buildClientConfig(Map.of("group.id", groupId, "enable.auto.commit", false)),
-            new ByteArrayDeserializer(),
-            new ByteArrayDeserializer());
+        ClientLibrary.JAVA.createConsumer(run.buildClientConfig(Map.of("group.id", groupId)));
   }
 
   static void measureCommits(ControlRun run) {
@@ -47,17 +45,20 @@ final class OffsetScenario {
           "Offset commit", groups, run.options().commitRate, OffsetScenario::commitOffsets);
       for (OffsetScenario group : groups) {
         ControlRun.verifyResult(
-            "committed offsets", group.offsets, group.consumer.committed(group.offsets.keySet()));
+            "committed offsets",
+            group.offsets,
+            run.cluster().readCommittedOffsets(group.groupId, partitions));
       }
     } finally {
-      groups.forEach(group -> group.consumer.close(CloseOptions.timeout(Duration.ZERO)));
+      groups.forEach(group -> group.consumer.close());
     }
     run.cluster().deleteTopics(List.of(topicName));
   }
 
   private void commitOffsets() {
-    var offset = new OffsetAndMetadata(++commitCount);
+    long offset = ++commitCount;
     offsets = partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> offset));
-    consumer.commitSync(offsets);
+    Polling.waitUntil(
+        "a commit succeeds", Duration.ofMinutes(1), () -> consumer.commitOffsets(offsets));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidelog.tools.bench.control;
 
+import io.tidelog.tools.client.ClientLibrary;
+import io.tidelog.tools.client.ProducerClient;
 import io.tidelog.tools.client.TopicLayout;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -10,12 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.IsolationLevel;
 
 /** Times transactions of a few records, from the first send to the commit's return. */
 final class TransactionScenario {
@@ -29,14 +27,12 @@ final class TransactionScenario {
     String topicName = run.prefix() + "-transactions";
     run.cluster().createTopics(Map.of(topicName, PARTITION_COUNT), Map.of());
     var recordCount = new AtomicLong();
-    List<KafkaProducer<byte[], byte[]>> producers =
+    List<ProducerClient> producers =
         IntStream.range(0, run.options().committerCount)
             .mapToObj(
                 index ->
-                    new KafkaProducer<>(
-                        run.buildClientConfig(Map.of("transactional.id", topicName + "-" + index)),
-                        new ByteArraySerializer(),
-                        new ByteArraySerializer()))
+                    ClientLibrary.JAVA.createProducer(
+                        run.buildClientConfig(Map.of("transactional.id", topicName + "-" + index))))
             .toList();
     try {
       ControlRun.runConcurrently(
@@ -54,7 +50,7 @@ final class TransactionScenario {
   }
 
   private static void commitTransaction(
-      KafkaProducer<byte[], byte[]> producer, String topicName, AtomicLong recordCount) {
+      ProducerClient producer, String topicName, AtomicLong recordCount) {
     producer.beginTransaction();
     for (int i = 0; i < RECORDS_PER_TRANSACTION; i++) {
       byte[] value = new byte[RECORD_SIZE_BYTES];
@@ -64,10 +60,10 @@ final class TransactionScenario {
       int partition =
           (int) (Math.pow(ThreadLocalRandom.current().nextDouble(), 2) * PARTITION_COUNT);
       // The commit fails if a send does.
-      var _ = producer.send(new ProducerRecord<>(topicName, partition, null, value));
+      producer.sendRecord(new ProducerRecord<>(topicName, partition, null, value), (_, _) -> {});
     }
     // Java 4.4 can otherwise send EndTxn ahead of the records; see docs/compatibility.md.
-    producer.flush();
+    producer.flushRecords();
     producer.commitTransaction();
   }
 
@@ -76,30 +72,15 @@ final class TransactionScenario {
     TopicLayout layout = run.cluster().describeTopics(List.of(topicName));
     long[] endOffsets =
         run.cluster().listOffsets(layout, layout.listPartitionIndexes(), OffsetSpec.latest());
-    List<TopicPartition> partitions =
-        IntStream.range(0, PARTITION_COUNT).mapToObj(layout::getPartition).toList();
     LongStream.Builder numbers = LongStream.builder();
-    try (var consumer =
-        new KafkaConsumer<>(
-            run.buildClientConfig(
-                Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest")),
-            new ByteArrayDeserializer(),
-            new ByteArrayDeserializer())) {
-      consumer.assign(partitions);
-      run.cluster()
-          .startStep("Reading the committed records")
-          .waitUntil(
-              () -> {
-                for (var records = consumer.poll(Duration.ofMillis(200));
-                    !records.isEmpty();
-                    records = consumer.poll(Duration.ofMillis(200))) {
-                  records.forEach(record -> numbers.add(ByteBuffer.wrap(record.value()).getLong()));
-                }
-                return IntStream.range(0, PARTITION_COUNT)
-                    .allMatch(
-                        index -> consumer.position(partitions.get(index)) >= endOffsets[index]);
-              });
-    }
+    run.cluster()
+        .readRecords(
+            layout,
+            layout.listPartitionIndexes(),
+            new long[PARTITION_COUNT],
+            endOffsets,
+            IsolationLevel.READ_COMMITTED,
+            (record, _) -> numbers.add(record.value().getLong()));
     long[] received = numbers.build().toArray();
     ControlRun.verifyResult("record count", recordCount, (long) received.length);
     ControlRun.verifyResult(
