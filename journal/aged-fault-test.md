@@ -29,7 +29,7 @@ The last two runs used this command. The first two faults showed only about once
 ```
 
 Two known faults are outside this test. `abandon-wal` loses records on purpose, so the checks for loss cannot run beside
-it. No fault produces a range without an extent; a trace in `TraceCheckerTest` shows that it would be reported.
+it. No fault produces a range without an extent; a trace in `LogChecksTest` shows that it would be reported.
 
 ## Wrong guesses
 

@@ -2,7 +2,7 @@ package io.tidelog.tools.bench;
 
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.tools.bench.measure.LatencyRecorder;
-import io.tidelog.tools.bench.measure.LoadViolations;
+import io.tidelog.tools.checker.LoadAnomaly;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
@@ -39,7 +39,7 @@ public record BenchResult(
     List<Long> deliveredRecordCounts,
     long redeliveredRecordCount,
     boolean verified,
-    Map<LoadViolations.Kind, Long> violationCounts,
+    Map<LoadAnomaly, Long> violationCounts,
     List<String> violationExamples,
     List<Sample> timeline) {
   static final int FORMAT_VERSION = 1;

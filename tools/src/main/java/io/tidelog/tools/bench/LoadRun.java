@@ -4,13 +4,14 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.tools.bench.client.ClientPool;
 import io.tidelog.tools.bench.client.StockClientFactory;
 import io.tidelog.tools.bench.client.StockClientPool;
-import io.tidelog.tools.bench.measure.DeliveryVerifier;
-import io.tidelog.tools.bench.measure.LoadViolations;
-import io.tidelog.tools.bench.measure.RecordDigests;
+import io.tidelog.tools.bench.measure.DeliveryRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.protocol.ProtocolClientPool;
 import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.checker.DigestChecker;
+import io.tidelog.tools.checker.LoadAnomaly;
+import io.tidelog.tools.checker.RecordDigests;
 import io.tidelog.tools.client.ClientLibrary;
 import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.Deadline;
@@ -27,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Runs and samples the clients of one process on existing topics. Confined to the calling thread,
@@ -42,8 +44,12 @@ final class LoadRun {
   private final RunCoordinator coordinator;
   private final Benchmark.Listener listener;
   private final RunMetrics metrics;
-  private final RunVerifier verifier;
-  private final List<DeliveryVerifier> groups;
+  private final DigestChecker checker;
+
+  /** The partitions whose end offsets this process verifies, even without groups. */
+  private final List<Integer> consumedIndexes;
+
+  private final List<DeliveryRecorder> groups;
 
   private final boolean isReplay;
   private final int consumersPerGroup;
@@ -67,11 +73,7 @@ final class LoadRun {
     consumersPerGroup = options.getConsumersPerGroup(share);
     isReplay = options.replayStart != null;
     warmupSeconds = isReplay ? 0 : options.warmupSeconds;
-    metrics =
-        RunMetrics.createMetrics(
-            layout.getPartitionCount(), options.groupCount, new LoadViolations());
-    // Without groups, the end offsets are still verified.
-    List<Integer> consumedIndexes =
+    consumedIndexes =
         IntStream.range(0, Math.max(1, options.groupCount))
             .boxed()
             .flatMap(groupIndex -> share.listConsumedIndexes(groupIndex).stream())
@@ -82,6 +84,8 @@ final class LoadRun {
     }
     long lookupStartNs = System.nanoTime();
     long[] initialEndOffsets = cluster.listOffsets(layout, consumedIndexes, OffsetSpec.latest());
+    metrics = new RunMetrics(layout, initialEndOffsets, options.groupCount);
+    checker = metrics.checker();
     long[] startOffsets = initialEndOffsets.clone();
     if (options.replayStart != null) {
       long[] foundOffsets =
@@ -100,7 +104,7 @@ final class LoadRun {
         IntStream.range(0, options.groupCount)
             .mapToObj(
                 index ->
-                    new DeliveryVerifier(
+                    new DeliveryRecorder(
                         "bench-"
                             + runId
                             + "-group-"
@@ -112,9 +116,6 @@ final class LoadRun {
                         share.listConsumedIndexes(index),
                         startOffsets))
             .toList();
-    verifier =
-        new RunVerifier(
-            cluster, layout, metrics.violations(), groups, consumedIndexes, initialEndOffsets);
   }
 
   BenchResult measureLoad(int brokerCount, Map<String, Supplier<List<Long>>> pidsByName) {
@@ -144,31 +145,58 @@ final class LoadRun {
       sampleLoad(clients, timeline);
       listener.onStep("Verifying");
       if (!cluster.startStep("Flushing").pollUntil(clients::isLoadFinished)) {
-        metrics
-            .violations()
+        checker
+            .getViolations()
             .addViolation(
-                LoadViolations.Kind.FAILED_SEND,
-                "sends are outstanding after --timeout " + options.timeoutSeconds);
+                LoadAnomaly.FAILED_SEND,
+                "sends are outstanding after --timeout %d",
+                options.timeoutSeconds);
       }
-      acknowledged = coordinator.sumDigests(metrics.acknowledged());
+      acknowledged = coordinator.sumDigests(checker.getAcknowledged());
       if (!isReplay) {
-        cluster
-            .startStep("Catching up")
-            .pollUntil(() -> verifier.haveGroupsReachedEnd(acknowledged));
+        cluster.startStep("Catching up").pollUntil(() -> haveGroupsReachedEnd(acknowledged));
       }
       timeline.addRemainingLatencies();
     }
     try {
-      verifier.verifyCommits();
+      verifyCommits();
       if (!isReplay) {
-        verifier.verifyRecords(acknowledged);
+        verifyRecords(acknowledged);
       }
     } catch (OperationException e) {
-      metrics
-          .violations()
-          .addViolation(LoadViolations.Kind.CLIENT_ERROR, String.valueOf(e.getMessage()));
+      checker.getViolations().addViolation(LoadAnomaly.CLIENT_ERROR, "%s", e.getMessage());
     }
     return createResult(brokerCount, timeline);
+  }
+
+  private boolean haveGroupsReachedEnd(RecordDigests acknowledged) {
+    for (DeliveryRecorder group : groups) {
+      for (int index : group.consumedIndexes()) {
+        if (group.getNextOffset(index) < checker.computeEndOffset(index, acknowledged)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private void verifyCommits() {
+    for (DeliveryRecorder group : groups) {
+      Map<TopicPartition, Long> committed =
+          cluster.readCommittedOffsets(group.groupId(), group.getPositions().keySet());
+      for (int index : group.consumedIndexes()) {
+        group.checks().checkCommit(index, committed.get(layout.getPartition(index)));
+      }
+    }
+  }
+
+  private void verifyRecords(RecordDigests acknowledged) {
+    long[] endOffsets = cluster.listOffsets(layout, consumedIndexes, OffsetSpec.latest());
+    consumedIndexes.forEach(
+        index -> checker.checkEndOffset(index, endOffsets[index], acknowledged));
+    for (DeliveryRecorder group : groups) {
+      group.consumedIndexes().forEach(index -> group.checks().checkRecords(index, acknowledged));
+    }
   }
 
   private ClientPool createClients(ClientPool.Assignment assignment) {
@@ -227,7 +255,7 @@ final class LoadRun {
       if (isReplay) {
         isReplayFinished =
             new Deadline("Replaying", Duration.ofNanos(sampleTimeNs - System.nanoTime()))
-                .pollUntil(() -> verifier.haveGroupsReachedEnd(metrics.acknowledged()));
+                .pollUntil(() -> haveGroupsReachedEnd(checker.getAcknowledged()));
       } else {
         Deadline.sleepUntil(sampleTimeNs);
       }
@@ -250,7 +278,8 @@ final class LoadRun {
 
   private BenchResult createResult(int brokerCount, Timeline timeline) {
     double seconds = timeline.getMeasuredSeconds();
-    List<Long> deliveredCounts = groups.stream().map(DeliveryVerifier::getDeliveredCount).toList();
+    List<Long> deliveredCounts =
+        groups.stream().map(group -> group.checks().getDeliveredCount()).toList();
     long sizeBytes = isReplay ? timeline.getMeasuredOutBytes() : timeline.getMeasuredInBytes();
     long recordCount =
         isReplay
@@ -264,7 +293,7 @@ final class LoadRun {
                     second -> traffic.getBytesPerSecond((warmupSeconds + second) * SECOND_NS))
                 .average()
                 .orElseThrow();
-    Map<LoadViolations.Kind, Long> violationCounts = metrics.violations().getCounts();
+    Map<LoadAnomaly, Long> violationCounts = checker.getViolations().getCounts();
     return new BenchResult(
         BenchResult.FORMAT_VERSION,
         isReplay ? "replay" : options.shape.toString(),
@@ -282,12 +311,12 @@ final class LoadRun {
         timeline.getEndToEndLatency(),
         timeline.getLongestPauses(),
         timeline.getCpuUsage(sizeBytes, recordCount),
-        metrics.acknowledged().getTotalRecordCount(),
+        checker.getAcknowledged().getTotalRecordCount(),
         deliveredCounts,
-        groups.stream().mapToLong(DeliveryVerifier::getRedeliveredCount).sum(),
+        groups.stream().mapToLong(group -> group.checks().getRedeliveredCount()).sum(),
         violationCounts.isEmpty(),
         violationCounts,
-        metrics.violations().getExamples(),
+        checker.getViolations().getExamples(),
         timeline.getSamples());
   }
 }

@@ -2,7 +2,7 @@ package io.tidelog.tools.bench;
 
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.common.codec.RecordCodec;
-import io.tidelog.tools.bench.measure.RecordDigests;
+import io.tidelog.tools.checker.RecordDigests;
 import io.tidelog.tools.client.ClientLibrary;
 import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.ConsumerClient;

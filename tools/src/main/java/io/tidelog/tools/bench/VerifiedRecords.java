@@ -1,15 +1,13 @@
 package io.tidelog.tools.bench;
 
-import io.tidelog.cli.admin.OperationException;
 import io.tidelog.tools.bench.client.StockProducer;
-import io.tidelog.tools.bench.measure.DeliveryVerifier;
-import io.tidelog.tools.bench.measure.LoadViolations;
-import io.tidelog.tools.bench.measure.RecordDigests;
+import io.tidelog.tools.bench.measure.DeliveryRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.Payload;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.RecordSizes;
 import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.checker.DigestChecker;
 import io.tidelog.tools.client.ClientLibrary;
 import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.ProducerClient;
@@ -41,6 +39,7 @@ public final class VerifiedRecords {
   private final List<Integer> partitionIndexes;
   private final Traffic traffic;
   private final RunMetrics metrics;
+  private final DigestChecker checker;
   private final long[] startOffsets;
   private final AtomicLong totalSentCount = new AtomicLong();
 
@@ -58,8 +57,9 @@ public final class VerifiedRecords {
     traffic =
         Traffic.createUnscheduled(
             layout, new RecordSizes(VALUE_SIZE_BYTES, VALUE_SIZE_BYTES), payload);
-    metrics = RunMetrics.createMetrics(layout.getPartitionCount(), 1, new LoadViolations());
     startOffsets = new long[layout.getPartitionCount()];
+    metrics = new RunMetrics(layout, startOffsets, 1);
+    checker = metrics.checker();
   }
 
   /**
@@ -73,7 +73,7 @@ public final class VerifiedRecords {
   }
 
   public long getAcknowledgedCount() {
-    return metrics.acknowledged().getTotalRecordCount();
+    return checker.getAcknowledged().getTotalRecordCount();
   }
 
   /**
@@ -87,7 +87,7 @@ public final class VerifiedRecords {
     var generator = new RecordGenerator(traffic);
     try {
       for (long count = 0;
-          shouldSend.test(count) && metrics.violations().getExamples().isEmpty();
+          shouldSend.test(count) && checker.getViolations().getAnomalies().isEmpty();
           count++) {
         long nowNs = System.nanoTime();
         int partitionIndex =
@@ -104,7 +104,7 @@ public final class VerifiedRecords {
   /** Throws OperationException unless no send failed and each record is read at its offset. */
   public void verifyRecords() {
     requireNoViolation("A send failed");
-    var group = new DeliveryVerifier("reader", 0, traffic, metrics, partitionIndexes, startOffsets);
+    var group = new DeliveryRecorder("reader", 0, traffic, metrics, partitionIndexes, startOffsets);
     long[] endOffsets =
         IntStream.range(0, startOffsets.length).mapToLong(this::getEndOffset).toArray();
     try (var cluster = new ClusterClient(config, timeout)) {
@@ -119,8 +119,7 @@ public final class VerifiedRecords {
                   index, record.offset(), record.key(), record.value(), System.nanoTime()));
     }
     for (int index : partitionIndexes) {
-      group.verifyPosition(index, getEndOffset(index));
-      group.verifyContent(index, metrics.acknowledged());
+      group.checks().checkRecords(index, checker.getAcknowledged());
     }
     requireNoViolation("The stored records differ from the acknowledged ones");
   }
@@ -128,18 +127,15 @@ public final class VerifiedRecords {
   /** Throws OperationException if a partition has a record after the acknowledged ones. */
   public void verifyEndOffsets() {
     try (var cluster = new ClusterClient(config, timeout)) {
-      new RunVerifier(
-              cluster, layout, metrics.violations(), List.of(), partitionIndexes, startOffsets)
-          .verifyRecords(metrics.acknowledged());
+      long[] endOffsets = cluster.listOffsets(layout, partitionIndexes, OffsetSpec.latest());
+      partitionIndexes.forEach(
+          index -> checker.checkEndOffset(index, endOffsets[index], checker.getAcknowledged()));
     }
     requireNoViolation("The end offsets differ from the acknowledged ones");
   }
 
   public void requireNoViolation(String message) {
-    List<String> examples = metrics.violations().getExamples();
-    if (!examples.isEmpty()) {
-      throw new OperationException(message + ": " + examples);
-    }
+    metrics.requireNoViolation(message);
   }
 
   public void deleteRecords() {
@@ -151,7 +147,6 @@ public final class VerifiedRecords {
   }
 
   private long getEndOffset(int partitionIndex) {
-    return startOffsets[partitionIndex]
-        + metrics.acknowledged().getValue(partitionIndex, RecordDigests.Field.RECORD_COUNT);
+    return checker.computeEndOffset(partitionIndex, checker.getAcknowledged());
   }
 }

@@ -22,7 +22,7 @@ record CompactionChecks(
     FinalRead read,
     List<Send> sends,
     Map<Long, Transaction> transactionsById,
-    Violations violations) {
+    Violations<Anomaly> violations) {
   void runChecks() {
     checkRemainingRecords();
     var lastEntriesByKey = new HashMap<Long, Entry>();

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Checks that a key which key compaction has removed from a partition never returns. */
-record DeletedKeyChecks(Violations violations) {
+record DeletedKeyChecks(Violations<Anomaly> violations) {
   private record ScannedKeys(Event.Scan scan, Set<Long> keys) {}
 
   /**

@@ -20,7 +20,7 @@ record OffsetChecks(
     List<OffsetCommit> commits,
     Map<Long, Long> readTimesNsByTransactionId,
     Set<Long> invisibleTransactionIds,
-    Violations violations) {
+    Violations<Anomaly> violations) {
   /** A fetch may also find no offset if the latest commit is older than {@code retentionNs}. */
   void checkFetches(List<OffsetFetch> fetches, long retentionNs) {
     var commitsByOffset = commits.stream().collect(groupingBy(OffsetCommit::offset));

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Checks what the consumers of a partition received against its final content. */
-record ReadChecks(ObservedLog log, Violations violations) {
+record ReadChecks(ObservedLog log, Violations<Anomaly> violations) {
   void checkPolls() {
     for (Poll poll : log.polls()) {
       long position = poll.position();

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * two deletions, and is scanned once before it is deleted.
  */
 record RecreationChecks(
-    List<Send> sends, List<Event.TopicDeletion> deletions, Violations violations) {
+    List<Send> sends, List<Event.TopicDeletion> deletions, Violations<Anomaly> violations) {
   void checkScans(List<Event.Scan> scans) {
     var deletionTimes = new RunningMaximum();
     deletions.forEach(deletion -> deletionTimes.addObservation(deletion.endNs(), deletion.endNs()));

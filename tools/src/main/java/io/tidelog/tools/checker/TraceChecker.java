@@ -37,7 +37,7 @@ public final class TraceChecker {
   private static final double MAX_MOVED_HISTORY_RATIO = 0.25;
 
   private final ClientTrace trace;
-  private final Violations violations = new Violations();
+  private final Violations<Anomaly> violations = new Violations<>();
   private final Map<Long, Transaction> transactionsById;
 
   private TraceChecker(ClientTrace trace) {
@@ -47,7 +47,7 @@ public final class TraceChecker {
             .collect(Collectors.toMap(Transaction::transactionId, transaction -> transaction));
   }
 
-  public static Violations checkTrace(ClientTrace trace) {
+  public static Violations<Anomaly> checkTrace(ClientTrace trace) {
     var checker = new TraceChecker(trace);
     for (Failure failure : trace.getEvents(Failure.class)) {
       checker.violations.addViolation(

@@ -28,7 +28,7 @@ public final class TraceReport {
   /** Writes report.txt, latency.svg and history.txt.gz, and returns whether the run is valid. */
   public static boolean writeReport(ClientTrace trace, Path directory, PrintWriter output)
       throws IOException {
-    Violations violations = TraceChecker.checkTrace(trace);
+    Violations<Anomaly> violations = TraceChecker.checkTrace(trace);
     String report = formatSummary(trace) + violations + "\n";
     Files.writeString(directory.resolve("report.txt"), report);
     Files.writeString(directory.resolve("latency.svg"), TracePlot.renderSvg(trace));

@@ -24,11 +24,11 @@ final class TransactionChecks {
   private static final long FINAL_READ_TIME_NS = Long.MAX_VALUE - 1;
 
   private final Map<Long, Transaction> transactionsById;
-  private final Violations violations;
+  private final Violations<Anomaly> violations;
   private final Map<Long, Long> readTimesNsByTransactionId = new HashMap<>();
   private final Set<Long> invisibleTransactionIds = new HashSet<>();
 
-  TransactionChecks(Map<Long, Transaction> transactionsById, Violations violations) {
+  TransactionChecks(Map<Long, Transaction> transactionsById, Violations<Anomaly> violations) {
     this.transactionsById = transactionsById;
     this.violations = violations;
   }

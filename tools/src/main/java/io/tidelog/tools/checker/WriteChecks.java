@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Checks the content of a partition against what its producers sent and were told. */
-record WriteChecks(ObservedLog log, Violations violations) {
+record WriteChecks(ObservedLog log, Violations<Anomaly> violations) {
   static boolean hasTransactions(List<Send> sends) {
     return sends.stream().anyMatch(send -> send.transactionId() != Event.NO_TRANSACTION);
   }

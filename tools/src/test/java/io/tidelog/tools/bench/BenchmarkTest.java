@@ -8,10 +8,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.tools.bench.measure.LoadViolations.Kind;
-import io.tidelog.tools.bench.measure.RecordDigests;
 import io.tidelog.tools.bench.nullserver.NullServer;
 import io.tidelog.tools.bench.nullserver.RequestStatistics;
+import io.tidelog.tools.checker.LoadAnomaly;
+import io.tidelog.tools.checker.RecordDigests;
 import io.tidelog.tools.client.ClusterClient;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -81,7 +81,7 @@ final class BenchmarkTest {
                 listResults(response)
                     .forEach(partition -> partition.setBaseOffset(partition.baseOffset() + 1)),
             "--client java");
-    assertEquals(Set.of(Kind.MOVED), result.violationCounts().keySet());
+    assertEquals(Set.of(LoadAnomaly.MOVED), result.violationCounts().keySet());
   }
 
   @ParameterizedTest
@@ -108,7 +108,7 @@ final class BenchmarkTest {
                     .forEach(
                         partition -> partition.setBaseOffset(1_000_000 - partition.baseOffset())),
             "--client light");
-    assertTrue(result.violationCounts().containsKey(Kind.REORDERED));
+    assertTrue(result.violationCounts().containsKey(LoadAnomaly.REORDERED));
   }
 
   /** The null server has no deduplication, so the retry of a stored batch is a duplicate. */
@@ -132,7 +132,8 @@ final class BenchmarkTest {
     assertEquals(
         List.of(2), attemptCountByBatch.values().stream().filter(count -> count > 1).toList());
     assertTrue(
-        result.violationCounts().containsKey(Kind.DUPLICATED), result.violationCounts().toString());
+        result.violationCounts().containsKey(LoadAnomaly.DUPLICATED),
+        result.violationCounts().toString());
     assertTrue(result.longestPauseMs().write() > 0);
   }
 
@@ -152,7 +153,9 @@ final class BenchmarkTest {
               }
             },
             "--client light --timeout 4 --commit-interval-ms 100");
-    assertEquals(Set.of(Kind.UNDELIVERED, Kind.LOST_COMMIT), result.violationCounts().keySet());
+    assertEquals(
+        Set.of(LoadAnomaly.UNDELIVERED, LoadAnomaly.LOST_COMMIT),
+        result.violationCounts().keySet());
   }
 
   @ParameterizedTest

@@ -1,6 +1,6 @@
 package io.tidelog.tools.bench.client;
 
-import io.tidelog.tools.bench.measure.DeliveryVerifier;
+import io.tidelog.tools.bench.measure.DeliveryRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
@@ -19,7 +19,7 @@ public interface ClientPool extends AutoCloseable {
   record Assignment(
       Traffic traffic,
       RunMetrics metrics,
-      List<DeliveryVerifier> groups,
+      List<DeliveryRecorder> groups,
       int consumersPerGroup,
       int commitIntervalMs,
       BooleanSupplier mayConsume) {
@@ -27,9 +27,9 @@ public interface ClientPool extends AutoCloseable {
      * Returns the partitions of each consumer under manual assignment. Each broker's partitions are
      * spread over as many consumers as possible.
      */
-    public List<List<Integer>> dividePartitions(DeliveryVerifier group) {
+    public List<List<Integer>> dividePartitions(DeliveryRecorder group) {
       List<Integer> indexes =
-          group.getConsumedIndexes().stream()
+          group.consumedIndexes().stream()
               .sorted(Comparator.comparingInt(traffic.layout()::getInitialLeaderId))
               .toList();
       return IntStream.range(0, Math.min(consumersPerGroup, indexes.size()))

@@ -1,7 +1,7 @@
 package io.tidelog.tools.bench.client;
 
 import io.tidelog.cli.admin.OperationException;
-import io.tidelog.tools.bench.measure.DeliveryVerifier;
+import io.tidelog.tools.bench.measure.DeliveryRecorder;
 import io.tidelog.tools.bench.traffic.ArrivalSchedule;
 import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.client.ClusterClient;
@@ -62,7 +62,7 @@ public final class StockClientPool implements ClientPool {
           e);
     }
     int expectedCount =
-        assignment.groups().stream().mapToInt(group -> group.getConsumedIndexes().size()).sum();
+        assignment.groups().stream().mapToInt(group -> group.consumedIndexes().size()).sum();
     cluster
         .startStep("Joining the consumer groups")
         .waitUntil(
@@ -72,13 +72,12 @@ public final class StockClientPool implements ClientPool {
                         == expectedCount);
   }
 
-  private void startGroup(DeliveryVerifier group) {
+  private void startGroup(DeliveryRecorder group) {
     if (!manualAssignment) {
-      cluster.commitOffsets(group.getGroupId(), group.getPositions());
+      cluster.commitOffsets(group.groupId(), group.getPositions());
     }
     for (List<Integer> partitionIndexes : assignment.dividePartitions(group)) {
-      var consumer =
-          new StockConsumer(factory.createConsumer(group.getGroupId()), assignment, group);
+      var consumer = new StockConsumer(factory.createConsumer(group.groupId()), assignment, group);
       if (manualAssignment) {
         consumer.assignPartitions(partitionIndexes);
       } else {

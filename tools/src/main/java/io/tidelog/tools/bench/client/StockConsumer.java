@@ -2,7 +2,7 @@ package io.tidelog.tools.bench.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.tools.bench.measure.DeliveryVerifier;
+import io.tidelog.tools.bench.measure.DeliveryRecorder;
 import io.tidelog.tools.client.ConsumerClient;
 import io.tidelog.tools.client.Deadline;
 import io.tidelog.tools.client.TopicLayout;
@@ -30,7 +30,7 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
   private final ConsumerClient client;
   private final ClientPool.Assignment assignment;
   private final TopicLayout layout;
-  private final DeliveryVerifier verifier;
+  private final DeliveryRecorder recorder;
   private volatile @Nullable Set<TopicPartition> assignedPartitions;
   private volatile boolean stopped;
   private boolean commitInFlight;
@@ -38,10 +38,10 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
   private OptionalLong firstCommitAttemptNs = OptionalLong.empty();
 
   StockConsumer(
-      ConsumerClient client, ClientPool.Assignment assignment, DeliveryVerifier verifier) {
+      ConsumerClient client, ClientPool.Assignment assignment, DeliveryRecorder recorder) {
     this.client = client;
     this.assignment = assignment;
-    this.verifier = verifier;
+    this.recorder = recorder;
     layout = assignment.traffic().layout();
   }
 
@@ -77,7 +77,7 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
         startCommitIfDue(System.nanoTime());
       }
     } catch (RuntimeException e) {
-      verifier.recordError(e);
+      recorder.recordError(e);
     }
   }
 
@@ -101,7 +101,7 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
         (partition, records) -> {
           int partitionIndex = layout.getIndex(partition);
           for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-            verifier.recordDelivery(
+            recorder.recordDelivery(
                 partitionIndex, record.offset(), record.key(), record.value(), nowNs);
           }
         });
@@ -121,7 +121,7 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
             firstCommitAttemptNs = OptionalLong.of(firstAttemptNs);
             commitDueNs = nowNs + TimeUnit.MILLISECONDS.toNanos(RETRY_BACKOFF_MS);
           } else {
-            verifier.recordCommit(offsets, firstAttemptNs);
+            recorder.recordCommit(offsets, firstAttemptNs);
             firstCommitAttemptNs = OptionalLong.empty();
             commitDueNs = nowNs + TimeUnit.MILLISECONDS.toNanos(assignment.commitIntervalMs());
           }
@@ -133,6 +133,6 @@ final class StockConsumer implements Runnable, ConsumerClient.RebalanceListener 
         .collect(
             Collectors.toMap(
                 partition -> partition,
-                partition -> verifier.getNextOffset(layout.getIndex(partition))));
+                partition -> recorder.getNextOffset(layout.getIndex(partition))));
   }
 }

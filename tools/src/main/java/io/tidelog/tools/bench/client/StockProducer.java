@@ -1,6 +1,6 @@
 package io.tidelog.tools.bench.client;
 
-import io.tidelog.tools.bench.measure.AcknowledgementVerifier;
+import io.tidelog.tools.bench.measure.AcknowledgementRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.ArrivalSchedule;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
@@ -17,12 +17,12 @@ public final class StockProducer {
 
   private final ProducerClient client;
   private final Traffic traffic;
-  private final AcknowledgementVerifier verifier;
+  private final AcknowledgementRecorder recorder;
 
   public StockProducer(ProducerClient client, Traffic traffic, RunMetrics metrics) {
     this.client = client;
     this.traffic = traffic;
-    verifier = new AcknowledgementVerifier(traffic.layout(), metrics);
+    recorder = new AcknowledgementRecorder(metrics);
   }
 
   /** Sends on schedule, and then waits for the pending sends. An interrupt ends it. */
@@ -42,7 +42,7 @@ public final class StockProducer {
         }
       }
     } catch (RuntimeException e) {
-      verifier.recordFailure(generator.getPartitionIndex(), e);
+      recorder.recordFailure(generator.getPartitionIndex(), e);
     }
     while (!thread.isInterrupted() && !client.waitForCallbacks(FLUSH_POLL_TIMEOUT)) {}
   }
@@ -62,7 +62,7 @@ public final class StockProducer {
             topic.name(), partitionIndex - topic.firstIndex(), generator.getKey(), value),
         (offset, error) -> {
           if (error == null) {
-            verifier.recordAcknowledgement(
+            recorder.recordAcknowledgement(
                 partitionIndex,
                 sendNumber,
                 offset,
@@ -71,7 +71,7 @@ public final class StockProducer {
                 intendedTimeNs,
                 System.nanoTime());
           } else {
-            verifier.recordFailure(partitionIndex, error);
+            recorder.recordFailure(partitionIndex, error);
           }
         });
   }

@@ -1,6 +1,6 @@
 package io.tidelog.tools.bench.protocol;
 
-import io.tidelog.tools.bench.measure.AcknowledgementVerifier;
+import io.tidelog.tools.bench.measure.AcknowledgementRecorder;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -91,10 +91,10 @@ final class ProducerBatch {
   }
 
   void recordAcknowledgements(
-      AcknowledgementVerifier verifier, int partitionIndex, long baseOffset, long nowNs) {
+      AcknowledgementRecorder recorder, int partitionIndex, long baseOffset, long nowNs) {
     for (int index = 0; index < recordCount; index++) {
       long entry = entries[2 * index + 1];
-      verifier.recordAcknowledgement(
+      recorder.recordAcknowledgement(
           partitionIndex,
           firstSendNumber + index,
           baseOffset < 0 ? -1 : baseOffset + index,

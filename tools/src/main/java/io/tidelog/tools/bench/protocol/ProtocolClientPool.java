@@ -6,8 +6,7 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.common.Address;
 import io.tidelog.rpc.Transport;
 import io.tidelog.tools.bench.client.ClientPool;
-import io.tidelog.tools.bench.measure.DeliveryVerifier;
-import io.tidelog.tools.bench.measure.LoadViolations;
+import io.tidelog.tools.bench.measure.DeliveryRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
@@ -67,8 +66,8 @@ public final class ProtocolClientPool implements ClientPool {
   /** Leaves the state of {@code producerIdCount} more producers in every partition. */
   public static void writeIdleProducers(
       ClusterClient cluster, Traffic traffic, int producerIdCount, int threadCount) {
-    int partitionCount = traffic.layout().getPartitionCount();
-    var violations = new LoadViolations();
+    var metrics =
+        new RunMetrics(traffic.layout(), new long[traffic.layout().getPartitionCount()], 0);
     var idleTraffic =
         new Traffic(
             ~traffic.sourceId(),
@@ -82,14 +81,7 @@ public final class ProtocolClientPool implements ClientPool {
             IDLE_PRODUCER_BATCH_BYTES,
             0,
             CompressionType.NONE);
-    var assignment =
-        new Assignment(
-            idleTraffic,
-            RunMetrics.createMetrics(partitionCount, 0, violations),
-            List.of(),
-            1,
-            1,
-            () -> true);
+    var assignment = new Assignment(idleTraffic, metrics, List.of(), 1, 1, () -> true);
     try (var pool = new ProtocolClientPool(cluster, assignment, threadCount, Duration.ZERO)) {
       pool.startClients();
       for (int remainingCount = producerIdCount;
@@ -101,10 +93,7 @@ public final class ProtocolClientPool implements ClientPool {
             driver -> driver.sendToEveryPartition().thenCompose(_ -> driver.initProducers()));
       }
     }
-    if (!violations.getExamples().isEmpty()) {
-      throw new OperationException(
-          "Writing with idle producers failed: " + violations.getExamples().getFirst(), null);
-    }
+    metrics.requireNoViolation("Writing with idle producers failed");
   }
 
   @Override
@@ -122,7 +111,7 @@ public final class ProtocolClientPool implements ClientPool {
     }
     waitForDrivers("Initializing the producers", drivers, ProducerDriver::initProducers);
     int consumerCount = 0;
-    for (DeliveryVerifier group : assignment.groups()) {
+    for (DeliveryRecorder group : assignment.groups()) {
       for (List<Integer> partitionIndexes : assignment.dividePartitions(group)) {
         EventLoop loop = loops.get(loops.size() - 1 - consumerCount++ % loops.size());
         loop.execute(
@@ -172,11 +161,11 @@ public final class ProtocolClientPool implements ClientPool {
                     selectedDrivers.stream().map(action).toArray(CompletableFuture[]::new)));
   }
 
-  private void commitPositions(DeliveryVerifier group) {
+  private void commitPositions(DeliveryRecorder group) {
     long startTimeNs = System.nanoTime();
     Map<TopicPartition, Long> offsets = group.getPositions();
     try {
-      cluster.commitOffsets(group.getGroupId(), offsets);
+      cluster.commitOffsets(group.groupId(), offsets);
       group.recordCommit(offsets, startTimeNs);
     } catch (OperationException e) {
       group.recordError(e);

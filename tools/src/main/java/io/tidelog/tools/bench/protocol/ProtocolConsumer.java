@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
 import io.tidelog.tools.bench.client.ClientPool;
-import io.tidelog.tools.bench.measure.DeliveryVerifier;
+import io.tidelog.tools.bench.measure.DeliveryRecorder;
 import io.tidelog.tools.client.TopicLayout;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,7 +104,7 @@ final class ProtocolConsumer {
             .add(
                 new FetchRequestData.FetchPartition()
                     .setPartition(partitionIndex - topic.firstIndex())
-                    .setFetchOffset(verifier.getNextOffset(partitionIndex))
+                    .setFetchOffset(recorder.getNextOffset(partitionIndex))
                     .setPartitionMaxBytes(
                         fetchIntervalNs == 0 ? MAX_PARTITION_BYTES : 2 * MAX_PARTITION_BYTES)
                     .setCurrentLeaderEpoch(
@@ -154,7 +154,7 @@ final class ProtocolConsumer {
         }
         sendFetch();
       } catch (RuntimeException e) {
-        verifier.recordError(e);
+        recorder.recordError(e);
       }
     }
 
@@ -174,7 +174,7 @@ final class ProtocolConsumer {
       removePartition(partitionIndex);
       Errors error = Errors.forCode(response.errorCode());
       if (!(error.exception() instanceof RetriableException)) {
-        verifier.recordError(layout.getPartition(partitionIndex) + ": " + error);
+        recorder.recordError(layout.getPartition(partitionIndex) + ": " + error);
       } else if (directory.applyHint(
           partitionIndex,
           response.currentLeader().leaderId(),
@@ -191,7 +191,7 @@ final class ProtocolConsumer {
   private final LeaderCache directory;
   private final ClientPool.Assignment assignment;
   private final TopicLayout layout;
-  private final DeliveryVerifier verifier;
+  private final DeliveryRecorder recorder;
   private final long fetchIntervalNs;
   private final BufferSupplier buffers = BufferSupplier.create();
   private final Int2ObjectHashMap<Session> sessionByBroker = new Int2ObjectHashMap<>();
@@ -200,14 +200,14 @@ final class ProtocolConsumer {
       EventLoop loop,
       LeaderCache directory,
       ClientPool.Assignment assignment,
-      DeliveryVerifier verifier,
+      DeliveryRecorder recorder,
       Duration fetchInterval) {
     fetchIntervalNs = fetchInterval.toNanos();
     this.loop = loop;
     this.directory = directory;
     this.assignment = assignment;
     this.layout = assignment.traffic().layout();
-    this.verifier = verifier;
+    this.recorder = recorder;
   }
 
   /** Adds each partition to the session of its current leader. */
@@ -238,7 +238,7 @@ final class ProtocolConsumer {
   }
 
   private void deliverRecords(int partitionIndex, MemoryRecords records, long nowNs) {
-    long fetchOffset = verifier.getNextOffset(partitionIndex);
+    long fetchOffset = recorder.getNextOffset(partitionIndex);
     for (MutableRecordBatch batch : records.batches()) {
       batch.ensureValid();
       try (var iterator = batch.streamingIterator(buffers)) {
@@ -246,7 +246,7 @@ final class ProtocolConsumer {
           var record = iterator.next();
           // The first batch may begin before the fetch offset.
           if (record.offset() >= fetchOffset) {
-            verifier.recordDelivery(
+            recorder.recordDelivery(
                 partitionIndex, record.offset(), record.key(), record.value(), nowNs);
           }
         }

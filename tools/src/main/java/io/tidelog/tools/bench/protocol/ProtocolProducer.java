@@ -3,7 +3,7 @@ package io.tidelog.tools.bench.protocol;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
-import io.tidelog.tools.bench.measure.AcknowledgementVerifier;
+import io.tidelog.tools.bench.measure.AcknowledgementRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.Traffic;
@@ -169,7 +169,7 @@ final class ProtocolProducer {
   private final Traffic traffic;
   private final Compression compression;
   private final RunMetrics metrics;
-  private AcknowledgementVerifier verifier;
+  private AcknowledgementRecorder recorder;
   private final LongConsumer bufferedBytesListener;
   private final Int2ObjectHashMap<Sender> senderByBroker = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<PartitionQueue> queueByPartition = new Int2ObjectHashMap<>();
@@ -190,7 +190,7 @@ final class ProtocolProducer {
     this.metrics = metrics;
     this.bufferedBytesListener = bufferedBytesListener;
     compression = Compression.of(traffic.compression()).build();
-    verifier = new AcknowledgementVerifier(traffic.layout(), metrics);
+    recorder = new AcknowledgementRecorder(metrics);
     nextSendNumbers = new long[traffic.layout().getPartitionCount()];
   }
 
@@ -219,7 +219,7 @@ final class ProtocolProducer {
                 producerId = response.producerId();
                 producerEpoch = response.producerEpoch();
                 Arrays.fill(nextSendNumbers, 0);
-                verifier = new AcknowledgementVerifier(traffic.layout(), metrics);
+                recorder = new AcknowledgementRecorder(metrics);
                 result.complete(null);
               } else if (error.exception() instanceof RetriableException) {
                 var _ =
@@ -332,9 +332,9 @@ final class ProtocolProducer {
     } else if (!followsFailedBatch) {
       // As for the Java client, a duplicate sequence is a success whose baseOffset may be -1.
       if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
-        batch.recordAcknowledgements(verifier, queue.partitionIndex, response.baseOffset(), nowNs);
+        batch.recordAcknowledgements(recorder, queue.partitionIndex, response.baseOffset(), nowNs);
       } else {
-        verifier.recordFailure(queue.partitionIndex, error);
+        recorder.recordFailure(queue.partitionIndex, error);
       }
       queue.batches.remove(batch);
       bufferedBytesListener.accept(-batch.getValueBytes());

@@ -1,4 +1,4 @@
-package io.tidelog.tools.bench.measure;
+package io.tidelog.tools.checker;
 
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;

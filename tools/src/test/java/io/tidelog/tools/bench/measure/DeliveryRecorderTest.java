@@ -2,11 +2,12 @@ package io.tidelog.tools.bench.measure;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tidelog.tools.bench.measure.LoadViolations.Kind;
 import io.tidelog.tools.bench.traffic.Payload;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.RecordSizes;
 import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.checker.LoadAnomaly;
+import io.tidelog.tools.checker.RecordDigests;
 import io.tidelog.tools.client.TopicLayout;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -15,23 +16,24 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-final class DeliveryVerifierTest {
-  private final RunMetrics metrics = RunMetrics.createMetrics(2, 1, new LoadViolations());
+final class DeliveryRecorderTest {
+  private RunMetrics metrics;
   private RecordGenerator generator;
-  private DeliveryVerifier verifier;
+  private DeliveryRecorder recorder;
 
   @BeforeEach
-  void createVerifier() {
+  void createRecorder() {
     var layout = new TopicLayout();
     layout.addTopic("t", Uuid.ONE_UUID, List.of(0, 0));
     var traffic = Traffic.createUnscheduled(layout, new RecordSizes(100, 100), Payload.DIGITS);
+    metrics = new RunMetrics(layout, new long[2], 1);
     generator = new RecordGenerator(traffic);
     generator.generateRecord(0, 0, 100);
-    verifier = new DeliveryVerifier("g", 0, traffic, metrics, List.of(0, 1), new long[2]);
+    recorder = new DeliveryRecorder("g", 0, traffic, metrics, List.of(0, 1), new long[2]);
   }
 
   private void deliverRecord(int partitionIndex, long offset) {
-    verifier.recordDelivery(
+    recorder.recordDelivery(
         partitionIndex,
         offset,
         ByteBuffer.wrap(generator.getKey()),
@@ -44,8 +46,8 @@ final class DeliveryVerifierTest {
     deliverRecord(0, 0);
     deliverRecord(0, 0);
     deliverRecord(0, 2);
-    assertEquals(1, verifier.getRedeliveredCount());
-    assertEquals(Map.of(Kind.OFFSET_GAP, 1L), metrics.violations().getCounts());
+    assertEquals(1, recorder.checks().getRedeliveredCount());
+    assertEquals(Map.of(LoadAnomaly.OFFSET_GAP, 1L), metrics.checker().getViolations().getCounts());
   }
 
   @Test
@@ -53,7 +55,7 @@ final class DeliveryVerifierTest {
     deliverRecord(1, 0);
     generator.getValue()[99]++;
     deliverRecord(0, 0);
-    assertEquals(Map.of(Kind.CORRUPT, 2L), metrics.violations().getCounts());
+    assertEquals(Map.of(LoadAnomaly.CORRUPT, 2L), metrics.checker().getViolations().getCounts());
   }
 
   @Test
@@ -62,8 +64,10 @@ final class DeliveryVerifierTest {
     for (int checksumError : List.of(0, 1)) {
       var acknowledged = new RecordDigests(2);
       acknowledged.addRecord(0, -1, generator.getChecksum() + checksumError);
-      verifier.verifyContent(0, acknowledged);
-      assertEquals(checksumError, metrics.violations().getCounts().getOrDefault(Kind.MOVED, 0L));
+      recorder.checks().checkRecords(0, acknowledged);
+      assertEquals(
+          checksumError,
+          metrics.checker().getViolations().getCounts().getOrDefault(LoadAnomaly.MOVED, 0L));
     }
   }
 }
