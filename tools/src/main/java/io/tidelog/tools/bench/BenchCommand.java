@@ -7,6 +7,7 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.tools.bench.control.ControlBenchCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -7,7 +7,6 @@ import io.tidelog.tools.bench.client.StockClientPool;
 import io.tidelog.tools.bench.measure.DeliveryRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
 import io.tidelog.tools.bench.protocol.ProtocolClientPool;
-import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
 import io.tidelog.tools.checker.DigestChecker;
 import io.tidelog.tools.checker.LoadAnomaly;
@@ -16,6 +15,7 @@ import io.tidelog.tools.client.ClientLibrary;
 import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.Deadline;
 import io.tidelog.tools.client.Librdkafka;
+import io.tidelog.tools.client.LoadPeriod;
 import io.tidelog.tools.client.TopicLayout;
 import java.time.Duration;
 import java.time.Instant;
@@ -277,14 +277,14 @@ final class LoadRun {
   }
 
   private BenchResult createResult(int brokerCount, Timeline timeline) {
-    double seconds = timeline.getMeasuredSeconds();
+    double seconds = timeline.measuredSeconds;
     List<Long> deliveredCounts =
         groups.stream().map(group -> group.checks().getDeliveredCount()).toList();
-    long sizeBytes = isReplay ? timeline.getMeasuredOutBytes() : timeline.getMeasuredInBytes();
+    long sizeBytes = isReplay ? timeline.measuredOutBytes : timeline.measuredInBytes;
     long recordCount =
         isReplay
             ? deliveredCounts.stream().mapToLong(count -> count).sum()
-            : timeline.getMeasuredRecordCount();
+            : timeline.measuredRecordCount;
     double offeredBytesPerSecond =
         isReplay
             ? 0
@@ -304,12 +304,12 @@ final class LoadRun {
         traffic.producerCount(),
         seconds,
         offeredBytesPerSecond / 1e6,
-        timeline.getMeasuredInBytes() / 1e6 / seconds,
-        timeline.getMeasuredOutBytes() / 1e6 / seconds,
+        timeline.measuredInBytes / 1e6 / seconds,
+        timeline.measuredOutBytes / 1e6 / seconds,
         recordCount / seconds,
-        timeline.getAcknowledgementLatency(),
-        timeline.getEndToEndLatency(),
-        timeline.getLongestPauses(),
+        BenchResult.Latency.summarizeHistogram(timeline.acknowledgementTotal),
+        BenchResult.Latency.summarizeHistogram(timeline.deliveryTotal),
+        timeline.longestPauses,
         timeline.getCpuUsage(sizeBytes, recordCount),
         checker.getAcknowledged().getTotalRecordCount(),
         deliveredCounts,
@@ -317,6 +317,6 @@ final class LoadRun {
         violationCounts.isEmpty(),
         violationCounts,
         checker.getViolations().getExamples(),
-        timeline.getSamples());
+        timeline.samples);
   }
 }

@@ -18,18 +18,18 @@ import org.HdrHistogram.Histogram;
 final class Timeline {
   private final RunMetrics metrics;
   private final Map<String, CpuMeter> meterByName = new LinkedHashMap<>();
-  private final List<Sample> samples = new ArrayList<>();
-  private final Histogram acknowledgementTotal = LatencyRecorder.createHistogram();
-  private final Histogram deliveryTotal = LatencyRecorder.createHistogram();
+  final List<Sample> samples = new ArrayList<>();
+  final Histogram acknowledgementTotal = LatencyRecorder.createHistogram();
+  final Histogram deliveryTotal = LatencyRecorder.createHistogram();
   private final Map<String, Double> cpuSecondsByName = new LinkedHashMap<>();
-  private Pauses longestPauses = new Pauses(0, 0, 0);
+  Pauses longestPauses = new Pauses(0, 0, 0);
   private long sampleTimeNs;
   private long sampledInBytes;
   private long sampledOutBytes;
-  private double measuredSeconds;
-  private long measuredInBytes;
-  private long measuredOutBytes;
-  private long measuredRecordCount;
+  double measuredSeconds;
+  long measuredInBytes;
+  long measuredOutBytes;
+  long measuredRecordCount;
 
   Timeline(RunMetrics metrics, Map<String, Supplier<List<Long>>> pidsByName) {
     this.metrics = metrics;
@@ -87,38 +87,6 @@ final class Timeline {
         metrics.acknowledgements().takeInterval(),
         metrics.deliveries().takeInterval(),
         takePauses());
-  }
-
-  List<Sample> getSamples() {
-    return samples;
-  }
-
-  double getMeasuredSeconds() {
-    return measuredSeconds;
-  }
-
-  long getMeasuredInBytes() {
-    return measuredInBytes;
-  }
-
-  long getMeasuredOutBytes() {
-    return measuredOutBytes;
-  }
-
-  long getMeasuredRecordCount() {
-    return measuredRecordCount;
-  }
-
-  Latency getAcknowledgementLatency() {
-    return Latency.summarizeHistogram(acknowledgementTotal);
-  }
-
-  Latency getEndToEndLatency() {
-    return Latency.summarizeHistogram(deliveryTotal);
-  }
-
-  Pauses getLongestPauses() {
-    return longestPauses;
   }
 
   Map<String, CpuUsage> getCpuUsage(long sizeBytes, long recordCount) {

@@ -94,7 +94,7 @@ public final class VerifiedRecords {
             partitionIndexes.get(
                 Math.floorMod(totalSentCount.getAndIncrement(), partitionIndexes.size()));
         generator.generateRecord(nowNs, partitionIndex, VALUE_SIZE_BYTES);
-        producer.sendRecord(generator, count, nowNs);
+        producer.sendRecord(generator, nowNs);
       }
     } finally {
       client.close(Duration.ofMillis(Long.MAX_VALUE));

@@ -2,8 +2,8 @@ package io.tidelog.tools.bench.client;
 
 import io.tidelog.tools.bench.measure.DeliveryRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
-import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.client.LoadPeriod;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;

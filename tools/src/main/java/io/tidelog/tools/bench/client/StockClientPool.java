@@ -2,10 +2,9 @@ package io.tidelog.tools.bench.client;
 
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.tools.bench.measure.DeliveryRecorder;
-import io.tidelog.tools.bench.traffic.ArrivalSchedule;
-import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.client.ClusterClient;
 import io.tidelog.tools.client.Deadline;
+import io.tidelog.tools.client.LoadPeriod;
 import io.tidelog.tools.client.ProducerClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,7 +90,7 @@ public final class StockClientPool implements ClientPool {
   @Override
   public void startLoad(LoadPeriod period) {
     for (ProducerClient producer : producers) {
-      var schedule = new ArrivalSchedule(assignment.traffic(), 1.0 / producers.size(), period);
+      var schedule = assignment.traffic().createSchedule(period, 1.0 / producers.size());
       sendTasks.add(
           producerThreads.submit(
               () ->

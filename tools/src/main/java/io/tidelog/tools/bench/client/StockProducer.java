@@ -2,9 +2,9 @@ package io.tidelog.tools.bench.client;
 
 import io.tidelog.tools.bench.measure.AcknowledgementRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
-import io.tidelog.tools.bench.traffic.ArrivalSchedule;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.client.ArrivalSchedule;
 import io.tidelog.tools.client.ProducerClient;
 import io.tidelog.tools.client.TopicLayout;
 import java.time.Duration;
@@ -18,6 +18,7 @@ public final class StockProducer {
   private final ProducerClient client;
   private final Traffic traffic;
   private final AcknowledgementRecorder recorder;
+  private long sendCount;
 
   public StockProducer(ProducerClient client, Traffic traffic, RunMetrics metrics) {
     this.client = client;
@@ -28,27 +29,23 @@ public final class StockProducer {
   /** Sends on schedule, and then waits for the pending sends. An interrupt ends it. */
   void sendRecords(ArrivalSchedule schedule) {
     var generator = new RecordGenerator(traffic);
-    Thread thread = Thread.currentThread();
-    long sendNumber = 0;
     try {
-      while (!thread.isInterrupted() && schedule.hasNext(System.nanoTime())) {
-        long intendedTimeNs = schedule.getIntendedTimeNs();
-        client.pollCallbacks(
-            Math.min(intendedTimeNs - System.nanoTime(), FLUSH_POLL_TIMEOUT.toNanos()));
-        if (System.nanoTime() - intendedTimeNs >= 0) {
-          generator.generateRecord(intendedTimeNs);
-          sendRecord(generator, sendNumber++, intendedTimeNs);
-          schedule.drawNextArrival();
-        }
-      }
+      schedule.runAll(
+          client::pollCallbacks,
+          intendedTimeNs -> {
+            generator.generateRecord(intendedTimeNs);
+            sendRecord(generator, intendedTimeNs);
+          });
     } catch (RuntimeException e) {
       recorder.recordFailure(generator.getPartitionIndex(), e);
     }
-    while (!thread.isInterrupted() && !client.waitForCallbacks(FLUSH_POLL_TIMEOUT)) {}
+    while (!Thread.currentThread().isInterrupted()
+        && !client.waitForCallbacks(FLUSH_POLL_TIMEOUT)) {}
   }
 
   /** Sends the generator's current record. */
-  public void sendRecord(RecordGenerator generator, long sendNumber, long intendedTimeNs) {
+  public void sendRecord(RecordGenerator generator, long intendedTimeNs) {
+    long sendNumber = sendCount++;
     int partitionIndex = generator.getPartitionIndex();
     int checksum = generator.getChecksum();
     int sizeBytes = generator.getSizeBytes();

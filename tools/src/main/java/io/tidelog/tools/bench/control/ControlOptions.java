@@ -5,7 +5,7 @@ import static io.tidelog.cli.config.OptionChecks.checkRange;
 import java.util.List;
 import picocli.CommandLine.Option;
 
-/** The options of {@link ControlBenchmark}. */
+/** The options of {@link ControlBenchCommand}. */
 public final class ControlOptions {
   /** A group of related measurements. */
   public enum Scenario {

@@ -4,16 +4,17 @@ import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.tools.bench.measure.CpuMeter;
+import io.tidelog.tools.client.ArrivalSchedule;
 import io.tidelog.tools.client.ClusterClient;
-import io.tidelog.tools.client.Deadline;
+import io.tidelog.tools.client.LoadPeriod;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -26,11 +27,7 @@ import org.HdrHistogram.Histogram;
  * @param prefix starts the name of every topic, group and transactional id of the run
  */
 record ControlRun(
-    ClusterClient cluster,
-    ControlOptions options,
-    String prefix,
-    CpuMeter serverCpu,
-    Consumer<String> output) {
+    ClusterClient cluster, ControlOptions options, String prefix, CpuMeter serverCpu) {
   private static final int SIGNIFICANT_DIGITS = 3;
 
   /** Runs {@code task} with each index in its own thread, and waits for all. */
@@ -92,29 +89,23 @@ record ControlRun(
 
   private <C> Histogram applyLoad(List<C> clients, int ratePerSecond, Consumer<C> operation) {
     var latenciesUs = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
-    double meanIntervalNs = 1e9 * clients.size() / ratePerSecond;
-    long startTimeNs = System.nanoTime();
-    long durationNs = TimeUnit.SECONDS.toNanos(options.durationSeconds);
+    var period = new LoadPeriod(Duration.ofSeconds(options.durationSeconds));
+    double clientRate = (double) ratePerSecond / clients.size();
     runConcurrently(
         clients.size(),
-        index -> {
-          long intendedTimeNs = startTimeNs;
-          while (true) {
-            intendedTimeNs +=
-                (long) (ThreadLocalRandom.current().nextExponential() * meanIntervalNs);
-            if (Math.max(intendedTimeNs, System.nanoTime()) - startTimeNs > durationNs) {
-              return;
-            }
-            Deadline.sleepUntil(intendedTimeNs);
-            operation.accept(clients.get(index));
-            latenciesUs.recordValue((System.nanoTime() - intendedTimeNs) / 1000);
-          }
-        });
+        index ->
+            ArrivalSchedule.createPoisson(period, _ -> clientRate)
+                .runAll(
+                    LockSupport::parkNanos,
+                    intendedTimeNs -> {
+                      operation.accept(clients.get(index));
+                      latenciesUs.recordValue((System.nanoTime() - intendedTimeNs) / 1000);
+                    }));
     return latenciesUs;
   }
 
   @FormatMethod
   private void printLine(String name, @FormatString String format, Object... values) {
-    output.accept("%-44s".formatted(name) + String.format(Locale.ROOT, format, values));
+    System.out.println("%-44s".formatted(name) + String.format(Locale.ROOT, format, values));
   }
 }

@@ -2,11 +2,11 @@ package io.tidelog.tools.bench.protocol;
 
 import io.netty.channel.EventLoop;
 import io.tidelog.tools.bench.measure.RunMetrics;
-import io.tidelog.tools.bench.traffic.ArrivalSchedule;
-import io.tidelog.tools.bench.traffic.LoadPeriod;
 import io.tidelog.tools.bench.traffic.RecordGenerator;
 import io.tidelog.tools.bench.traffic.TelemetryRecord;
 import io.tidelog.tools.bench.traffic.Traffic;
+import io.tidelog.tools.client.ArrivalSchedule;
+import io.tidelog.tools.client.LoadPeriod;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +69,7 @@ final class ProducerDriver {
    */
   CompletableFuture<Void> sendLoad(LoadPeriod period) {
     var schedule =
-        new ArrivalSchedule(traffic, (double) producers.size() / traffic.producerCount(), period);
+        traffic.createSchedule(period, (double) producers.size() / traffic.producerCount());
     var completion = new CompletableFuture<Void>();
     loop.execute(() -> sendDueRecords(schedule, completion));
     return completion;
@@ -94,17 +94,11 @@ final class ProducerDriver {
 
   private void sendDueRecords(ArrivalSchedule schedule, CompletableFuture<Void> completion) {
     long nowNs = System.nanoTime();
-    for (int count = 0;
-        count < MAX_RECORDS_PER_TASK
-            && schedule.hasNext(nowNs)
-            && schedule.getIntendedTimeNs() - nowNs <= 0
-            && bufferedBytes < MAX_BUFFERED_BYTES;
-        count++) {
-      generator.generateRecord(schedule.getIntendedTimeNs());
-      producers
-          .get(random.nextInt(producers.size()))
-          .appendRecord(generator, schedule.getIntendedTimeNs());
-      schedule.drawNextArrival();
+    int count = 0;
+    while (count < MAX_RECORDS_PER_TASK
+        && bufferedBytes < MAX_BUFFERED_BYTES
+        && schedule.runIfDue(nowNs, this::sendRecord)) {
+      count++;
     }
     if (schedule.hasNext(nowNs)) {
       long delayNs =
@@ -116,6 +110,11 @@ final class ProducerDriver {
     } else {
       completeWhenFlushed(completion);
     }
+  }
+
+  private void sendRecord(long intendedTimeNs) {
+    generator.generateRecord(intendedTimeNs);
+    producers.get(random.nextInt(producers.size())).appendRecord(generator, intendedTimeNs);
   }
 
   private void completeWhenFlushed(CompletableFuture<Void> completion) {

@@ -2,6 +2,8 @@ package io.tidelog.tools.bench.traffic;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.tools.client.ArrivalSchedule;
+import io.tidelog.tools.client.LoadPeriod;
 import io.tidelog.tools.client.TopicLayout;
 import java.util.BitSet;
 import java.util.NavigableMap;
@@ -44,6 +46,13 @@ public record Traffic(
         0,
         0,
         CompressionType.NONE);
+  }
+
+  /** Returns the send times of a sender that has the fraction {@code share} of the traffic. */
+  public ArrivalSchedule createSchedule(LoadPeriod period, double share) {
+    double recordsPerByte = share / recordSizes.getMeanBytes();
+    return ArrivalSchedule.createPoisson(
+        period, elapsedNs -> getBytesPerSecond(elapsedNs) * recordsPerByte);
   }
 
   public double getBytesPerSecond(long elapsedNs) {

@@ -1,11 +1,12 @@
-package io.tidelog.tools.bench;
+package io.tidelog.tools.bench.control;
 
 import io.tidelog.cli.config.OptionChecks;
-import io.tidelog.tools.bench.control.ControlBenchmark;
-import io.tidelog.tools.bench.control.ControlOptions;
 import io.tidelog.tools.bench.measure.CpuMeter;
+import io.tidelog.tools.client.ClusterClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
     description =
         "Times transactions, offset commits, topic creation, Metadata and rebalances on a Kafka cluster.",
     footer = "%nThe exit code is 1 if a step fails or gives a wrong result.")
-final class ControlBenchCommand implements Runnable {
+public final class ControlBenchCommand implements Runnable {
   @Option(
       names = "--bootstrap",
       paramLabel = "HOST:PORT,...",
@@ -35,7 +36,19 @@ final class ControlBenchCommand implements Runnable {
   @Override
   public void run() {
     OptionChecks.checkProcessesExist("--server-pids", serverPids);
-    ControlBenchmark.runScenarios(
-        bootstrap, options, new CpuMeter(() -> serverPids), System.out::println);
+    options.validateValues();
+    try (var cluster =
+        new ClusterClient(Map.of("bootstrap.servers", bootstrap), Duration.ofMinutes(5))) {
+      var _ = cluster.countBrokers();
+      String prefix = "control-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+      var run = new ControlRun(cluster, options, prefix, new CpuMeter(() -> serverPids));
+      for (ControlOptions.Scenario scenario : options.scenarios) {
+        switch (scenario) {
+          case TRANSACTIONS -> TransactionScenario.measureCommits(run);
+          case OFFSETS -> OffsetScenario.measureCommits(run);
+          case TOPICS -> TopicScenario.measureLifecycle(run);
+        }
+      }
+    }
   }
 }

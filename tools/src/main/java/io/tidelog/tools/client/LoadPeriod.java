@@ -1,4 +1,4 @@
-package io.tidelog.tools.bench.traffic;
+package io.tidelog.tools.client;
 
 import java.time.Duration;
 
