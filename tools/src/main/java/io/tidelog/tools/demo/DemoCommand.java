@@ -2,10 +2,9 @@ package io.tidelog.tools.demo;
 
 import io.tidelog.cli.config.SettingsOptions;
 import io.tidelog.cli.local.ClusterDefinition;
-import io.tidelog.cli.local.ClusterDirectory;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.PortLayout;
-import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.tools.harness.ClusterHarness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -59,10 +58,7 @@ public final class DemoCommand implements Callable<Integer> {
         keptDirectory == null
             ? Path.of(System.getProperty("java.io.tmpdir"), "tidelog-demo-" + UUID.randomUUID())
             : keptDirectory;
-    if (new ClusterDirectory(directory).hasCluster()) {
-      throw new ConfigurationException(
-          "--dir " + directory + " already holds a cluster. The demo creates its own.");
-    }
+
     LocalCluster cluster = createCluster(directory, settings).withProgress(System.out::println);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(cluster), "shutdown"));
     try {
@@ -86,7 +82,7 @@ public final class DemoCommand implements Callable<Integer> {
                 basePort -> basePort <= LAST_PORT,
                 basePort -> basePort + PortLayout.PORT_COUNT)
             : IntStream.of(port);
-    return LocalCluster.createOnFreePorts(
+    return ClusterHarness.createCluster(
         directory,
         basePorts.mapToObj(
             basePort -> ClusterDefinition.of(basePort, BROKER_COUNT, CONTROLLER_COUNT, settings)));

@@ -16,7 +16,6 @@ import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.OperatorCommand;
-import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.Transport;
@@ -65,7 +64,7 @@ final class RpcControl implements ClusterControl {
         assignments.put(PartitionIds.of(topic.topicNumber(), partition.partition()), brokerId);
       }
     }
-    admin.submitCommand(new TopicCommand.ReassignPartitions(assignments));
+    harness.requestMoves(assignments);
   }
 
   @Override

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.OptionChecks;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.ClusterDefinition;
+import io.tidelog.cli.local.ClusterDirectory;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cloud.s3.ObjectFault;
@@ -23,6 +26,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -55,6 +60,14 @@ public final class ClusterHarness implements AutoCloseable {
     admin = new ClusterAdmin(cluster.getClientSettings(), callTimeout);
     volumes = new VolumeServiceAdmin(cluster.getClientSettings());
     objects = new ObjectServiceAdmin(cluster.getClientSettings());
+  }
+
+  /** Creates a stopped cluster from the first of {@code definitions} whose ports are free. */
+  public static LocalCluster createCluster(Path directory, Stream<ClusterDefinition> definitions) {
+    OptionChecks.checkOption(
+        !new ClusterDirectory(directory).hasCluster(),
+        "--dir " + directory + " already holds a cluster. This command creates its own.");
+    return LocalCluster.createOnFreePorts(directory, definitions);
   }
 
   /** Returns the sum of the node's samples of a metric that have all {@code labels}. */
@@ -112,9 +125,14 @@ public final class ClusterHarness implements AutoCloseable {
     return view.getLeaderId(requireNonNull(view.findPartition(partitionId)));
   }
 
+  /** Starts the moves, and pins the partitions. {@link Broker#NO_BROKER} unpins one. */
+  public void requestMoves(Map<Long, Integer> brokerIdByPartitionId) {
+    admin.submitCommand(new TopicCommand.ReassignPartitions(brokerIdByPartitionId));
+  }
+
   /** Moves the partitions, and leaves none of them pinned. */
   public void assignPartitions(Map<Long, Integer> brokerIdByPartitionId) {
-    admin.submitCommand(new TopicCommand.ReassignPartitions(brokerIdByPartitionId));
+    requestMoves(brokerIdByPartitionId);
     Polling.waitUntil(
         "the partitions have their assigned owners",
         TIMEOUT,
@@ -128,7 +146,7 @@ public final class ClusterHarness implements AutoCloseable {
         });
     Map<Long, Integer> cancellations = new HashMap<>(brokerIdByPartitionId);
     cancellations.replaceAll((_, _) -> Broker.NO_BROKER);
-    admin.submitCommand(new TopicCommand.ReassignPartitions(cancellations));
+    requestMoves(cancellations);
   }
 
   /** Returns the WAL that the broker writes. */

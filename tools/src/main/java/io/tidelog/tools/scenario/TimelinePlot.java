@@ -1,11 +1,13 @@
 package io.tidelog.tools.scenario;
 
-import com.google.errorprone.annotations.FormatMethod;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.tools.bench.BenchResult;
+import io.tidelog.tools.checker.SvgDocument;
 import io.tidelog.tools.scenario.RunResults.Interval;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -28,7 +30,7 @@ final class TimelinePlot {
   private final RunResults run;
   private final Interval runInterval;
   private final List<Interval> intervals;
-  private final StringBuilder svg = new StringBuilder();
+  private final SvgDocument svg = new SvgDocument(LEFT + WIDTH + 40, BOTTOM + 30);
 
   private TimelinePlot(RunResults run) {
     this.run = run;
@@ -49,9 +51,7 @@ final class TimelinePlot {
   }
 
   private String drawPlot() {
-    appendElement(
-        "<svg xmlns='http://www.w3.org/2000/svg' width='%d' height='%d' font-family='sans-serif' font-size='12'><rect width='100%%' height='100%%' fill='white'/>",
-        LEFT + WIDTH + 40, BOTTOM + 30);
+
     drawPhases();
     drawLinearPanel(
         0,
@@ -79,7 +79,7 @@ final class TimelinePlot {
                     RunResults.findMax(
                         run.listClusterSamples(interval), ClusterRecording.Sample::brokerCount))));
     drawFaults();
-    return svg.append("</svg>\n").toString();
+    return svg.toString();
   }
 
   private Series createSeries(String label, ToDoubleFunction<Interval> getValue) {
@@ -106,7 +106,7 @@ final class TimelinePlot {
     for (Phase phase : Phase.listIntervals()) {
       long startMs = run.getInterval(phase).startMs();
       double x = getX(startMs);
-      appendElement(
+      svg.addElement(
           "<path d='M%.1f %dV%d' stroke='#ccc'/><text transform='translate(%.1f %d) rotate(-40)'>%s</text><text x='%.1f' y='%d' text-anchor='middle'>%d s</text>",
           x,
           TOP - 22,
@@ -142,30 +142,24 @@ final class TimelinePlot {
     int top = TOP + panelIndex * (PANEL_HEIGHT + PANEL_GAP);
     DoubleUnaryOperator getY = value -> top + PANEL_HEIGHT * (1 - scale.applyAsDouble(value));
     for (double tick : ticks) {
-      appendElement(
-          "<path d='M%d %.1fh%d' stroke='#eee'/><text x='%d' y='%.1f' text-anchor='end'>%,.0f</text>",
-          LEFT, getY.applyAsDouble(tick), WIDTH, LEFT - 6, getY.applyAsDouble(tick) + 4, tick);
+      svg.addGridLine(
+          LEFT, getY.applyAsDouble(tick), WIDTH, String.format(Locale.ROOT, "%,.0f", tick));
     }
-    appendElement(
+    svg.addElement(
         "<text x='%d' y='%d'><tspan font-weight='bold'>%s</tspan>", LEFT + 4, top - 6, title);
     for (int index = 0; index < lines.size(); index++) {
-      appendElement(
+      svg.addElement(
           "<tspan dx='8' fill='%s'>%s</tspan>", COLORS.get(index), lines.get(index).label());
     }
-    svg.append("</text>\n");
+    svg.addElement("</text>");
     for (int index = 0; index < lines.size(); index++) {
-      svg.append("<polyline fill='none' stroke-width='1.3' stroke='")
-          .append(COLORS.get(index))
-          .append("' points='");
+      Map<Double, Double> yByX = new HashMap<>();
       for (int point = 0; point < intervals.size(); point++) {
-        svg.append(
-            String.format(
-                Locale.ROOT,
-                "%.1f,%.1f ",
-                getX(intervals.get(point).endMs()),
-                getY.applyAsDouble(lines.get(index).values()[point])));
+        yByX.put(
+            getX(intervals.get(point).endMs()),
+            getY.applyAsDouble(lines.get(index).values()[point]));
       }
-      svg.append("'/>\n");
+      svg.addPolyline(COLORS.get(index), yByX);
     }
   }
 
@@ -189,17 +183,12 @@ final class TimelinePlot {
   }
 
   private void drawFault(long timeMs, String label) {
-    appendElement(
+    svg.addElement(
         "<path d='M%.1f %dV%d' stroke='#d62728' stroke-dasharray='4'/><text transform='translate(%.1f %d) rotate(-90)' fill='#d62728'>%s</text>",
         getX(timeMs), TOP, BOTTOM, getX(timeMs) + 13, BOTTOM - 4, label);
   }
 
   private double getX(long timeMs) {
     return LEFT + WIDTH * (timeMs - runInterval.startMs()) / 1e3 / runInterval.getSeconds();
-  }
-
-  @FormatMethod
-  private void appendElement(String format, Object... arguments) {
-    svg.append(String.format(Locale.ROOT, format, arguments)).append('\n');
   }
 }

@@ -36,7 +36,7 @@ class DigestCheckerTest {
       int otherIndex = (index + random.nextInt(1, sendCount)) % sendCount;
       switch (damage) {
         case NONE -> {}
-        case LOSS -> log.remove(index);
+        case LOSS -> log.remove(/* index */ index);
         case DUPLICATE -> log.add(otherIndex + 1, index);
         case SWAP -> Collections.swap(log, index, otherIndex);
         case OVERWRITE -> log.set(index, otherIndex);
