@@ -10,6 +10,7 @@ import io.tidelog.metadata.state.Placement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,6 +84,7 @@ final class BalancePlanner {
     final boolean internal;
     final WalLoad origin;
     WalLoad owner;
+    int indexInOrigin;
 
     Item(long partitionId, Load load, boolean internal, WalLoad origin) {
       this.internal = internal;
@@ -138,6 +140,9 @@ final class BalancePlanner {
     int remainingCount = STEP_PARTITION_COUNT;
     while (remainingCount > 0 && !unreadWals.isEmpty()) {
       remainingCount -= readWal(unreadWals.removeFirst());
+      if (unreadWals.isEmpty() && scope == Scope.EMPTY_TARGETS) {
+        interleaveSources();
+      }
     }
     for (; remainingCount > 0 && itemIndex < items.size(); remainingCount--) {
       Item item = items.get(itemIndex++);
@@ -179,6 +184,15 @@ final class BalancePlanner {
         .orElse(0);
   }
 
+  /**
+   * Takes half a share at a time from the fullest source. Otherwise the last brokers to join would
+   * all wait for the few sources that still have a surplus.
+   */
+  private void interleaveSources() {
+    int chunkSize = Math.max(1, items.size() / targets.size() / 2);
+    items.sort(Comparator.comparingInt(item -> -(item.indexInOrigin / chunkSize)));
+  }
+
   private boolean isInScope(WalLoad target) {
     return scope != Scope.EMPTY_TARGETS
         || (target.walEpoch > 0
@@ -211,6 +225,9 @@ final class BalancePlanner {
     // A sample in id order would move whole topics, and with them a skewed share of the traffic.
     Collections.shuffle(
         items.subList(firstIndex, items.size()), new SplittableRandom(wal.walEpoch));
+    for (int index = firstIndex; index < items.size(); index++) {
+      items.get(index).indexInOrigin = index - firstIndex;
+    }
     initialLoadsByWalEpoch.put(wal.walEpoch, wal.load);
     mean = mean.addLoad(wal.load.multiplyByFactor(1.0 / targets.size()));
     return items.size() - firstIndex;

@@ -40,8 +40,10 @@ final class Balancer {
   /** The longest that a full plan waits for joining brokers, so that partitions move only once. */
   private static final long MAX_JOIN_DELAY_MS = 60_000;
 
-  /** The time after the last registration or fill at which empty targets get their final share. */
+  /** The time after the last registration from which empty targets get their final share. */
   private static final long FILL_DELAY_MS = 2_000;
+
+  private static final long FILL_INTERVAL_MS = 1_000;
 
   /** The wait ends earlier if the targets have not changed for this time. */
   private static final long JOIN_TIMEOUT_MS = 5_000;
@@ -115,7 +117,7 @@ final class Balancer {
     }
     if (draining.isEmpty() && !isPlanDue(imbalance, nowMs)) {
       if (targetChangeTimeMs != NEVER && nowMs >= nextFillTimeMs) {
-        nextFillTimeMs = nowMs + FILL_DELAY_MS;
+        nextFillTimeMs = nowMs + FILL_INTERVAL_MS;
         fillEmptyTargets(targetWals);
       }
       return;
