@@ -47,12 +47,14 @@ public final class GroupSettings {
     properties.put(GroupCoordinatorConfig.STREAMS_GROUP_MIN_SESSION_TIMEOUT_MS_CONFIG, 1000);
     properties.put(GroupCoordinatorConfig.STREAMS_GROUP_MAX_SESSION_TIMEOUT_MS_CONFIG, 1_800_000);
     properties.put(GroupCoordinatorConfig.OFFSETS_TOPIC_REPLICATION_FACTOR_CONFIG, (short) 1);
+    // Each move restarts this timer, so it keeps its default share of a shorter retention.
     properties.put(
         GroupCoordinatorConfig.OFFSETS_RETENTION_CHECK_INTERVAL_MS_CONFIG,
-        Math.min(
-            GroupCoordinatorConfig.OFFSETS_RETENTION_CHECK_INTERVAL_MS_DEFAULT,
+        Math.clamp(
             TimeUnit.MINUTES.toMillis(settings.getValue(ControlSettings.OFFSETS_RETENTION_MINUTES))
-                / 4));
+                / 1000,
+            1000L,
+            GroupCoordinatorConfig.OFFSETS_RETENTION_CHECK_INTERVAL_MS_DEFAULT));
     var parsed = new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, false);
     try {
       coordinatorConfig = new GroupCoordinatorConfig(parsed);
