@@ -60,7 +60,7 @@ final class AppendPipeline implements Log.Listener {
 
   /** Takes over {@code operations}. Any thread may call this. */
   void submitOperations(List<ProduceOperation> operations) {
-    scheduler.runOrHalt(() -> appendOperations(operations));
+    scheduler.execute(() -> appendOperations(operations));
   }
 
   @Override
