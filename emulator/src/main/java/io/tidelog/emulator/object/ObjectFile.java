@@ -35,7 +35,10 @@ final class ObjectFile {
   }
 
   private static final int BLOCK_BYTES = 4096;
-  private static final int CHUNK_BYTES = 2 << 20;
+
+  /** A volume's write on the same disk may wait for one chunk of each upload. */
+  private static final int CHUNK_BYTES = 512 << 10;
+
   private static final int SUFFIX_BYTES = 2 * Integer.BYTES;
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
 
