@@ -78,8 +78,11 @@ public final class KafkaListener implements AutoCloseable {
     server =
         new SocketServer(
             settings, loops, endpoints, security.createAdmission(apiVersions), metrics);
+    var detector =
+        new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients);
     metadataHandler =
-        new MetadataHandler(log::getView, security.getAccessControl(), apis.getTopicCreator());
+        new MetadataHandler(
+            log::getView, security.getAccessControl(), apis.getTopicCreator(), detector);
 
     var directory =
         new PartitionDirectory(log, brokerId, settings.getValue(ListenerSettings.PAUSE_MAX_MS));
@@ -102,8 +105,6 @@ public final class KafkaListener implements AutoCloseable {
             .getEndpoint(security));
 
     log.addListener(directory);
-    var detector =
-        new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients);
     log.addListener(detector);
     log.addListener(
         new Log.Listener() {
@@ -114,15 +115,7 @@ public final class KafkaListener implements AutoCloseable {
           }
         });
     addEndpoint(ApiKeys.API_VERSIONS, 0, 5, apiVersions);
-    EncodingHandler metadata =
-        (request, client) -> {
-          CompletableFuture<Void> probes = detector.awaitProbes(log.getView());
-          return probes.isDone() || !client.isJavaClient()
-              ? metadataHandler.handleRequest(request, client)
-              : probes.thenComposeAsync(
-                  _ -> metadataHandler.handleRequest(request, client), request.executor());
-        };
-    addEndpoint(ApiKeys.METADATA, 0, 13, metadata);
+    addEndpoint(ApiKeys.METADATA, 0, 13, metadataHandler);
     EncodingHandler sasl =
         (request, client) ->
             EncodingHandler.adaptHandler(client.getSaslHandler()).handleRequest(request, client);

@@ -64,14 +64,17 @@ public final class MetadataHandler implements EncodingHandler {
   private final AtomicLong sizeCheckTimeNs = new AtomicLong(System.nanoTime());
   private final TakeoverWindow takeoverWindow = new TakeoverWindow();
   private final TakeoverDelay takeoverDelay;
+  private final UnresponsiveBrokerDetector detector;
 
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
       AccessControl access,
-      ApiRegistry.AutomaticTopicCreator topicCreator) {
+      ApiRegistry.AutomaticTopicCreator topicCreator,
+      UnresponsiveBrokerDetector detector) {
     this.viewSupplier = viewSupplier;
     this.access = access;
     this.topicCreator = topicCreator;
+    this.detector = detector;
 
     takeoverDelay = new TakeoverDelay(viewSupplier, takeoverWindow);
   }
@@ -87,13 +90,9 @@ public final class MetadataHandler implements EncodingHandler {
           "Metadata version " + body.version() + " needs topic names, and no topic ids");
     }
     Map<String, CompletableFuture<Errors>> creations = startCreations(request.context(), body);
-    // Java and librdkafka retry a partition without a leader, and need the response at once to
-    // leave a frozen broker.
     Supplier<CompletableFuture<ResponseBody>> encoder =
         () ->
-            (client.isJavaClient() || client.isLibrdkafkaClient()
-                    ? CompletableFuture.completedFuture(viewSupplier.get())
-                    : takeoverDelay.awaitLeaders())
+            awaitView(client)
                 .thenApplyAsync(
                     view -> createResponse(request.context(), body, creations, client, view),
                     request.executor());
@@ -101,6 +100,21 @@ public final class MetadataHandler implements EncodingHandler {
         ? encoder.get()
         : CompletableFuture.allOf(creations.values().toArray(CompletableFuture[]::new))
             .thenComposeAsync(_ -> encoder.get(), request.executor());
+  }
+
+  /**
+   * Completes with the view that the response shows. Java and librdkafka retry a partition without
+   * a leader, and need the response before the takeover has ended to leave a frozen broker.
+   */
+  private CompletableFuture<ClusterView> awaitView(ClientState client) {
+    if (!client.isJavaClient() && !client.isLibrdkafkaClient()) {
+      return takeoverDelay.awaitLeaders();
+    }
+    ClusterView view = viewSupplier.get();
+    CompletableFuture<Void> probes = detector.awaitProbes(view);
+    return client.isJavaClient() && !probes.isDone()
+        ? probes.thenCompose(_ -> awaitView(client))
+        : CompletableFuture.completedFuture(view);
   }
 
   /** Releases the cached buffers. */
