@@ -28,3 +28,10 @@ problem until the leader does, and says that it could not check that broker.
 The JDK's server has only a total connection limit, so 260 idle connections made `/health` unreachable. A limit per
 address would fail behind a proxy. The server now runs on Netty, and closes the oldest connection of the address that
 has the most. RPC uses the same rule for connections that have not authenticated.
+
+## Triggering every kind of problem
+
+`WAL_CORRUPT` first required an unavailable partition. A test that damaged old records before a takeover showed the flaw: recovery
+reads only the end of a WAL, so the partitions got new owners, every upload of that WAL failed, and the cluster was reported healthy.
+The problem is now also reported while a broker that has found damage holds a closed WAL. The broker's counter lasts until its
+restart, so a later takeover by the same broker shows the problem again until that WAL is uploaded. A gauge of damaged WALs would be exact.

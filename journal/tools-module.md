@@ -16,9 +16,20 @@ The first version shipped no logging provider, because the new module inherited 
 
 | Kind | Now | What remains separate, and why |
 |---|---|---|
-| Client layer | `tools.client` wraps Java and librdkafka once, for the load generator and the checked workload | The protocol-level load clients need event loops. Most control benchmarks time calls that only the Java client has |
-| Verifiers | `TraceChecker` keeps every event. The load generator's digests also serve the failover benchmark and `VerifiedTopic` | A trace of gigabytes per second does not fit into memory, and a digest cannot check transactions. The simulation has its own reference log |
-| Operations on a cluster | `ClusterHarness` serves the fault test, the failover benchmark and the failover fixture | The scenario also drives remote clusters |
+| Client layer | `tools.client` wraps Java and librdkafka once, for the load generator, the control benchmark and the checked workload | The protocol-level load clients need event loops. The rebalance benchmark pauses partitions, which only the Java client's wrapper could offer |
+| Generator | One `ArrivalSchedule` paces every load. The demo, the scenario, the failover benchmark and the fault test's `load` profile run `Benchmark` | The fault test's clients are scripts, each of which provokes one situation. They have no common traffic model |
+| Checker | One package, with one list of violations and no dependency on other code. `DigestCheckerTest` expects the same verdict from its two methods | A trace is too large for a load, and a digest cannot check transactions. The simulation has its own reference log |
+| Operations on a cluster | `ClusterHarness` serves the demo, the fault test, the failover benchmark and the failover fixture | The scenario also drives remote clusters |
 
-The aim was to delete a third of the code, and it was missed. The duplicates were small, and most lines implement
-documented commands. With the aged profile, the new faults and the new shapes, the code grew from 15,600 to about 18,500 lines.
+## A trace for every load
+
+The load generator could record a trace, which would leave one method of checking and delete about 300 lines. A synthetic trace of
+a million records, each read by three groups in polls of one record, took 465 bytes of heap and 3.7 µs of checking per record.
+The scenario at full size has 632 million records, and would need 290 GB. The digests take 40 bytes per partition and reader.
+
+## Size
+
+The aim was to delete a third of the code, and it was missed. It was a wrong guess that the overlapping designs held many duplicate
+lines: the second round of merging, with the schedule, the control benchmark's clients, the native calls, the load's checks and
+the plots, removed only about 40. The rest implements documented commands and options. With the aged profile, the new faults and
+the new shapes, the code grew from 15,600 to about 19,000 lines.

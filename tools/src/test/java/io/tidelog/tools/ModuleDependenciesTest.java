@@ -133,6 +133,19 @@ class ModuleDependenciesTest {
     assertConfined("software.amazon.awssdk.services.ec2..", "io.tidelog.cloud.ec2..");
   }
 
+  @Test
+  void internalsOfKafkaAndNettyStayBehindTheirAdapters() {
+    assertConfined("org.apache.kafka.coordinator.common.runtime..", "io.tidelog.broker.[group|inspection]");
+    assertConfined("org.apache.kafka.common.security..internals..", "io.tidelog.broker.security");
+    assertConfined("io.netty.util.internal", "io.tidelog.broker.network");
+    noClasses()
+        .that(not(resideInAPackage("io.tidelog.broker.network")))
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.netty\\..*(Unsafe.*|EpollIoHandle)")
+        .check(CLASSES);
+  }
+
   private static void assertConfined(String libraryPackages, String adapterPackages) {
     noClasses()
         .that(not(resideInAPackage(adapterPackages)))

@@ -18,6 +18,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.GroupCoordinatorService;
@@ -76,11 +79,19 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
   @Override
   public GroupCoordinator startCoordinator(
       GroupSettings settings, OffsetsLog offsetsLog, Time time) {
+    return startCoordinator(settings, offsetsLog, offsetsLog, time);
+  }
+
+  GroupCoordinator startCoordinator(
+      GroupSettings settings,
+      PartitionWriter writer,
+      CoordinatorLoader<CoordinatorRecord> loader,
+      Time time) {
     var metrics = new Metrics();
     GroupCoordinator coordinator =
         new GroupCoordinatorService.Builder(brokerId, settings.getCoordinatorConfig())
-            .withWriter(offsetsLog)
-            .withLoader(offsetsLog)
+            .withWriter(writer)
+            .withLoader(loader)
             .withTime(time)
             .withTimer(new SystemTimerReaper("group-timer", new SystemTimer("group-timer")))
             .withCoordinatorRuntimeMetrics(new EventMonitor(metrics, stallDetector))

@@ -3,7 +3,6 @@ package io.tidelog.tools.failover;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsOptions;
 import io.tidelog.cli.local.ClusterDefinition;
-import io.tidelog.cli.local.ClusterDirectory;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.tools.failover.BrokerFailureScenario.Fault;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -143,15 +143,13 @@ public final class FailoverBenchCommand implements Callable<Integer> {
   }
 
   private LocalCluster createCluster(Scenario scenario) {
-    if (new ClusterDirectory(directory).hasCluster()) {
-      throw new ConfigurationException(
-          "--dir " + directory + " already holds a cluster. This command creates its own.");
-    }
+
     Map<String, String> settings = new HashMap<>(scenario.getSettings());
     settings.putAll(ClusterDefinition.loadSettings(settingsOptions));
-    return LocalCluster.createCluster(
+    return ClusterHarness.createCluster(
         directory,
-        ClusterDefinition.of(basePort, options.brokerCount, CONTROLLER_COUNT, settings)
-            .withNodeCount(Role.VOLUME_SERVICE, scenario.getVolumeServiceCount()));
+        Stream.of(
+            ClusterDefinition.of(basePort, options.brokerCount, CONTROLLER_COUNT, settings)
+                .withNodeCount(Role.VOLUME_SERVICE, scenario.getVolumeServiceCount())));
   }
 }
