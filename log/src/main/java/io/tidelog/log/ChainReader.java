@@ -55,7 +55,7 @@ final class ChainReader {
     long endOffset = partition.getHighWatermark();
     context.scheduler.execute(
         () ->
-            searchLinks(timestamp, new TimestampSearch(timestamp), startOffset, endOffset, result));
+            searchLinks(timestamp, new BestTimestampMatch(timestamp), startOffset, endOffset, result));
     return result;
   }
 
@@ -140,7 +140,7 @@ final class ChainReader {
 
   private void searchLinks(
       long timestamp,
-      TimestampSearch search,
+      BestTimestampMatch search,
       long startOffset,
       long endOffset,
       CompletableFuture<Optional<TimestampedOffset>> result) {

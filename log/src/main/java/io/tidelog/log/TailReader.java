@@ -141,7 +141,7 @@ final class TailReader {
   }
 
   private CompletableFuture<PeerResponse> searchRuns(WalTail tail, PeerRequest.SearchTail request) {
-    var search = new TimestampSearch(request.timestamp());
+    var search = new BestTimestampMatch(request.timestamp());
     List<SegmentRun> candidates =
         tail.streamRuns(request.startOffset(), request.endOffset())
             .sorted(search.getOrder(SegmentRun::maxTimestamp))
@@ -150,7 +150,7 @@ final class TailReader {
   }
 
   private CompletableFuture<PeerResponse> searchRemainingRuns(
-      Iterator<SegmentRun> runs, PeerRequest.SearchTail request, TimestampSearch search) {
+      Iterator<SegmentRun> runs, PeerRequest.SearchTail request, BestTimestampMatch search) {
     while (runs.hasNext()) {
       SegmentRun run = runs.next();
       if (search.canImprove(run.startOffset(), run.maxTimestamp())) {
@@ -176,7 +176,7 @@ final class TailReader {
   private static Optional<TimestampedOffset> searchSegment(
       SegmentBatches segment, PeerRequest.SearchTail request) {
     ByteBuf buffer = segment.buffer();
-    var search = new TimestampSearch(request.timestamp());
+    var search = new BestTimestampMatch(request.timestamp());
     for (int index :
         segment
             .findBatches(request.key(), request.startOffset(), request.endOffset())

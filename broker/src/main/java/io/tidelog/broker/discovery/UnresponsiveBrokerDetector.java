@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * brokers intervene. Thread-safe.
  */
 public final class UnresponsiveBrokerDetector implements Log.Listener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(UnresponsiveBrokerDetector.class);
+  private static final Logger LOG = LoggerFactory.getLogger(UnresponsiveBrokerDetector.class);
   private static final int CONNECT_TIMEOUT_MS = 100;
 
   /** A watchdog begins its resets up to 300 ms after the fence. */
@@ -76,7 +76,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
                         Thread.ofVirtual().name("kafka-probe")::start)
                     .exceptionally(
                         error -> {
-                          LOGGER.warn(
+                          LOG.warn(
                               "Cannot release the clients of brokerId={}",
                               broker.brokerId(),
                               error);
@@ -97,7 +97,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
     if (isRefusingConnections(broker)) {
       return;
     }
-    LOGGER.info(
+    LOG.info(
         "Broker {} failed without closing its connections; making clients refresh their metadata",
         broker.brokerId());
     onUnresponsiveBroker.accept(replacement);
@@ -112,7 +112,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
     } catch (ConnectException e) {
       return true;
     } catch (IOException e) {
-      LOGGER.debug("Broker {} is unreachable or silent", broker.brokerId(), e);
+      LOG.debug("Broker {} is unreachable or silent", broker.brokerId(), e);
       return false;
     }
   }

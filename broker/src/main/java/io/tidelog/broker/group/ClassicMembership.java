@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /** Answers JoinGroup and SyncGroup within the {@link ClassicMemberLimit}. Thread-safe. */
 final class ClassicMembership {
-  private static final RateLimitedLogger LOGGER =
+  private static final RateLimitedLogger LOG =
       new RateLimitedLogger(LoggerFactory.getLogger(ClassicMembership.class));
   private static final int MAX_PROTOCOL_COUNT = 64;
   private static final long RECONCILIATION_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
@@ -95,7 +95,7 @@ final class ClassicMembership {
   private static ClassicMemberLimit.Allocation requireAllocation(
       KafkaRequest request, ClassicMemberLimit.@Nullable Allocation allocation) {
     if (allocation == null) {
-      LOGGER.logEvent(
+      LOG.logEvent(
           request.getTenant(),
           () ->
               "The group members of %s have reached their share of the heap or their partition's limit; %s must be retried"

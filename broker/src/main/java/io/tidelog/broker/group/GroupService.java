@@ -51,8 +51,8 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   private static final int MAX_CONCURRENT_OPERATION_COUNT = 32;
 
   private static final long CLOCK_POLL_INTERVAL_MS = 10;
-  private static final Logger LOGGER = LoggerFactory.getLogger(GroupService.class);
-  private static final RateLimitedLogger CLIENT_LOGGER = new RateLimitedLogger(LOGGER);
+  private static final Logger LOG = LoggerFactory.getLogger(GroupService.class);
+  private static final RateLimitedLogger CLIENT_LOGGER = new RateLimitedLogger(LOG);
 
   private final LogAccess logAccess;
   private final CoordinatorThreads threads;
@@ -117,7 +117,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
     var _ =
         callWhenReady(
             () -> {
-              LOGGER.info("The group coordinator is ready");
+              LOG.info("The group coordinator is ready");
               reconcileShards();
               return CompletableFuture.completedFuture(true);
             });

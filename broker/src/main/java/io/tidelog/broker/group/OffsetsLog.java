@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * this class's collections are confined.
  */
 final class OffsetsLog implements PartitionWriter, CoordinatorLoader<CoordinatorRecord> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(OffsetsLog.class);
+  private static final Logger LOG = LoggerFactory.getLogger(OffsetsLog.class);
 
   /** A classic group is one record, with 44 MB for 1,000 members that subscribe to 1,500 topics. */
   private static final int MAX_BATCH_SIZE_BYTES = 64 << 20;
@@ -162,7 +162,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
       playback.replay(stored.offset(), stored.producerId(), stored.producerEpoch(), record);
     }
     if (skippedCount > 0) {
-      LOGGER.warn(
+      LOG.warn(
           "Skipped {} records of an unknown type or version in {}", skippedCount, topicPartition);
     }
     return topicNamesById;

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /** Detects a thread that does not return from a task. Thread-safe. */
 public final class StallDetector {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StallDetector.class);
+  private static final Logger LOG = LoggerFactory.getLogger(StallDetector.class);
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
   private record RunningTask(long startTimeNs, AtomicBoolean reported) {}
@@ -51,7 +51,7 @@ public final class StallDetector {
         if (!entry.getValue().reported().getAndSet(true)) {
           var location = new Exception("The stack trace of the stalled thread");
           location.setStackTrace(entry.getKey().getStackTrace());
-          LOGGER.error(
+          LOG.error(
               "Thread {} has run one task for {} s; the health check fails until it returns",
               entry.getKey().getName(),
               TimeUnit.NANOSECONDS.toSeconds(elapsedNs),

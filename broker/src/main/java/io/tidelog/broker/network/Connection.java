@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
  * to the {@link NetworkLoop} that currently serves it, except where a method says otherwise.
  */
 public final class Connection extends ChannelInboundHandlerAdapter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
-  private static final RateLimitedLogger CLIENT_LOGGER = new RateLimitedLogger(LOGGER);
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final RateLimitedLogger CLIENT_LOGGER = new RateLimitedLogger(LOG);
 
   /** The API key, the version and the correlation id. */
   private static final int MIN_REQUEST_BYTES = 8;
@@ -168,7 +168,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       if (latest != null) {
         latest.resumeRequest();
       }
-      processEvents(input.getBacklog());
+      processEvents(input.getPendingInput());
     } catch (RuntimeException | Error e) {
       channel.pipeline().fireExceptionCaught(Completions.unwrapFailure(e));
     }
@@ -284,7 +284,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         + (output.isDraining() ? 1 : 0)
         + (client.isRefreshPending() ? 1 : 0)
         + (socket != null && socket.fd().isOpen() ? 1 : 0)
-        + input.getBacklog().writerIndex()
+        + input.getPendingInput().writerIndex()
         + (lastProcessor == null ? 0 : lastProcessor.prefetchState());
   }
 
@@ -313,7 +313,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   boolean isReceivingLargeRequest() {
-    return input.getBacklog().capacity() > RequestInput.SMALL_BUFFER_BYTES && reading;
+    return input.getPendingInput().capacity() > RequestInput.SMALL_BUFFER_BYTES && reading;
   }
 
   long getRecentCost() {
@@ -334,7 +334,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     closed = true;
     loop.removeConnection(this);
     timer.cancelTimer();
-    input.releaseBacklog();
+    input.releasePendingInput();
     pendingResponses.forEach(PendingResponse::cancelRequest);
     pendingResponses.clear();
     processors.values().forEach(RequestProcessor::onConnectionClosed);

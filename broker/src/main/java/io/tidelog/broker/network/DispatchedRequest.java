@@ -26,7 +26,7 @@ final class DispatchedRequest {
   /** A response up to this size is encoded without waiting for memory. */
   static final int SMALL_RESPONSE_BYTES = 16 << 10;
 
-  private static final RateLimitedLogger LOGGER =
+  private static final RateLimitedLogger LOG =
       new RateLimitedLogger(LoggerFactory.getLogger(DispatchedRequest.class));
   private static final int CONCURRENT_LISTING_COUNT = 8;
   private static final int QUEUE_ENTRY_BYTES = 1024;
@@ -156,7 +156,7 @@ final class DispatchedRequest {
       throw malformed;
     }
     if (!(error instanceof ApiException)) {
-      LOGGER.logError(tenant, () -> "The handler of " + request.body().apiKey() + " failed", error);
+      LOG.logError(tenant, () -> "The handler of " + request.body().apiKey() + " failed", error);
     }
     // The message may quote the request, and the response repeats it for each of its items.
     String message = String.valueOf(error.getMessage());

@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The received bytes of one connection. Sockets are read into a buffer that the event loop shares,
  * where complete requests are processed in place. Only what remains is copied to the connection's
- * backlog, which grows with the bytes that arrive and not with the size that a request announces.
+ * pending input, which grows with the bytes that arrive and not with the size that a request announces.
  * Confined to the connection's event loop.
  */
 @SuppressWarnings("ReferenceEquality") // Buffers are compared by identity, not by content.
 final class RequestInput {
-  /** A backlog up to this size needs no permission, so that small requests always proceed. */
+  /** A pending input up to this size needs no permission, so that small requests always proceed. */
   static final int SMALL_BUFFER_BYTES = 16 << 10;
 
   private static final int GROWTH_FACTOR = 4;
@@ -23,7 +23,7 @@ final class RequestInput {
 
   private final MemoryBudget memory;
   private final ByteBufAllocator allocator;
-  private @Nullable ByteBuf backlog;
+  private @Nullable ByteBuf pendingInput;
   private int accountedBytes;
   private boolean grownWithoutPermission;
 
@@ -35,8 +35,8 @@ final class RequestInput {
 
   /** Returns a retained buffer to which the socket's next bytes are to be appended. */
   ByteBuf retainReadBuffer(SharedBuffers shared) {
-    if (backlog != null && backlog.isWritable()) {
-      return backlog.retain();
+    if (pendingInput != null && pendingInput.isWritable()) {
+      return pendingInput.retain();
     }
     return memory.isExhausted()
         ? allocator.directBuffer(SMALL_BUFFER_BYTES)
@@ -47,34 +47,34 @@ final class RequestInput {
    * Returns the buffer that holds all unprocessed bytes, which end with those of {@code received}.
    */
   ByteBuf addReceived(ByteBuf received) {
-    if (backlog == null) {
+    if (pendingInput == null) {
       return received;
     }
-    if (received != backlog) {
-      if (backlog instanceof ReservedBuffer
-          && backlog.maxWritableBytes() >= received.readableBytes()) {
-        grownWithoutPermission |= backlog.writableBytes() < received.readableBytes();
-      } else if (backlog.writableBytes() < received.readableBytes()) {
+    if (received != pendingInput) {
+      if (pendingInput instanceof ReservedBuffer
+          && pendingInput.maxWritableBytes() >= received.readableBytes()) {
+        grownWithoutPermission |= pendingInput.writableBytes() < received.readableBytes();
+      } else if (pendingInput.writableBytes() < received.readableBytes()) {
         // These bytes have already been read, by TLS or after the client's FIN.
         // A Produce request may retain the old buffer, so its bytes must stay where they are.
-        int sizeBytes = backlog.readableBytes() + received.readableBytes();
-        grownWithoutPermission |= sizeBytes > backlog.capacity();
+        int sizeBytes = pendingInput.readableBytes() + received.readableBytes();
+        grownWithoutPermission |= sizeBytes > pendingInput.capacity();
         ByteBuf replacement =
             allocator
                 .ioBuffer(allocator.calculateNewCapacity(sizeBytes, Integer.MAX_VALUE))
-                .writeBytes(backlog);
-        backlog.release();
-        backlog = replacement;
+                .writeBytes(pendingInput);
+        pendingInput.release();
+        pendingInput = replacement;
       }
 
-      backlog.writeBytes(received);
+      pendingInput.writeBytes(received);
       updateUsage();
     }
-    return backlog;
+    return pendingInput;
   }
 
-  ByteBuf getBacklog() {
-    return backlog == null ? Unpooled.EMPTY_BUFFER : backlog;
+  ByteBuf getPendingInput() {
+    return pendingInput == null ? Unpooled.EMPTY_BUFFER : pendingInput;
   }
 
   /**
@@ -86,13 +86,13 @@ final class RequestInput {
   boolean bufferUnreadBytes(ByteBuf source, int requiredBytes) {
     int remainingBytes = source.readableBytes();
     if (remainingBytes == 0) {
-      releaseBacklog();
+      releasePendingInput();
       return true;
     }
     boolean incomplete = remainingBytes < requiredBytes;
     boolean needsReservation =
         incomplete && isLarge(remainingBytes, requiredBytes) && !(source instanceof ReservedBuffer);
-    if (source == backlog && (!incomplete || source.isWritable()) && !needsReservation) {
+    if (source == pendingInput && (!incomplete || source.isWritable()) && !needsReservation) {
       if (incomplete && grownWithoutPermission) {
         grownWithoutPermission = !memory.allowAllocation(this, 0);
       }
@@ -107,24 +107,24 @@ final class RequestInput {
       if (grownCapacity == SMALL_BUFFER_BYTES
           || memory.allowAllocation(this, grownCapacity - accountedBytes)) {
         capacity = grownCapacity;
-      } else if (source == backlog) {
+      } else if (source == pendingInput) {
         return false;
       }
     }
     ByteBuf replacement = retainWithCapacity(source, capacity, requiredBytes);
-    if (backlog != null) {
-      backlog.release();
+    if (pendingInput != null) {
+      pendingInput.release();
     }
-    backlog = replacement;
+    pendingInput = replacement;
     grownWithoutPermission = false;
     updateUsage();
     return replacement.isWritable();
   }
 
-  void releaseBacklog() {
-    if (backlog != null) {
-      backlog.release();
-      backlog = null;
+  void releasePendingInput() {
+    if (pendingInput != null) {
+      pendingInput.release();
+      pendingInput = null;
       grownWithoutPermission = false;
       updateUsage();
       memory.endOvercommit(this);
@@ -150,7 +150,7 @@ final class RequestInput {
   }
 
   private void updateUsage() {
-    int capacity = backlog == null ? 0 : backlog.capacity();
+    int capacity = pendingInput == null ? 0 : pendingInput.capacity();
     memory.addUsage(capacity - accountedBytes);
     accountedBytes = capacity;
   }

@@ -13,7 +13,7 @@ public final class PartitionDirectory implements Log.Listener {
   private final Log log;
   private final int brokerId;
   private final long maxPauseNs;
-  private volatile TopicTable topics = TopicTable.EMPTY;
+  private volatile WireTopicTable topics = WireTopicTable.EMPTY;
 
   /** Confined to the log's thread. */
   private Map<String, Topic> tableSource = Map.of();
@@ -42,7 +42,7 @@ public final class PartitionDirectory implements Log.Listener {
     return brokerId;
   }
 
-  public TopicTable getTopics() {
+  public WireTopicTable getTopics() {
     return topics;
   }
 

@@ -3,7 +3,7 @@ package io.tidelog.broker.produce;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.LeaderHints;
-import io.tidelog.broker.partition.TopicTable;
+import io.tidelog.broker.partition.WireTopicTable;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.protocol.WireWriter;
@@ -35,7 +35,7 @@ final class ProduceRequest {
   int entryCount;
   @Nullable ProduceEntry firstTransactionalEntry;
 
-  void parseFields(short version, int correlationId, WireReader reader, TopicTable topics) {
+  void parseFields(short version, int correlationId, WireReader reader, WireTopicTable topics) {
     this.version = version;
     this.correlationId = correlationId;
     entryCount = 0;

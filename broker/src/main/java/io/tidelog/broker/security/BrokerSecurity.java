@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /** Assembles authentication, authorization and quotas for one broker. Thread-safe. */
 public final class BrokerSecurity implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BrokerSecurity.class);
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerSecurity.class);
 
   private final FairExecutor handshakeThreads = HandshakeExecutor.createSharedExecutor();
 
@@ -79,7 +79,7 @@ public final class BrokerSecurity implements AutoCloseable {
                 .labelNames("result")
                 .withoutExemplars()
                 .register(metrics));
-    return new ConnectionLimiter(
+    return new KafkaConnectionLimiter(
         dynamicSettings, quotas, authenticatorsByListener, shared, metrics);
   }
 
@@ -146,7 +146,7 @@ public final class BrokerSecurity implements AutoCloseable {
     }
     if (security.protocol() == SecurityProtocol.SASL_PLAINTEXT
         && mechanisms.contains(PlainSaslServer.PLAIN_MECHANISM)) {
-      LOGGER.warn(
+      LOG.warn(
           "SASL PLAIN sends passwords unencrypted on the listener {}, which does not use TLS",
           name);
     }

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /** Puts TLS and SASL in front of each connection of one listener. Thread-safe. */
 final class ChannelAuthenticator implements AutoCloseable {
-  private static final RateLimitedLogger LOGGER =
+  private static final RateLimitedLogger LOG =
       new RateLimitedLogger(LoggerFactory.getLogger(ChannelAuthenticator.class));
   private static final long TIMEOUT_MS = 30_000;
 
@@ -150,7 +150,7 @@ final class ChannelAuthenticator implements AutoCloseable {
   }
 
   private static void closeChannel(Channel channel, ClientState client, String reason) {
-    LOGGER.logEvent(
+    LOG.logEvent(
         client.getTenant(),
         () -> "Closing the connection from " + channel.remoteAddress() + ": " + reason);
     var _ = channel.close();

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** The TLS context of one Kafka listener, which follows the certificate files. Thread-safe. */
 final class ListenerCertificates implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ListenerCertificates.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ListenerCertificates.class);
   private static final long POLL_INTERVAL_MS = 1000;
 
   private final String listenerName;
@@ -72,9 +72,9 @@ final class ListenerCertificates implements AutoCloseable {
       loadedContents = contents;
       try {
         context = createContext();
-        LOGGER.info("Reloaded the kafka.tls files of the listener {}", listenerName);
+        LOG.info("Reloaded the kafka.tls files of the listener {}", listenerName);
       } catch (ConfigurationException e) {
-        LOGGER.warn(
+        LOG.warn(
             "{}. The previous certificates stay in use on the listener {}",
             e.getMessage(),
             listenerName);

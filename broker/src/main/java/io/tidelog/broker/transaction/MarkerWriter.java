@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /** Appends markers to the partitions that this broker owns. Thread-safe. */
 final class MarkerWriter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MarkerWriter.class);
+  private static final Logger LOG = LoggerFactory.getLogger(MarkerWriter.class);
 
   private final LogAccess logAccess;
   private final LongSupplier wallClockMs;
@@ -68,7 +68,7 @@ final class MarkerWriter {
     Set<OpenTransaction> selected = Set.copyOf(transactions);
     for (OpenTransaction open : partition.listOpenTransactions()) {
       if (selected.contains(open)) {
-        LOGGER.warn(
+        LOG.warn(
             "Aborting {} on partitionId={}, which no coordinator knows",
             open,
             partition.getPartitionId());

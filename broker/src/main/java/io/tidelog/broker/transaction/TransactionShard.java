@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * its successor.
  */
 final class TransactionShard implements ShardTable.Shard {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionShard.class);
+  private static final Logger LOG = LoggerFactory.getLogger(TransactionShard.class);
   private static final long RETRY_DELAY_MS = 20;
   private static final long MAX_EXPIRY_INTERVAL_MS = 600_000;
 
@@ -111,7 +111,7 @@ final class TransactionShard implements ShardTable.Shard {
     } catch (ApiException refusal) {
       if (refusal instanceof InvalidTxnStateException) {
         // The response has no message, and the error is fatal for the producer.
-        LOGGER.info("Refused to end transactionalId={} in its state: {}", transactionalId, current);
+        LOG.info("Refused to end transactionalId={} in its state: {}", transactionalId, current);
       }
       return logAccess
           .confirmAnswer(partition, refusal)
@@ -279,7 +279,7 @@ final class TransactionShard implements ShardTable.Shard {
     }
     try {
       storeRecord(transactionalId, context.rules().abortAfterTimeout(current));
-      LOGGER.info(
+      LOG.info(
           "Aborting transactionalId={} after timeoutMs={}", transactionalId, current.timeoutMs());
     } catch (ApiException e) {
       // The partition is paused or the WAL is full, so the retry applies.

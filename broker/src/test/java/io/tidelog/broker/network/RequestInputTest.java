@@ -30,13 +30,13 @@ class RequestInputTest {
       boolean _ = input.bufferUnreadBytes(input.addReceived(record), expected.length - 100);
       assertTrue(memory.getUsedBytes() <= 4L * (index + TLS_RECORD_SIZE_BYTES), "index=" + index);
       if (index >= 2 << 20) {
-        addresses.add(input.getBacklog().memoryAddress());
+        addresses.add(input.getPendingInput().memoryAddress());
       }
     }
 
-    assertArrayEquals(expected, ByteBufUtil.getBytes(input.getBacklog()));
+    assertArrayEquals(expected, ByteBufUtil.getBytes(input.getPendingInput()));
     assertEquals(1, addresses.size());
-    input.releaseBacklog();
+    input.releasePendingInput();
     assertEquals(0, memory.getUsedBytes());
   }
 
@@ -47,13 +47,13 @@ class RequestInputTest {
     ByteBuf record = Unpooled.wrappedBuffer(new byte[TLS_RECORD_SIZE_BYTES]);
     long copiedBytes = 0;
     for (int sizeBytes = 0; sizeBytes < TOTAL_SIZE_BYTES; sizeBytes += TLS_RECORD_SIZE_BYTES) {
-      int previousCapacity = input.getBacklog().capacity();
+      int previousCapacity = input.getPendingInput().capacity();
       boolean _ = input.bufferUnreadBytes(input.addReceived(record.duplicate()), 100);
-      copiedBytes += input.getBacklog().capacity() == previousCapacity ? 0 : sizeBytes;
+      copiedBytes += input.getPendingInput().capacity() == previousCapacity ? 0 : sizeBytes;
     }
 
-    assertEquals(TOTAL_SIZE_BYTES, input.getBacklog().readableBytes());
-    input.releaseBacklog();
+    assertEquals(TOTAL_SIZE_BYTES, input.getPendingInput().readableBytes());
+    input.releasePendingInput();
     assertTrue(copiedBytes <= 2 * TOTAL_SIZE_BYTES, "copiedBytes=" + copiedBytes);
   }
 }

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** The broker's side of its {@link Watchdog}: starts the process and sends it heartbeats. */
 public final class WatchdogLauncher {
-  private static final Logger LOGGER = LoggerFactory.getLogger(WatchdogLauncher.class);
+  private static final Logger LOG = LoggerFactory.getLogger(WatchdogLauncher.class);
   private static final long RESTART_DELAY_MS = 5000;
   private static final List<String> JVM_OPTIONS =
       List.of(
@@ -59,11 +59,11 @@ public final class WatchdogLauncher {
         if (exitCode == Watchdog.NO_ACCESS_EXIT_CODE) {
           return;
         }
-        LOGGER.warn("The watchdog ended with exitCode={}, and is started again", exitCode);
+        LOG.warn("The watchdog ended with exitCode={}, and is started again", exitCode);
         Thread.sleep(RESTART_DELAY_MS);
       }
     } catch (IOException | InterruptedException e) {
-      LOGGER.warn(
+      LOG.warn(
           "Cannot run the watchdog; clients wait for their timeouts if this broker freezes", e);
     }
   }
@@ -77,7 +77,7 @@ public final class WatchdogLauncher {
         Thread.sleep(Watchdog.HEARTBEAT_INTERVAL_MS);
       }
     } catch (IOException e) {
-      LOGGER.debug("The watchdog's pipe is closed", e);
+      LOG.debug("The watchdog's pipe is closed", e);
     }
   }
 }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * empty or an old disk catches up under the same leader.
  */
 final class FollowerAppender extends LogAppenderBase {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
+  private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
   private static final int MAX_BATCH_SIZE_BYTES = 1 << 20;
 
   private final Semaphore wakeUps = new Semaphore(0);
@@ -81,7 +81,7 @@ final class FollowerAppender extends LogAppenderBase {
       throw e;
     } catch (IOException e) {
       if (!failing) {
-        LOGGER.warn("Cannot replicate to controller {}: {}", getFollowerId(), e.getMessage());
+        LOG.warn("Cannot replicate to controller {}: {}", getFollowerId(), e.getMessage());
       }
       failing = true;
     }
@@ -152,7 +152,7 @@ final class FollowerAppender extends LogAppenderBase {
       }
     }
     getFollower().setSnapshotIndex(snapshot.getIndex());
-    LOGGER.info(
+    LOG.info(
         "Sent the snapshot at index={} to controller {}", snapshot.getIndex(), getFollowerId());
   }
 

@@ -21,7 +21,7 @@ import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 final class BatchRewriter {
   /** Decides for the cursor's record whether it stays. */
   interface RecordFilter {
-    boolean retainsRecord(RecordCursor cursor) throws IOException;
+    boolean retainsRecord(StreamingRecordReader cursor) throws IOException;
   }
 
   private static final int DELETE_HORIZON_FLAG = 0x40;
@@ -31,7 +31,7 @@ final class BatchRewriter {
   /** A batch can grow if its producer compressed with a larger window than the default. */
   private static final int MAX_GROWTH_BYTES = 32 << 20;
 
-  private final RecordCursor cursor = new RecordCursor();
+  private final StreamingRecordReader cursor = new StreamingRecordReader();
 
   /** Returns the indexes of the records that {@code filter} retains. */
   BitSet selectRecords(RecordBatch batch, ByteBuffer source, RecordFilter filter) {

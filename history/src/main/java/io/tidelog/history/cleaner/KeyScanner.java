@@ -15,7 +15,7 @@ final class KeyScanner {
   private final OffsetMap offsets;
   private final AbortedRanges aborted;
   private final long startOffset;
-  private final RecordCursor cursor = new RecordCursor();
+  private final StreamingRecordReader cursor = new StreamingRecordReader();
   private final Map<Long, Long> undecidedOffsetsByProducerId = new HashMap<>();
   private long limitOffset;
   private long scannedOffset;

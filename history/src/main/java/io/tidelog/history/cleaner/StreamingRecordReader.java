@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Iterates over the records of a batch in constant memory. Kafka's iterator allocates each record's
  * key, value and headers, which in a compressed batch can take gigabytes. Not thread-safe.
  */
-final class RecordCursor implements AutoCloseable {
+final class StreamingRecordReader implements AutoCloseable {
   private static final int CHUNK_BYTES = 4096;
 
   private final BufferSupplier buffers = BufferSupplier.create();

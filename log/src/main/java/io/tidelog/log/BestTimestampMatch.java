@@ -8,11 +8,11 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The best match so far of a search that follows the rules of {@link RecordBatches#findOffset}. */
-final class TimestampSearch {
+final class BestTimestampMatch {
   private final long timestamp;
   private @Nullable TimestampedOffset match;
 
-  TimestampSearch(long timestamp) {
+  BestTimestampMatch(long timestamp) {
     this.timestamp = timestamp;
   }
 

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a topic from the bytes of a request without allocating. Immutable; uses open addressing.
  */
-public final class TopicTable {
-  static final TopicTable EMPTY = new TopicTable(List.of());
+public final class WireTopicTable {
+  static final WireTopicTable EMPTY = new WireTopicTable(List.of());
 
   private final @Nullable WireTopic[] slotsById;
   private final @Nullable WireTopic[] slotsByName;
   private final int mask;
 
-  private TopicTable(List<WireTopic> topics) {
+  private WireTopicTable(List<WireTopic> topics) {
     int slotCount = Integer.highestOneBit(Math.max(1, topics.size())) * 4;
     mask = slotCount - 1;
     slotsById = new WireTopic[slotCount];
@@ -36,8 +36,8 @@ public final class TopicTable {
   }
 
   /** Returns a table of {@code topics} that shares the entries of unchanged ones. */
-  TopicTable withTopics(Collection<Topic> topics) {
-    return new TopicTable(
+  WireTopicTable withTopics(Collection<Topic> topics) {
+    return new WireTopicTable(
         topics.stream()
             .map(
                 topic -> {

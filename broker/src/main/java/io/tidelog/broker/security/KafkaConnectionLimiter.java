@@ -23,9 +23,9 @@ import org.slf4j.LoggerFactory;
  * Applies the limits on the number and the rate of connections, and then authenticates.
  * Thread-safe.
  */
-final class ConnectionLimiter implements ConnectionAdmission {
-  private static final RateLimitedLogger LOGGER =
-      new RateLimitedLogger(LoggerFactory.getLogger(ConnectionLimiter.class));
+final class KafkaConnectionLimiter implements ConnectionAdmission {
+  private static final RateLimitedLogger LOG =
+      new RateLimitedLogger(LoggerFactory.getLogger(KafkaConnectionLimiter.class));
   private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
   private static final int MAX_RESERVED_FILE_COUNT = 2000;
   private static final long MAX_ADDRESS_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
@@ -40,7 +40,7 @@ final class ConnectionLimiter implements ConnectionAdmission {
   private final ConnectionRateLimit brokerRate = new ConnectionRateLimit(MAX_BROKER_DELAY_NS);
   private final int defaultMaxCount = computeDefaultMaxCount();
 
-  ConnectionLimiter(
+  KafkaConnectionLimiter(
       DynamicBrokerSettings settings,
       Quotas quotas,
       Map<String, ChannelAuthenticator> authenticatorsByListener,
@@ -149,7 +149,7 @@ final class ConnectionLimiter implements ConnectionAdmission {
   }
 
   private static void closeChannel(Channel channel, InetAddress cause, String reason) {
-    LOGGER.logEvent(
+    LOG.logEvent(
         cause, () -> "Closing the connection from " + channel.remoteAddress() + ": " + reason);
     var _ = channel.close();
   }
