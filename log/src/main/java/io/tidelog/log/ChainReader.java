@@ -55,7 +55,8 @@ final class ChainReader {
     long endOffset = partition.getHighWatermark();
     context.scheduler.execute(
         () ->
-            searchLinks(timestamp, new BestTimestampMatch(timestamp), startOffset, endOffset, result));
+            searchLinks(
+                timestamp, new BestTimestampMatch(timestamp), startOffset, endOffset, result));
     return result;
   }
 

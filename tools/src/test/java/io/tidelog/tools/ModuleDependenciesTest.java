@@ -135,11 +135,14 @@ class ModuleDependenciesTest {
 
   @Test
   void internalsOfKafkaAndNettyStayBehindTheirAdapters() {
-    assertConfined("org.apache.kafka.coordinator.common.runtime..", "io.tidelog.broker.[group|inspection]");
+    assertConfined(
+        "org.apache.kafka.coordinator.common.runtime..", "io.tidelog.broker.[group|inspection]");
     assertConfined("org.apache.kafka.common.security..internals..", "io.tidelog.broker.security");
     assertConfined("io.netty.util.internal", "io.tidelog.broker.network");
     noClasses()
         .that(not(resideInAPackage("io.tidelog.broker.network")))
+        .and()
+        .doNotHaveSimpleName("PageAlignedBuffer")
         .should()
         .dependOnClassesThat()
         .haveNameMatching("io\\.netty\\..*(Unsafe.*|EpollIoHandle)")

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The received bytes of one connection. Sockets are read into a buffer that the event loop shares,
  * where complete requests are processed in place. Only what remains is copied to the connection's
- * pending input, which grows with the bytes that arrive and not with the size that a request announces.
- * Confined to the connection's event loop.
+ * pending input, which grows with the bytes that arrive and not with the size that a request
+ * announces. Confined to the connection's event loop.
  */
 @SuppressWarnings("ReferenceEquality") // Buffers are compared by identity, not by content.
 final class RequestInput {

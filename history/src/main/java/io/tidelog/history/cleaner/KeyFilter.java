@@ -82,7 +82,8 @@ final class KeyFilter {
             batchNeedsHorizon ? OptionalLong.of(newDeleteHorizonMs) : OptionalLong.empty());
   }
 
-  private boolean retainsRecord(RecordBatch batch, StreamingRecordReader cursor) throws IOException {
+  private boolean retainsRecord(RecordBatch batch, StreamingRecordReader cursor)
+      throws IOException {
     if (cursor.getOffset() >= limitOffset) {
       return true;
     }
