@@ -5,6 +5,7 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.ReopeningVolume;
+import io.tidelog.wal.Version1Probe;
 import io.tidelog.wal.WalLayout;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -112,14 +113,9 @@ final class WalOpener {
 
   private void reserveVolume(BlockVolume volume) {
     context.scheduler.onCompletion(
-        volume
-            .reserveVolume(wal.holderEpoch())
-            .thenCompose(
-                outcome ->
-                    outcome == BlockVolume.ReservationOutcome.RESERVED
-                            && wal.phase() == Wal.Phase.REVOKED
-                        ? WalLayout.of(wal).fence().writeFence(volume).thenApply(_ -> outcome)
-                        : CompletableFuture.completedFuture(outcome)),
+        wal.phase() == Wal.Phase.REVOKED
+            ? fenceVolume(volume)
+            : volume.reserveVolume(wal.holderEpoch()),
         outcome -> {
           if (closed) {
             return;
@@ -130,5 +126,19 @@ final class WalOpener {
           }
         },
         error -> retryStep(() -> reserveVolume(volume), error));
+  }
+
+  private CompletableFuture<BlockVolume.ReservationOutcome> fenceVolume(BlockVolume volume) {
+    var probeRead = Version1Probe.readProbe(volume, WalLayout.of(wal));
+    return volume
+        .reserveVolume(wal.holderEpoch())
+        .thenCompose(
+            outcome ->
+                outcome == BlockVolume.ReservationOutcome.RESERVED
+                    ? probeRead
+                        .thenCompose(probe -> probe.copyToMarker(volume))
+                        .thenCompose(_ -> WalLayout.of(wal).fence().writeFence(volume))
+                        .thenApply(_ -> outcome)
+                    : CompletableFuture.completedFuture(outcome));
   }
 }

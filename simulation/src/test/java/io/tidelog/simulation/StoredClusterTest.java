@@ -12,6 +12,7 @@ import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.ObjectKeys;
 import io.tidelog.history.inspect.ObjectInspection;
+import io.tidelog.log.LogEvent;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
@@ -22,11 +23,13 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.wal.WalLayout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -145,6 +148,38 @@ class StoredClusterTest {
     // This kind exists only between a key compaction and the next index update.
     kinds.remove(ObjectFooter.Kind.PARTITION_ROOT);
     assertEquals(EnumSet.range(ObjectFooter.Kind.DATA, ObjectFooter.Kind.ROOT_PAGES), kinds);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void reportsDamageToTheLastFrameOfAStoredWal(Path fixture) throws IOException {
+    SimulatedCluster cluster =
+        StoredCluster.readFile(fixture.resolve(DATA_FILE_NAME)).loadCluster();
+    List<Wal> damagedWals = new ArrayList<>();
+    for (Wal wal : cluster.getState().getFleet().getWals()) {
+      cluster.getVolumes().getStorage().getBlocks(wal.volumeId()).values().stream()
+          .map(StoredFrame::new)
+          .filter(frame -> frame.getChecksumSeed() == WalLayout.of(wal).dataRing().checksumSeed())
+          .max(Comparator.comparingLong(StoredFrame::getPosition))
+          .ifPresent(
+              frame -> {
+                frame.block()[0] ^= 1;
+                damagedWals.add(wal);
+              });
+    }
+
+    cluster.getTrace().tolerateCorruption();
+    cluster.getController().electLeader();
+    startBrokers(cluster);
+    cluster.getScheduler().runFor(10_000);
+
+    assertTrue(
+        cluster.getBrokers().stream()
+            .anyMatch(broker -> broker.getLog().getEventCount(LogEvent.WAL_CORRUPT) > 0));
+    for (Wal wal : damagedWals) {
+      assertEquals(
+          wal.endPosition(), cluster.getState().getFleet().findWal(wal.walEpoch()).endPosition());
+    }
   }
 
   /** Also adds the fixture that the system property {@code fixture.name} names. */
