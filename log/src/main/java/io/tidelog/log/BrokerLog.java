@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.LeaderPartition;
@@ -162,10 +163,10 @@ public final class BrokerLog implements Log {
     return new LogStatistics(
         partitions.getPartitionCount(),
         heldWalsByHolderEpoch.size(),
-        sumOverTails(WalTail::getUnuploadedBytes),
+        heldWalsByHolderEpoch.values().stream().mapToLong(HeldWal::getUnuploadedBytes).sum(),
         appender == null ? 0 : appender.getUsedBytes(),
         appender == null ? 0 : appender.getVolume().getLayout().dataRing().getSizeBytes(),
-        sumOverTails(WalTail::getSnapshotSizeBytes));
+        appender == null ? 0 : appender.getCheckpointer().getStateSizeBytes());
   }
 
   /** Any thread may call this. */
@@ -252,11 +253,7 @@ public final class BrokerLog implements Log {
     return writerWal == null || !writerWal.isWritable() ? null : writerWal.getAppender();
   }
 
-  private long sumOverTails(ToLongFunction<WalTail> getValue) {
-    return heldWalsByHolderEpoch.values().stream()
-        .mapToLong(held -> held.sumOverTails(getValue))
-        .sum();
-  }
+  
 
   /** Any WAL that is written can receive a partition, so the smallest sets the limit. */
   private void updateMaxBatchSize() {
@@ -329,22 +326,22 @@ public final class BrokerLog implements Log {
     if (wals.isEmpty()) {
       return;
     }
-    Set<Long> partitionIds = new LinkedHashSet<>();
+    Set<PartitionKey> partitionIds = new LinkedHashSet<>();
     Set<Long> walEpochs = new HashSet<>();
     for (HeldWal held : wals) {
       walEpochs.add(held.getWal().walEpoch());
-      held.getAllTails().forEach(tail -> partitionIds.add(tail.key.partitionId()));
+      held.getAllTails().forEach(tail -> partitionIds.add(new PartitionKey(tail.key.partitionId())));
     }
     for (TopicView topic : view.topicsByNumber().values()) {
       for (Partition partition : topic.partitions()) {
         for (Tail tail : partition.tails()) {
           if (walEpochs.contains(tail.walEpoch())) {
-            partitionIds.add(partition.partitionId());
+            partitionIds.add(new PartitionKey(partition.partitionId()));
           }
         }
       }
     }
-    partitionIds.forEach(this::reconcilePartition);
+    partitionIds.forEach(key -> reconcilePartition(key.partitionId()));
   }
 
   /** An update does not list the partitions of a topic whose settings have changed. */
@@ -381,7 +378,7 @@ public final class BrokerLog implements Log {
       finishReconciliation();
     }
     while (!effects.changedPartitionIds.isEmpty()) {
-      reconcilePartition(effects.changedPartitionIds.removeFirst());
+      reconcilePartition(effects.changedPartitionIds.removeFirst().partitionId());
     }
     walOpen = isWriterWalOpen();
     if (partitions.hasChanges()) {

@@ -143,7 +143,9 @@ final class Checkpointer {
     return confirmedScanPosition;
   }
 
-  /** Takes time in proportion to the tails. */
+  long getStateSizeBytes() { return stateSizeBytes; }
+
+/** Takes time in proportion to the tails. */
   void measureState() {
     stateSizeBytes = tails.sumOverTails(WalTail::getSnapshotSizeBytes);
   }

@@ -57,7 +57,7 @@ abstract sealed class HeldWal implements WalOpener.Listener, TailManager.Holder
     return tails.getAllTails();
   }
 
-  abstract long sumOverTails(ToLongFunction<WalTail> getValue);
+  abstract long getUnuploadedBytes();
 
   /** See {@link TailManager#reconcilePartition}. The WAL must be ready. */
   abstract void reconcilePartition(long partitionId, @Nullable Partition partition);

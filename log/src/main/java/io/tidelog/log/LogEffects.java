@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.tidelog.metadata.model.PartitionKey;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
@@ -24,7 +25,7 @@ final class LogEffects {
   }
 
   /** The partitions of which a tail was added, removed, frozen or resumed, or lost its writer. */
-  final SequencedSet<Long> changedPartitionIds = new LinkedHashSet<>();
+  final SequencedSet<PartitionKey> changedPartitionIds = new LinkedHashSet<>();
 
   /** The partitions that have a new high watermark. */
   final List<OwnedPartition> advancedPartitions = new ArrayList<>();
@@ -36,7 +37,7 @@ final class LogEffects {
   }
 
   void addChangedTail(WalTail tail) {
-    changedPartitionIds.add(tail.key.partitionId());
+    changedPartitionIds.add(new PartitionKey(tail.key.partitionId()));
   }
 
   /** Removes an effect, and returns whether it was recorded. */

@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
@@ -20,7 +21,7 @@ final class OwnedPartitionTable {
   private final Long2ObjectHashMap<OwnedPartition> partitionsById = new Long2ObjectHashMap<>();
 
   /** The same entries, for other threads. */
-  private final Map<Long, OwnedPartition> sharedPartitionsById = new ConcurrentHashMap<>();
+  private final Map<PartitionKey, OwnedPartition> sharedPartitionsById = new ConcurrentHashMap<>();
 
   private List<OwnedPartition> changedPartitions = new ArrayList<>();
 
@@ -34,7 +35,7 @@ final class OwnedPartitionTable {
 
   /** Any thread may call this. */
   @Nullable OwnedPartition findSharedPartition(long partitionId) {
-    return sharedPartitionsById.get(partitionId);
+    return sharedPartitionsById.get(new PartitionKey(partitionId));
   }
 
   Collection<OwnedPartition> getPartitions() {
@@ -80,7 +81,7 @@ final class OwnedPartitionTable {
     if (owned != null && owned.getTail() != leaderTail) {
       owned.close();
       partitionsById.remove(partitionId);
-      sharedPartitionsById.remove(partitionId);
+      sharedPartitionsById.remove(new PartitionKey(partitionId));
       changedPartitions.add(owned);
     }
     if (leaderWal != null && leaderTail != null) {
@@ -106,7 +107,7 @@ final class OwnedPartitionTable {
     }
     if (existing == null) {
       partitionsById.put(owned.getPartitionId(), owned);
-      sharedPartitionsById.put(owned.getPartitionId(), owned);
+      sharedPartitionsById.put(new PartitionKey(owned.getPartitionId()), owned);
     }
   }
 }

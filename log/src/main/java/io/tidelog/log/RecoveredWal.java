@@ -74,8 +74,8 @@ final class RecoveredWal extends HeldWal {
   }
 
   @Override
-  long sumOverTails(ToLongFunction<WalTail> getValue) {
-    return callContained(() -> tails.sumOverTails(getValue), () -> 0L);
+  long getUnuploadedBytes() {
+    return callContained(tails::getUnuploadedBytes, () -> 0L);
   }
 
   @Override

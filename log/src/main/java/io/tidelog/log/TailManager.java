@@ -70,7 +70,7 @@ final class TailManager {
           (bounds == null || bounds.startOffset() > tail.getUploadedOffset())
               && tail.hasUnuploadedBatches();
       if (partition != null && bounds != null && bounds.walEpoch() == wal.walEpoch()) {
-        tail.applyBounds(bounds);
+        tails.applyBounds(tail, bounds);
         if (tail.isLast()) {
           handoffSender.applyAttempt(tail, partition.attempt());
         }

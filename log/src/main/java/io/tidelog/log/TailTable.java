@@ -1,5 +1,8 @@
 package io.tidelog.log;
 
+import java.util.Collection;
+import io.tidelog.metadata.model.PartitionKey;
+import io.tidelog.log.state.PartitionState;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tails of one WAL, in a deterministic order. Confined to the log's thread. */
 final class TailTable {
-  private final Map<Long, List<WalTail>> tailsByPartitionId = new LinkedHashMap<>();
+  private final Map<PartitionKey, List<WalTail>> tailsByPartitionId = new LinkedHashMap<>();
 
   /**
    * Includes every tail that has runs, so that the backlog's cost does not depend on idle tails.
@@ -27,6 +30,8 @@ final class TailTable {
   private final Set<WalTail> writtenTails = new LinkedHashSet<>();
 
   private final Consumer<WalTail> firstRunListener = writtenTails::add;
+  private final Set<WalTail> incomingTails = new LinkedHashSet<>();
+  private int openTailCount;
 
   void addTail(WalTail tail) {
     tail.setFirstRunListener(firstRunListener);
@@ -35,15 +40,26 @@ final class TailTable {
     }
     List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
     tails.add(tail);
-    tailsByPartitionId.put(tail.key.partitionId(), tails);
+    tailsByPartitionId.put(new PartitionKey(tail.key.partitionId()), List.copyOf(tails));
+    openTailCount += tail.isLast() ? 1 : 0;
+    if (tail.getPhase() == WalTail.Phase.INCOMING) {
+      incomingTails.add(tail);
+    }
+  }
+
+  /** Calls {@link WalTail#applyBounds} for a tail of this table, which may open or seal it. */
+  void applyBounds(WalTail tail, Tail bounds) {
+    removeFromPhase(tail);
+    tail.applyBounds(bounds);
+    openTailCount += tail.isLast() ? 1 : 0;
   }
 
   void removeTail(WalTail tail) {
-    tail.release();
+    removeFromPhase(tail); tail.release();
     writtenTails.remove(tail);
     List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
     tails.remove(tail);
-    tailsByPartitionId.compute(tail.key.partitionId(), (_, _) -> tails.isEmpty() ? null : tails);
+    tailsByPartitionId.compute(new PartitionKey(tail.key.partitionId()), (_, _) -> tails.isEmpty() ? null : List.copyOf(tails));
   }
 
   @CanIgnoreReturnValue
@@ -64,7 +80,7 @@ final class TailTable {
 
   /** Returns a partition's tails. Later changes to the table do not affect the list. */
   List<WalTail> getTails(long partitionId) {
-    return tailsByPartitionId.getOrDefault(partitionId, List.of());
+    return tailsByPartitionId.getOrDefault(new PartitionKey(partitionId), List.of());
   }
 
   /** Returns every tail. Later changes to the table do not affect the list. */
@@ -84,8 +100,19 @@ final class TailTable {
     return List.copyOf(writtenTails);
   }
 
+  /** Returns a live view. */
+  Collection<WalTail> getIncomingTails() {
+    return incomingTails;
+  }
+
+  
+
+  long getUnuploadedBytes() {
+    return writtenTails.stream().mapToLong(WalTail::getUnuploadedBytes).sum();
+  }
+
   boolean hasOpenTail() {
-    return tailsByPartitionId.values().stream().flatMap(List::stream).anyMatch(WalTail::isLast);
+    return openTailCount > 0;
   }
 
   /** Throws if a tail that the view has in this WAL is missing from this table or shorter. */
@@ -120,5 +147,13 @@ final class TailTable {
       }
     }
     return sum;
+  }
+
+  private void removeFromPhase(WalTail tail) {
+    if (tail.isLast()) {
+      openTailCount--;
+    } else if (tail.getPhase() == WalTail.Phase.INCOMING) {
+      incomingTails.remove(tail);
+    }
   }
 }

@@ -83,8 +83,8 @@ final class WriterWal extends HeldWal {
   }
 
   @Override
-  long sumOverTails(ToLongFunction<WalTail> getValue) {
-    return tails.sumOverTails(getValue);
+  long getUnuploadedBytes() {
+    return tails.getUnuploadedBytes();
   }
 
   @Override
@@ -118,15 +118,13 @@ final class WriterWal extends HeldWal {
       getAppender().getCommitter().requestCommit();
       checkpointer.measureState();
       checkpointer.startRotationIfDue();
-      List<WalTail> allTails = tails.getAllTails();
       if (getAppender()
           .getProducerBudget()
-          .advanceSecond(allTails.stream().map(tail -> tail.state).toList())) {
+          .advanceSecond(tails.getAllTails().stream().map(tail -> tail.state).toList())) {
         context.countEvent(LogEvent.PRODUCERS_EVICTED);
       }
       // An attempt can begin and end between two views, and then no update names its partition.
-      allTails.stream()
-          .filter(tail -> tail.getPhase() == WalTail.Phase.INCOMING)
+      tails.getIncomingTails()
           .forEach(context.effects::addChangedTail);
     }
   }

@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -54,7 +55,22 @@ class TailTableTest {
     table.addTail(tail);
     assertTrue(table.hasOpenTail());
 
-    tail.applyBounds(new Tail(0, WAL_EPOCH, 0, 0));
+    table.applyBounds(tail, new Tail(0, WAL_EPOCH, 0, 0));
+    assertFalse(table.hasOpenTail());
+  }
+
+  @Test
+  void countsIncomingTailAsOpenFromItsCommitUntilItsRemoval() {
+    var tail = WalTail.createIncoming(new TailKey(0, 1), PartitionState.createEmpty(TOPIC), 1);
+    table.addTail(tail);
+    assertEquals(Set.of(tail), table.getIncomingTails());
+    assertFalse(table.hasOpenTail());
+
+    table.applyBounds(tail, new Tail(1, WAL_EPOCH, 0, Tail.OPEN_END));
+    assertEquals(Set.of(), table.getIncomingTails());
+    assertTrue(table.hasOpenTail());
+
+    table.removeTail(tail);
     assertFalse(table.hasOpenTail());
   }
 

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.Broker;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -25,7 +26,7 @@ final class ChangeTracker {
   private static final int MAX_FLEET_CHANGE_COUNT = 20_000;
 
   private final class BrokerChanges {
-    final ChangeLog<Long> partitionIds =
+    final ChangeLog<PartitionKey> partitionIds =
         new ChangeLog<>(
             () ->
                 Math.max(
@@ -34,7 +35,7 @@ final class ChangeTracker {
   }
 
   private final ChangeLog<Integer> topicNumbers = new ChangeLog<>(() -> MAX_TOPIC_CHANGE_COUNT);
-  private final ChangeLog<Long> routedPartitionIds = new ChangeLog<>(() -> MAX_ROUTE_CHANGE_COUNT);
+  private final ChangeLog<PartitionKey> routedPartitionIds = new ChangeLog<>(() -> MAX_ROUTE_CHANGE_COUNT);
   private final Map<Integer, BrokerChanges> changesByBrokerId = new HashMap<>();
   private final ChangeLog<Integer> brokerIds = new ChangeLog<>(() -> MAX_FLEET_CHANGE_COUNT);
   private final ChangeLog<Long> walEpochs = new ChangeLog<>(() -> MAX_FLEET_CHANGE_COUNT);
@@ -93,7 +94,7 @@ final class ChangeTracker {
 
   /** Records a new partition or a new owner, which concerns every broker. */
   void recordRouteChange(long partitionId) {
-    routedPartitionIds.recordChange(partitionId, version);
+    routedPartitionIds.recordChange(new PartitionKey(partitionId), version);
     routeVersion = version;
   }
 
@@ -101,7 +102,7 @@ final class ChangeTracker {
   void recordDetailChange(int brokerId, long partitionId) {
     if (brokerId != Broker.NO_BROKER) {
       BrokerChanges changes = getBrokerChanges(brokerId);
-      changes.partitionIds.recordChange(partitionId, version);
+      changes.partitionIds.recordChange(new PartitionKey(partitionId), version);
       changes.lastVersion = version;
     }
   }
@@ -144,13 +145,13 @@ final class ChangeTracker {
     return topicNumbers.getKeysAfter(knownVersion);
   }
 
-  Set<Long> getPartitionIdsAfter(int brokerId, long knownVersion) {
-    Set<Long> partitionIds = new LinkedHashSet<>(routedPartitionIds.getKeysAfter(knownVersion));
+  List<Long> getPartitionIdsAfter(int brokerId, long knownVersion) {
+    Set<PartitionKey> partitionIds = new LinkedHashSet<>(routedPartitionIds.getKeysAfter(knownVersion));
     BrokerChanges changes = changesByBrokerId.get(brokerId);
     if (changes != null) {
       partitionIds.addAll(changes.partitionIds.getKeysAfter(knownVersion));
     }
-    return partitionIds;
+    return partitionIds.stream().map(PartitionKey::partitionId).toList();
   }
 
   private BrokerChanges getBrokerChanges(int brokerId) {
