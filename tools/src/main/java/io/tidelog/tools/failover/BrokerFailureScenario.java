@@ -137,18 +137,18 @@ final class BrokerFailureScenario implements Scenario {
     }
     LocalNode victim = harness.getCluster().getNode(Role.BROKER, victimId);
     long startTimeNs = System.nanoTime();
-    Runnable endFault = injectFault(victim, harness, wal);
+    long startTimeMs = System.currentTimeMillis();
+Runnable endFault = injectFault(victim, harness, wal);
     if (fault == Fault.PAUSE) {
       Polling.sleepFor(PAUSE_DURATION);
       endFault.run();
       figures.addFigure("pause of the broker, ms", (System.nanoTime() - startTimeNs) / 1e6);
       return;
     }
-    figures.addFigure(
-        "failure to all partitions writable, ms",
-        Measurements.measureUntil(
-            startTimeNs, "every partition has a new owner", () -> harness.isEvacuated(wal)));
     Polling.sleepFor(FAULT_DURATION);
+    Polling.waitUntil("every partition has a new owner", ClusterHarness.TIMEOUT, () -> harness.isEvacuated(wal));
+    figures.addFigure("failure to all partitions writable, ms",
+        Measurements.measureUntilEvent(harness, fault == Fault.STALL ? ClusterStatus.EventType.EVACUATION : ClusterStatus.EventType.TAKEOVER, startTimeMs));
     endFault.run();
   }
 

@@ -1,5 +1,9 @@
 package io.tidelog.tools.failover;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.metadata.model.ClusterStatus;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -32,14 +36,31 @@ final class Measurements {
     return (System.nanoTime() - startTimeNs) / 1e6;
   }
 
+  /**
+   * Returns the milliseconds from {@code startTimeMs} to the end of the controller's first later
+   * event of {@code type}. Polling during the event would double the controller's work.
+   */
+  static double measureUntilEvent(ClusterHarness harness, ClusterStatus.EventType type, long startTimeMs) {
+    Supplier<OptionalLong> findEndTimeMs =
+        () -> harness.getAdmin().describeCluster().events().stream()
+                .filter(event -> event.type() == type)
+                .mapToLong(event -> event.startTimeMs() + event.durationMs())
+                .filter(endTimeMs -> endTimeMs >= startTimeMs)
+                .min();
+    Polling.waitUntil("the controller reports the " + type, ClusterHarness.TIMEOUT, () -> findEndTimeMs.get().isPresent());
+    return (double) (findEndTimeMs.get().orElseThrow() - startTimeMs);
+  }
+
   /** Moves a partition to the broker after its owner, among the first {@code brokerCount}. */
-  static double measureMove(
-      ClusterHarness harness, long partitionId, int brokerCount, long startTimeNs) {
+  @CanIgnoreReturnValue
+  static int requestMove(ClusterHarness harness, long partitionId, int brokerCount) {
     int targetId = (harness.getLeaderId(partitionId) + 1) % brokerCount;
-    harness
-        .getAdmin()
-        .submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, targetId)));
-    return measureUntil(
-        startTimeNs, "the move completes", () -> harness.getLeaderId(partitionId) == targetId);
+    harness.getAdmin().submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, targetId)));
+    return targetId;
+  }
+
+  static double measureMove(ClusterHarness harness, long partitionId, int brokerCount, long startTimeNs) {
+    int targetId = requestMove(harness, partitionId, brokerCount);
+    return measureUntil(startTimeNs, "the move completes", () -> harness.getLeaderId(partitionId) == targetId);
   }
 }

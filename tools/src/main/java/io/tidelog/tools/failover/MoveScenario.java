@@ -1,5 +1,7 @@
 package io.tidelog.tools.failover;
 
+import java.util.ArrayList;
+import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.tools.bench.BenchResult;
 import io.tidelog.tools.harness.ClusterHarness;
@@ -20,17 +22,17 @@ record MoveScenario(ScenarioOptions options) implements Scenario {
   public void runEvent(ClusterHarness harness, Figures figures) {
     long startTimeNs = System.nanoTime();
     List<Long> partitionIds = Measurements.listLoadedPartitions(harness);
-    for (int index = 0; index < MOVE_COUNT; index++) {
+    List<Long> requestTimesMs = new ArrayList<>();
+for (int index = 0; index < MOVE_COUNT; index++) {
       Duration delay =
           OFFSET_IN_SECOND.plusSeconds(index).minusNanos(System.nanoTime() - startTimeNs);
       Polling.sleepFor(delay.isNegative() ? Duration.ZERO : delay);
-      figures.addFigure(
-          "request to commit of each move, ms",
-          Measurements.measureMove(
-              harness,
-              partitionIds.get(index % partitionIds.size()),
-              options.brokerCount,
-              System.nanoTime()));
+      requestTimesMs.add(System.currentTimeMillis());
+      Measurements.requestMove(harness, partitionIds.get(index % partitionIds.size()), options.brokerCount);
+    }
+    Polling.sleepFor(Duration.ofMillis(500));
+    for (long requestTimeMs : requestTimesMs) {
+      figures.addFigure("request to commit of each move, ms", Measurements.measureUntilEvent(harness, ClusterStatus.EventType.MOVE, requestTimeMs));
     }
   }
 
