@@ -46,7 +46,9 @@ public final class StateWriter {
   }
 
   private static final int MAX_FRAME_SIZE_BYTES = 256 << 10;
-  private static final int MAX_IN_FLIGHT_COUNT = 2;
+  
+/** Only handoffs queue that many frames, since a rotation waits for each one. */
+private static final int MAX_IN_FLIGHT_COUNT = 8;
 
   private final WalVolume volume;
   private final Ring ring;
