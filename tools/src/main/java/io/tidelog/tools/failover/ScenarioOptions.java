@@ -39,6 +39,9 @@ final class ScenarioOptions {
       description = "Further partitions without traffic, on the brokers that stay. Default: 0")
   int idlePartitionCount;
 
+  @Option(names = "--idle-on-victim", description = "Creates the idle partitions on the failing broker instead, which loses them in the first run.")
+  boolean idleOnVictim;
+
   @Option(
       names = "--object-store-down",
       description = "The object store is unavailable from before the event until its verification.")

@@ -51,7 +51,7 @@ final class ScenarioRunner implements Scenario.Figures {
     runLoad(target, "--warmup 0 --duration 10");
     List<Integer> owners =
         IntStream.range(0, IDLE_TOPIC_PARTITION_COUNT)
-            .mapToObj(index -> index % (options.brokerCount - 1))
+            .mapToObj(index -> options.idleOnVictim ? options.brokerCount - 1 : index % (options.brokerCount - 1))
             .toList();
     for (int index = 0; index < options.idlePartitionCount; index += owners.size()) {
       int count = Math.min(owners.size(), options.idlePartitionCount - index);
