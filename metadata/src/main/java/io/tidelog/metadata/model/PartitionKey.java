@@ -15,6 +15,7 @@ public record PartitionKey(long partitionId) {
 
   @Override
   public int hashCode() {
-    return Hashing.hash(partitionId);
+    // The partitions of a topic get adjacent buckets, so that a pass in id order has few cache misses.
+return Hashing.hash(PartitionIds.getTopicNumber(partitionId)) + PartitionIds.getPartitionIndex(partitionId);
   }
 }
