@@ -121,6 +121,8 @@ final class FaultSchedule {
         triggerAction(random.nextBoolean() ? move.sourceWalEpoch() : move.targetWalEpoch());
       }
       case SupervisorCommand.AssignRecoverer assign -> triggerAction(assign.walEpoch());
+      case SupervisorCommand.FenceBroker _ ->
+          cluster.getState().getFleet().getWals().stream().filter(Wal::awaitsRecovery).forEach(wal -> triggerAction(wal.walEpoch()));
       case BrokerCommand.CommitWalEnd commit -> triggerAction(commit.walEpoch());
       case BrokerCommand.CommitHandoffs commit -> triggerAction(commit.sourceWalEpoch());
       case BrokerCommand.RetireSlowWal retire -> triggerAction(retire.walEpoch());

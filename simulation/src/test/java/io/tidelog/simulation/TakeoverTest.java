@@ -29,7 +29,7 @@ class TakeoverTest {
       cluster.getScheduler().runFor(200);
       long walEpoch = scenario.getPartition().walEpoch();
       cluster.getBroker(0).killProcess(false);
-      scenario.runUntilApplied(SupervisorCommand.AssignRecoverer.class);
+      scenario.runUntil(() -> scenario.getOwningWal().holderBrokerId() > 0);
       int recovererId = scenario.getOwningWal().holderBrokerId();
       scenario.runEvents(eventCount);
       completed = scenario.isEveryPartitionServed();
@@ -73,7 +73,7 @@ class TakeoverTest {
     var _ = new Workload(cluster, 5, 2_000);
     scenario.runUntil(() -> log.getEventCount(LogEvent.SNAPSHOT_ROTATION) > rotationCount + 1);
     cluster.getBroker(0).killProcess(false);
-    scenario.runUntilApplied(SupervisorCommand.AssignRecoverer.class);
+    scenario.runUntil(() -> scenario.getOwningWal().holderBrokerId() > 0);
     scenario.runUntil(scenario::isEveryPartitionServed);
     assertEquals(1, cluster.getBroker(1).getLog().getEventCount(LogEvent.WAL_RECOVERED));
   }

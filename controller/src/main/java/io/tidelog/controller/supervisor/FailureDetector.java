@@ -193,20 +193,25 @@ final class FailureDetector {
   }
 
   private void fenceBroker(Broker broker, String reason) {
-    var command = new SupervisorCommand.FenceBroker(broker.brokerId(), broker.brokerEpoch());
+    var key = new SupervisorCommand.FenceBroker(broker.brokerId(), broker.brokerEpoch());
     Broker current = context.getFleet().findBroker(broker.brokerId());
     if (current != null
         && current.isRunning()
         && current.brokerEpoch() == broker.brokerEpoch()
-        && !context.isPending(command)) {
+        && !context.isPending(key)) {
       LOG.warn(
           "Fencing brokerId={}, brokerEpoch={}: {}",
           broker.brokerId(),
           broker.brokerEpoch(),
           reason);
       context.metrics.fencedBrokers.inc();
-      context.submitCommand(command);
-    }
+      context.submitCommand(key, new SupervisorCommand.FenceBroker(broker.brokerId(), broker.brokerEpoch(), areFollowersResponsive(broker))); } }
+
+  private boolean areFollowersResponsive(Broker broker) {
+    FleetTable fleet = context.getFleet();
+    return fleet.getHeldWals(broker.brokerId()).stream()
+        .flatMap(wal -> fleet.getStandbys(wal).stream().filter(standby -> standby.brokerEpoch() == wal.followerEpoch()))
+        .allMatch(this::isResponsive);
   }
 
   /** A session starts when this leader first sees the broker, so a new leader waits one timeout. */

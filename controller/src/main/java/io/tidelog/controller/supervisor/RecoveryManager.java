@@ -65,6 +65,10 @@ final class RecoveryManager {
           && !context.isPending(new RecovererKey(wal.walEpoch()))) {
         Recovery recovery =
             recoveriesByWalEpoch.computeIfAbsent(wal.walEpoch(), _ -> new Recovery());
+        if (wal.holderBrokerId() != Broker.NO_BROKER) {
+          // The fence may have promoted the follower.
+          recovery.assignmentCountByBrokerId.putIfAbsent(wal.holderBrokerId(), 1);
+        }
         if (wal.holderBrokerId() == Broker.NO_BROKER || isStuck(wal, recovery)) {
           assignRecoverer(wal, recovery);
         }

@@ -12,9 +12,16 @@ import org.jspecify.annotations.Nullable;
  * Decisions of the controller leader. Each states what it expects, so a stale one has no effect.
  */
 public sealed interface SupervisorCommand extends Command {
-  /** Moves a registration to FENCED and revokes every WAL that it holds. */
+  /**
+   * Moves a registration to FENCED and revokes every WAL that it holds.
+   *
+   * @param promotesFollowers whether each follower that recovers no other WAL becomes the recoverer
+   *     at once, which saves one commit
+   */
   @Tag(401)
-  record FenceBroker(int brokerId, long brokerEpoch) implements SupervisorCommand {}
+  record FenceBroker(int brokerId, long brokerEpoch, boolean promotesFollowers) implements SupervisorCommand {
+    public FenceBroker(int brokerId, long brokerEpoch) { this(brokerId, brokerEpoch, false); }
+  }
 
   /** Sets or clears a broker's degradation. A weight of 0 also fences the registration. */
   @Tag(413)

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.metadata.model.Wal;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import static java.util.Objects.requireNonNull;
@@ -82,6 +83,14 @@ final class BrokerTransitions {
                 : null,
             command.configuration()));
     return brokerEpoch;
+  }
+
+  void fenceBroker(SupervisorCommand.FenceBroker command) {
+    List<Wal> heldWals = fleet.getHeldWals(command.brokerId());
+    fenceBroker(command.brokerId(), command.brokerEpoch());
+    if (command.promotesFollowers()) {
+      heldWals.forEach(wal -> wals.promoteFollower(wal.walEpoch()));
+    }
   }
 
   void fenceBroker(int brokerId, long brokerEpoch) {

@@ -184,8 +184,7 @@ public final class ClusterState {
       case SupervisorCommand.BeginHandoffs begin -> {
         return new HandoffTransitions(tables).beginHandoffs(begin.moves());
       }
-      case SupervisorCommand.FenceBroker(int brokerId, long brokerEpoch) ->
-          new BrokerTransitions(tables).fenceBroker(brokerId, brokerEpoch);
+      case SupervisorCommand.FenceBroker fence -> new BrokerTransitions(tables).fenceBroker(fence);
       case SupervisorCommand.SetDegradation set ->
           new BrokerTransitions(tables).setDegradation(set);
       case SupervisorCommand.CompleteDrain(int brokerId, long brokerEpoch) -> {

@@ -128,6 +128,17 @@ final class WalTransitions {
     replaceHolder(wal, broker.brokerId(), wal.endPosition());
   }
 
+  void promoteFollower(long walEpoch) {
+    Wal wal = requireRevokedWal(walEpoch);
+    for (Broker standby : fleet.getStandbys(wal)) {
+      if (standby.brokerEpoch() == wal.followerEpoch()
+          && fleet.getHeldWals(standby.brokerId()).stream().noneMatch(held -> held.phase() == Wal.Phase.REVOKED)
+          && !partitions.getTailIds(walEpoch).isEmpty()) {
+        replaceHolder(wal, standby.brokerId(), wal.endPosition());
+      }
+    }
+  }
+
   void assignFollowers(Map<Long, Long> brokerEpochByWalEpoch) {
     brokerEpochByWalEpoch.forEach(
         (walEpoch, brokerEpoch) -> {
