@@ -41,7 +41,7 @@ final class TrainingRun {
       Polling.waitUntil(
           node + " is ready", TIMEOUT, () -> client.checkHealth() == NodeHttpClient.Health.READY);
     }
-    TrainingTraffic.runClients(cluster.getBootstrap(), TIMEOUT);
+    TrainingTraffic.runClients(cluster, TIMEOUT);
     var _ = StatusCollector.collectRemoteStatus(cluster.getClientSettings(), true);
   }
 

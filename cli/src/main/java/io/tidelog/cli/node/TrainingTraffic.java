@@ -1,5 +1,11 @@
 package io.tidelog.cli.node;
 
+import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.model.Topic;
+import static java.util.Objects.requireNonNull;
 import io.tidelog.cli.admin.Polling;
 import java.time.Duration;
 import java.util.List;
@@ -13,20 +19,21 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Produces, fetches and commits around a move from broker 0 to broker 1. A new broker would
- * otherwise load these classes while its first partitions are paused.
+ * Produces, fetches and commits around a move from broker 0 to broker 1 and a takeover of broker
+ * 1. A broker would otherwise load these classes while partitions are paused.
  */
 final class TrainingTraffic {
   private static final TopicPartition PARTITION = new TopicPartition("training", 0);
+private static final String GROUP_ID = "training";
 
   private TrainingTraffic() {}
 
-  static void runClients(String bootstrap, Duration timeout) {
-    Map<String, Object> settings = Map.of("bootstrap.servers", bootstrap, "group.id", "training");
+  static void runClients(LocalCluster cluster, Duration timeout) { Map<String, Object> settings = Map.of("bootstrap.servers", cluster.getBootstrap(), "group.id", GROUP_ID);
     try (Admin admin = Admin.create(settings);
         var producer =
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
@@ -48,12 +55,27 @@ final class TrainingTraffic {
             timeout,
             () -> awaitResult(admin.listPartitionReassignments().reassignments()).isEmpty());
         var _ = producer.send(new ProducerRecord<>(PARTITION.topic(), "key", "value"));
+        if (brokerId == 1) {
+          producer.flush();
+          fenceBroker(cluster, brokerId, timeout);
+        }
         Polling.waitUntil(
             "the record is delivered",
             timeout,
             () -> !consumer.poll(Duration.ofSeconds(1)).isEmpty());
         consumer.commitSync();
       }
+    }
+  }
+
+  /** Moves the group's partition to the broker first, so that the takeover loads a coordinator. */
+  private static void fenceBroker(LocalCluster cluster, int brokerId, Duration timeout) {
+    try (var admin = new ClusterAdmin(cluster.getClientSettings())) {
+      ClusterView view = admin.fetchView();
+      int partitionCount = requireNonNull(view.topicsByName().get(Topic.CONSUMER_OFFSETS)).partitionCount();
+      admin.movePartition(Topic.CONSUMER_OFFSETS, Utils.abs(GROUP_ID.hashCode()) % partitionCount, brokerId, timeout);
+      long brokerEpoch = requireNonNull(view.brokers().get(brokerId)).brokerEpoch();
+      admin.submitCommand(new SupervisorCommand.FenceBroker(brokerId, brokerEpoch, true));
     }
   }
 
