@@ -67,6 +67,7 @@ final class HandoffSender {
   private final LogContext context;
   private final Wal wal;
   private final Source source;
+private final HandoffCommitter committer;
   private final LinkedHashMap<Long, ArrayDeque<Move>> movesByTargetWalEpoch = new LinkedHashMap<>();
   private int transferCount;
 
@@ -74,6 +75,7 @@ final class HandoffSender {
     this.context = context;
     this.wal = wal;
     this.source = source;
+committer = new HandoffCommitter(context, wal, source);
   }
 
   /** Follows the view's attempt for an open tail. {@link #startTransfers} acts on new ones. */
@@ -171,10 +173,7 @@ final class HandoffSender {
   private void submitCommit(List<Move> moves) {
     if (!moves.isEmpty()) {
       context.countEvent(LogEvent.HANDOFF_SUBMITTED);
-      var commit =
-          new BrokerCommand.CommitHandoffs(
-              wal.walEpoch(), wal.holderEpoch(), moves.stream().map(Move::toHandoff).toList());
-      context.submitUntilDecided(commit, () -> !source.isClosed(), _ -> {});
+      committer.commitHandoffs(moves.stream().map(Move::toHandoff).toList());
     }
     finishTransfer();
   }

@@ -1,0 +1,58 @@
+package io.tidelog.log;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import java.util.List;
+import io.tidelog.metadata.model.Wal;
+
+/**
+ * Submits the commits of one WAL's handoffs. It merges those that wait, because a command costs the
+ * controller more than its handoffs do. Confined to the log's thread.
+ */
+final class HandoffCommitter {
+  /** Of handoffs plus their open transactions, which keeps a command far below its size limit. */
+  private static final int MAX_MERGED_ENTRY_COUNT = 4096;
+
+  private final LogContext context;
+  private final Wal wal;
+  private final HandoffSender.Source source;
+  private final ArrayDeque<List<BrokerCommand.Handoff>> queuedTransfers = new ArrayDeque<>();
+  private int pendingCommandCount;
+
+  HandoffCommitter(LogContext context, Wal wal, HandoffSender.Source source) {
+    this.context = context;
+    this.wal = wal;
+    this.source = source;
+  }
+
+  /** The planned moves of a writable source never wait, since that would lengthen their pause. */
+  void commitHandoffs(List<BrokerCommand.Handoff> handoffs) {
+    queuedTransfers.add(handoffs);
+    submitCommand();
+  }
+
+  private void submitCommand() {
+    if (queuedTransfers.isEmpty() || (pendingCommandCount > 0 && !source.isWritable())) {
+      return;
+    }
+    List<BrokerCommand.Handoff> handoffs = new ArrayList<>();
+    int entryCount = 0;
+    do {
+      entryCount += countEntries(queuedTransfers.getFirst());
+      handoffs.addAll(queuedTransfers.removeFirst());
+    } while (!queuedTransfers.isEmpty() && entryCount + countEntries(queuedTransfers.getFirst()) <= MAX_MERGED_ENTRY_COUNT);
+    pendingCommandCount++;
+    context.submitUntilDecided(
+        new BrokerCommand.CommitHandoffs(wal.walEpoch(), wal.holderEpoch(), handoffs),
+        () -> !source.isClosed(),
+        _ -> {
+          pendingCommandCount--;
+          submitCommand();
+        });
+  }
+
+  private static int countEntries(List<BrokerCommand.Handoff> handoffs) {
+    return handoffs.stream().mapToInt(handoff -> 1 + handoff.openTransactions().size()).sum();
+  }
+}
