@@ -42,6 +42,9 @@ final class ScenarioOptions {
   @Option(names = "--idle-on-victim", description = "Creates the idle partitions on the failing broker instead, which loses them in the first run.")
   boolean idleOnVictim;
 
+  @Option(names = "--initial-load-seconds", paramLabel = "SECONDS", description = "The load before the first run, during which the new JVMs compile their data path. Default: ${DEFAULT-VALUE}")
+  int initialLoadSeconds = 10;
+
   @Option(
       names = "--object-store-down",
       description = "The object store is unavailable from before the event until its verification.")

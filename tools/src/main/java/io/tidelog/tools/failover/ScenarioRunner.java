@@ -44,11 +44,12 @@ final class ScenarioRunner implements Scenario.Figures {
     this.options = options;
     this.loadArguments = loadArguments;
     createLoadOptions("");
+createLoadOptions("--duration " + options.initialLoadSeconds);
   }
 
   /** Creates the topics and their producer state, with a load that also warms up every JVM. */
   void prepareCluster(ClusterHarness target) {
-    runLoad(target, "--warmup 0 --duration 10");
+    runLoad(target, "--warmup 0 --duration " + options.initialLoadSeconds);
     List<Integer> owners =
         IntStream.range(0, IDLE_TOPIC_PARTITION_COUNT)
             .mapToObj(index -> options.idleOnVictim ? options.brokerCount - 1 : index % (options.brokerCount - 1))
