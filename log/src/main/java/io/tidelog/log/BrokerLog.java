@@ -1,6 +1,5 @@
 package io.tidelog.log;
 
-import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.LeaderPartition;
@@ -10,6 +9,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
@@ -28,7 +28,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -253,8 +252,6 @@ public final class BrokerLog implements Log {
     return writerWal == null || !writerWal.isWritable() ? null : writerWal.getAppender();
   }
 
-  
-
   /** Any WAL that is written can receive a partition, so the smallest sets the limit. */
   private void updateMaxBatchSize() {
     view.wals().values().stream()
@@ -330,7 +327,8 @@ public final class BrokerLog implements Log {
     Set<Long> walEpochs = new HashSet<>();
     for (HeldWal held : wals) {
       walEpochs.add(held.getWal().walEpoch());
-      held.getAllTails().forEach(tail -> partitionIds.add(new PartitionKey(tail.key.partitionId())));
+      held.getAllTails()
+          .forEach(tail -> partitionIds.add(new PartitionKey(tail.key.partitionId())));
     }
     for (TopicView topic : view.topicsByNumber().values()) {
       for (Partition partition : topic.partitions()) {

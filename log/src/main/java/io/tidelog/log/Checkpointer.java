@@ -143,9 +143,11 @@ final class Checkpointer {
     return confirmedScanPosition;
   }
 
-  long getStateSizeBytes() { return stateSizeBytes; }
+  long getStateSizeBytes() {
+    return stateSizeBytes;
+  }
 
-/** Takes time in proportion to the tails. */
+  /** Takes time in proportion to the tails. */
   void measureState() {
     stateSizeBytes = tails.sumOverTails(WalTail::getSnapshotSizeBytes);
   }

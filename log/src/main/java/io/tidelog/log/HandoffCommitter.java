@@ -1,10 +1,10 @@
 package io.tidelog.log;
 
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.tidelog.metadata.protocol.BrokerCommand;
 import java.util.List;
-import io.tidelog.metadata.model.Wal;
 
 /**
  * Submits the commits of one WAL's handoffs. It merges those that wait, because a command costs the
@@ -41,7 +41,8 @@ final class HandoffCommitter {
     do {
       entryCount += countEntries(queuedTransfers.getFirst());
       handoffs.addAll(queuedTransfers.removeFirst());
-    } while (!queuedTransfers.isEmpty() && entryCount + countEntries(queuedTransfers.getFirst()) <= MAX_MERGED_ENTRY_COUNT);
+    } while (!queuedTransfers.isEmpty()
+        && entryCount + countEntries(queuedTransfers.getFirst()) <= MAX_MERGED_ENTRY_COUNT);
     pendingCommandCount++;
     context.submitUntilDecided(
         new BrokerCommand.CommitHandoffs(wal.walEpoch(), wal.holderEpoch(), handoffs),

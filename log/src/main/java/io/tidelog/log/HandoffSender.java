@@ -67,7 +67,7 @@ final class HandoffSender {
   private final LogContext context;
   private final Wal wal;
   private final Source source;
-private final HandoffCommitter committer;
+  private final HandoffCommitter committer;
   private final LinkedHashMap<Long, ArrayDeque<Move>> movesByTargetWalEpoch = new LinkedHashMap<>();
   private int transferCount;
 
@@ -75,7 +75,7 @@ private final HandoffCommitter committer;
     this.context = context;
     this.wal = wal;
     this.source = source;
-committer = new HandoffCommitter(context, wal, source);
+    committer = new HandoffCommitter(context, wal, source);
   }
 
   /** Follows the view's attempt for an open tail. {@link #startTransfers} acts on new ones. */

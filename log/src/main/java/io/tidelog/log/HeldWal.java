@@ -6,7 +6,6 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,8 @@
 package io.tidelog.log;
 
-import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.Topic;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -9,7 +9,6 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.wal.WalLayout;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

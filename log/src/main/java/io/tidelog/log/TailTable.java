@@ -1,16 +1,15 @@
 package io.tidelog.log;
 
-import java.util.Collection;
-import io.tidelog.metadata.model.PartitionKey;
-import io.tidelog.log.state.PartitionState;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicView;
 import io.tidelog.wal.CorruptWalException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,11 +54,14 @@ final class TailTable {
   }
 
   void removeTail(WalTail tail) {
-    removeFromPhase(tail); tail.release();
+    removeFromPhase(tail);
+    tail.release();
     writtenTails.remove(tail);
     List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
     tails.remove(tail);
-    tailsByPartitionId.compute(new PartitionKey(tail.key.partitionId()), (_, _) -> tails.isEmpty() ? null : List.copyOf(tails));
+    tailsByPartitionId.compute(
+        new PartitionKey(tail.key.partitionId()),
+        (_, _) -> tails.isEmpty() ? null : List.copyOf(tails));
   }
 
   @CanIgnoreReturnValue
@@ -104,8 +106,6 @@ final class TailTable {
   Collection<WalTail> getIncomingTails() {
     return incomingTails;
   }
-
-  
 
   long getUnuploadedBytes() {
     return writtenTails.stream().mapToLong(WalTail::getUnuploadedBytes).sum();

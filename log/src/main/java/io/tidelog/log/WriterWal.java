@@ -13,7 +13,6 @@ import io.tidelog.wal.WalVolume;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,8 +123,7 @@ final class WriterWal extends HeldWal {
         context.countEvent(LogEvent.PRODUCERS_EVICTED);
       }
       // An attempt can begin and end between two views, and then no update names its partition.
-      tails.getIncomingTails()
-          .forEach(context.effects::addChangedTail);
+      tails.getIncomingTails().forEach(context.effects::addChangedTail);
     }
   }
 

@@ -122,7 +122,9 @@ final class FaultSchedule {
       }
       case SupervisorCommand.AssignRecoverer assign -> triggerAction(assign.walEpoch());
       case SupervisorCommand.FenceBroker _ ->
-          cluster.getState().getFleet().getWals().stream().filter(Wal::awaitsRecovery).forEach(wal -> triggerAction(wal.walEpoch()));
+          cluster.getState().getFleet().getWals().stream()
+              .filter(Wal::awaitsRecovery)
+              .forEach(wal -> triggerAction(wal.walEpoch()));
       case BrokerCommand.CommitWalEnd commit -> triggerAction(commit.walEpoch());
       case BrokerCommand.CommitHandoffs commit -> triggerAction(commit.sourceWalEpoch());
       case BrokerCommand.RetireSlowWal retire -> triggerAction(retire.walEpoch());

@@ -46,9 +46,9 @@ public final class StateWriter {
   }
 
   private static final int MAX_FRAME_SIZE_BYTES = 256 << 10;
-  
-/** Only handoffs queue that many frames, since a rotation waits for each one. */
-private static final int MAX_IN_FLIGHT_COUNT = 8;
+
+  /** Only handoffs queue that many frames, since a rotation waits for each one. */
+  private static final int MAX_IN_FLIGHT_COUNT = 8;
 
   private final WalVolume volume;
   private final Ring ring;

@@ -35,6 +35,12 @@ public final class ProcessSettings {
           "watchdog.enabled",
           true,
           "Whether a broker starts a child process that resets its incoming connections while the broker is frozen.");
+
+  public static final Setting<Boolean> FAST_EXIT_ENABLED =
+      Setting.ofBoolean(
+          "fast.exit.enabled",
+          true,
+          "Whether a broker starts an idle child process that shares its memory, so that a crash closes its connections before that memory is freed. ps shows the child with the broker's command line and resident size, but it uses no further memory.");
   public static final Setting<List<String>> JVM_OPTIONS =
       Setting.of(
           "jvm.options",

@@ -12,6 +12,7 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.Secrets;
 import io.tidelog.cli.console.LazyConsole;
 import io.tidelog.cli.http.HttpEndpoint;
+import io.tidelog.cli.watchdog.AddressSpaceHolder;
 import io.tidelog.cli.watchdog.WatchdogLauncher;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.common.Node;
@@ -44,6 +45,9 @@ final class NodeProcess {
 
   /** Returns once the node has retired. The node is closed when the JVM shuts down. */
   void runUntilRetired() {
+    if (role == Role.BROKER && settings.getValue(ProcessSettings.FAST_EXIT_ENABLED)) {
+      AddressSpaceHolder.startProcess();
+    }
     Node node = startNode();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
     if (role == Role.BROKER && settings.getValue(ProcessSettings.WATCHDOG_ENABLED)) {

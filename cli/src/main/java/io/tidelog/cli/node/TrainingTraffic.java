@@ -1,12 +1,13 @@
 package io.tidelog.cli.node;
 
-import io.tidelog.cli.admin.ClusterAdmin;
-import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.cli.local.LocalCluster;
-import io.tidelog.metadata.protocol.SupervisorCommand;
-import io.tidelog.metadata.model.Topic;
 import static java.util.Objects.requireNonNull;
+
+import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.local.LocalCluster;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.SupervisorCommand;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,21 +20,23 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 
 /**
- * Produces, fetches and commits around a move from broker 0 to broker 1 and a takeover of broker
- * 1. A broker would otherwise load these classes while partitions are paused.
+ * Produces, fetches and commits around a move from broker 0 to broker 1 and a takeover of broker 1.
+ * A broker would otherwise load these classes while partitions are paused.
  */
 final class TrainingTraffic {
   private static final TopicPartition PARTITION = new TopicPartition("training", 0);
-private static final String GROUP_ID = "training";
+  private static final String GROUP_ID = "training";
 
   private TrainingTraffic() {}
 
-  static void runClients(LocalCluster cluster, Duration timeout) { Map<String, Object> settings = Map.of("bootstrap.servers", cluster.getBootstrap(), "group.id", GROUP_ID);
+  static void runClients(LocalCluster cluster, Duration timeout) {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", cluster.getBootstrap(), "group.id", GROUP_ID);
     try (Admin admin = Admin.create(settings);
         var producer =
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
@@ -72,8 +75,13 @@ private static final String GROUP_ID = "training";
   private static void fenceBroker(LocalCluster cluster, int brokerId, Duration timeout) {
     try (var admin = new ClusterAdmin(cluster.getClientSettings())) {
       ClusterView view = admin.fetchView();
-      int partitionCount = requireNonNull(view.topicsByName().get(Topic.CONSUMER_OFFSETS)).partitionCount();
-      admin.movePartition(Topic.CONSUMER_OFFSETS, Utils.abs(GROUP_ID.hashCode()) % partitionCount, brokerId, timeout);
+      int partitionCount =
+          requireNonNull(view.topicsByName().get(Topic.CONSUMER_OFFSETS)).partitionCount();
+      admin.movePartition(
+          Topic.CONSUMER_OFFSETS,
+          Utils.abs(GROUP_ID.hashCode()) % partitionCount,
+          brokerId,
+          timeout);
       long brokerEpoch = requireNonNull(view.brokers().get(brokerId)).brokerEpoch();
       admin.submitCommand(new SupervisorCommand.FenceBroker(brokerId, brokerEpoch, true));
     }

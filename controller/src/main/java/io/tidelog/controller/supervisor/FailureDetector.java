@@ -205,12 +205,20 @@ final class FailureDetector {
           broker.brokerEpoch(),
           reason);
       context.metrics.fencedBrokers.inc();
-      context.submitCommand(key, new SupervisorCommand.FenceBroker(broker.brokerId(), broker.brokerEpoch(), areFollowersResponsive(broker))); } }
+      context.submitCommand(
+          key,
+          new SupervisorCommand.FenceBroker(
+              broker.brokerId(), broker.brokerEpoch(), areFollowersResponsive(broker)));
+    }
+  }
 
   private boolean areFollowersResponsive(Broker broker) {
     FleetTable fleet = context.getFleet();
     return fleet.getHeldWals(broker.brokerId()).stream()
-        .flatMap(wal -> fleet.getStandbys(wal).stream().filter(standby -> standby.brokerEpoch() == wal.followerEpoch()))
+        .flatMap(
+            wal ->
+                fleet.getStandbys(wal).stream()
+                    .filter(standby -> standby.brokerEpoch() == wal.followerEpoch()))
         .allMatch(this::isResponsive);
   }
 

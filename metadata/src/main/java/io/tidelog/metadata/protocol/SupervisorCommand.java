@@ -19,8 +19,11 @@ public sealed interface SupervisorCommand extends Command {
    *     at once, which saves one commit
    */
   @Tag(401)
-  record FenceBroker(int brokerId, long brokerEpoch, boolean promotesFollowers) implements SupervisorCommand {
-    public FenceBroker(int brokerId, long brokerEpoch) { this(brokerId, brokerEpoch, false); }
+  record FenceBroker(int brokerId, long brokerEpoch, boolean promotesFollowers)
+      implements SupervisorCommand {
+    public FenceBroker(int brokerId, long brokerEpoch) {
+      this(brokerId, brokerEpoch, false);
+    }
   }
 
   /** Sets or clears a broker's degradation. A weight of 0 also fences the registration. */

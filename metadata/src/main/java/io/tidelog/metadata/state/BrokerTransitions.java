@@ -1,11 +1,11 @@
 package io.tidelog.metadata.state;
 
-import io.tidelog.metadata.model.Wal;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand.RegisterBroker;
 import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.SupervisorCommand;

@@ -1,7 +1,7 @@
 package io.tidelog.metadata.state;
 
-import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.PartitionKey;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,7 +35,8 @@ final class ChangeTracker {
   }
 
   private final ChangeLog<Integer> topicNumbers = new ChangeLog<>(() -> MAX_TOPIC_CHANGE_COUNT);
-  private final ChangeLog<PartitionKey> routedPartitionIds = new ChangeLog<>(() -> MAX_ROUTE_CHANGE_COUNT);
+  private final ChangeLog<PartitionKey> routedPartitionIds =
+      new ChangeLog<>(() -> MAX_ROUTE_CHANGE_COUNT);
   private final Map<Integer, BrokerChanges> changesByBrokerId = new HashMap<>();
   private final ChangeLog<Integer> brokerIds = new ChangeLog<>(() -> MAX_FLEET_CHANGE_COUNT);
   private final ChangeLog<Long> walEpochs = new ChangeLog<>(() -> MAX_FLEET_CHANGE_COUNT);
@@ -146,7 +147,8 @@ final class ChangeTracker {
   }
 
   List<Long> getPartitionIdsAfter(int brokerId, long knownVersion) {
-    Set<PartitionKey> partitionIds = new LinkedHashSet<>(routedPartitionIds.getKeysAfter(knownVersion));
+    Set<PartitionKey> partitionIds =
+        new LinkedHashSet<>(routedPartitionIds.getKeysAfter(knownVersion));
     BrokerChanges changes = changesByBrokerId.get(brokerId);
     if (changes != null) {
       partitionIds.addAll(changes.partitionIds.getKeysAfter(knownVersion));

@@ -132,7 +132,8 @@ final class WalTransitions {
     Wal wal = requireRevokedWal(walEpoch);
     for (Broker standby : fleet.getStandbys(wal)) {
       if (standby.brokerEpoch() == wal.followerEpoch()
-          && fleet.getHeldWals(standby.brokerId()).stream().noneMatch(held -> held.phase() == Wal.Phase.REVOKED)
+          && fleet.getHeldWals(standby.brokerId()).stream()
+              .noneMatch(held -> held.phase() == Wal.Phase.REVOKED)
           && !partitions.getTailIds(walEpoch).isEmpty()) {
         replaceHolder(wal, standby.brokerId(), wal.endPosition());
       }

@@ -133,6 +133,27 @@ class FrozenBrokerTest {
     waitUntil("the watchdog has exited", () -> !hasPidDescriptor(watchdog));
   }
 
+  @Test
+  void endsAddressSpaceHolderWithItsStoppedBroker() {
+    ProcessHandle holder = findAddressSpaceHolder();
+
+    broker.pauseProcess();
+    broker.killProcess();
+
+    waitUntil("the holder has released the memory", () -> holder.info().command().isEmpty());
+  }
+
+  /** The child that has the broker's own arguments reads them from the shared address space. */
+  private ProcessHandle findAddressSpaceHolder() {
+    ProcessHandle process = ProcessHandle.of(broker.getPid()).orElseThrow();
+
+    return process
+        .children()
+        .filter(child -> child.info().commandLine().equals(process.info().commandLine()))
+        .findAny()
+        .orElseThrow();
+  }
+
   private void readFromNewConnection() throws IOException {
     try (var socket = new Socket(address.host(), address.port())) {
       socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());

@@ -138,7 +138,7 @@ final class BrokerFailureScenario implements Scenario {
     LocalNode victim = harness.getCluster().getNode(Role.BROKER, victimId);
     long startTimeNs = System.nanoTime();
     long startTimeMs = System.currentTimeMillis();
-Runnable endFault = injectFault(victim, harness, wal);
+    Runnable endFault = injectFault(victim, harness, wal);
     if (fault == Fault.PAUSE) {
       Polling.sleepFor(PAUSE_DURATION);
       endFault.run();
@@ -146,9 +146,16 @@ Runnable endFault = injectFault(victim, harness, wal);
       return;
     }
     Polling.sleepFor(FAULT_DURATION);
-    Polling.waitUntil("every partition has a new owner", ClusterHarness.TIMEOUT, () -> harness.isEvacuated(wal));
-    figures.addFigure("failure to all partitions writable, ms",
-        Measurements.measureUntilEvent(harness, fault == Fault.STALL ? ClusterStatus.EventType.EVACUATION : ClusterStatus.EventType.TAKEOVER, startTimeMs));
+    Polling.waitUntil(
+        "every partition has a new owner", ClusterHarness.TIMEOUT, () -> harness.isEvacuated(wal));
+    figures.addFigure(
+        "failure to all partitions writable, ms",
+        Measurements.measureUntilEvent(
+            harness,
+            fault == Fault.STALL
+                ? ClusterStatus.EventType.EVACUATION
+                : ClusterStatus.EventType.TAKEOVER,
+            startTimeMs));
     endFault.run();
   }
 

@@ -1,17 +1,17 @@
 package io.tidelog.tools.failover;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidelog.metadata.model.ClusterStatus;
-import java.util.OptionalLong;
-import java.util.function.Supplier;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.tools.harness.ClusterHarness;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** The measurements that several scenarios take. */
 final class Measurements {
@@ -40,14 +40,19 @@ final class Measurements {
    * Returns the milliseconds from {@code startTimeMs} to the end of the controller's first later
    * event of {@code type}. Polling during the event would double the controller's work.
    */
-  static double measureUntilEvent(ClusterHarness harness, ClusterStatus.EventType type, long startTimeMs) {
+  static double measureUntilEvent(
+      ClusterHarness harness, ClusterStatus.EventType type, long startTimeMs) {
     Supplier<OptionalLong> findEndTimeMs =
-        () -> harness.getAdmin().describeCluster().events().stream()
+        () ->
+            harness.getAdmin().describeCluster().events().stream()
                 .filter(event -> event.type() == type)
                 .mapToLong(event -> event.startTimeMs() + event.durationMs())
                 .filter(endTimeMs -> endTimeMs >= startTimeMs)
                 .min();
-    Polling.waitUntil("the controller reports the " + type, ClusterHarness.TIMEOUT, () -> findEndTimeMs.get().isPresent());
+    Polling.waitUntil(
+        "the controller reports the " + type,
+        ClusterHarness.TIMEOUT,
+        () -> findEndTimeMs.get().isPresent());
     return (double) (findEndTimeMs.get().orElseThrow() - startTimeMs);
   }
 
@@ -55,12 +60,16 @@ final class Measurements {
   @CanIgnoreReturnValue
   static int requestMove(ClusterHarness harness, long partitionId, int brokerCount) {
     int targetId = (harness.getLeaderId(partitionId) + 1) % brokerCount;
-    harness.getAdmin().submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, targetId)));
+    harness
+        .getAdmin()
+        .submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, targetId)));
     return targetId;
   }
 
-  static double measureMove(ClusterHarness harness, long partitionId, int brokerCount, long startTimeNs) {
+  static double measureMove(
+      ClusterHarness harness, long partitionId, int brokerCount, long startTimeNs) {
     int targetId = requestMove(harness, partitionId, brokerCount);
-    return measureUntil(startTimeNs, "the move completes", () -> harness.getLeaderId(partitionId) == targetId);
+    return measureUntil(
+        startTimeNs, "the move completes", () -> harness.getLeaderId(partitionId) == targetId);
   }
 }

@@ -1,11 +1,11 @@
 package io.tidelog.tools.failover;
 
-import java.util.ArrayList;
-import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.tools.bench.BenchResult;
 import io.tidelog.tools.harness.ClusterHarness;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Moves one busy partition in each second, so that each of the load's samples covers one move. */
@@ -23,16 +23,19 @@ record MoveScenario(ScenarioOptions options) implements Scenario {
     long startTimeNs = System.nanoTime();
     List<Long> partitionIds = Measurements.listLoadedPartitions(harness);
     List<Long> requestTimesMs = new ArrayList<>();
-for (int index = 0; index < MOVE_COUNT; index++) {
+    for (int index = 0; index < MOVE_COUNT; index++) {
       Duration delay =
           OFFSET_IN_SECOND.plusSeconds(index).minusNanos(System.nanoTime() - startTimeNs);
       Polling.sleepFor(delay.isNegative() ? Duration.ZERO : delay);
       requestTimesMs.add(System.currentTimeMillis());
-      Measurements.requestMove(harness, partitionIds.get(index % partitionIds.size()), options.brokerCount);
+      Measurements.requestMove(
+          harness, partitionIds.get(index % partitionIds.size()), options.brokerCount);
     }
     Polling.sleepFor(Duration.ofMillis(500));
     for (long requestTimeMs : requestTimesMs) {
-      figures.addFigure("request to commit of each move, ms", Measurements.measureUntilEvent(harness, ClusterStatus.EventType.MOVE, requestTimeMs));
+      figures.addFigure(
+          "request to commit of each move, ms",
+          Measurements.measureUntilEvent(harness, ClusterStatus.EventType.MOVE, requestTimeMs));
     }
   }
 

@@ -39,10 +39,17 @@ final class ScenarioOptions {
       description = "Further partitions without traffic, on the brokers that stay. Default: 0")
   int idlePartitionCount;
 
-  @Option(names = "--idle-on-victim", description = "Creates the idle partitions on the failing broker instead, which loses them in the first run.")
+  @Option(
+      names = "--idle-on-victim",
+      description =
+          "Creates the idle partitions on the failing broker instead, which loses them in the first run.")
   boolean idleOnVictim;
 
-  @Option(names = "--initial-load-seconds", paramLabel = "SECONDS", description = "The load before the first run, during which the new JVMs compile their data path. Default: ${DEFAULT-VALUE}")
+  @Option(
+      names = "--initial-load-seconds",
+      paramLabel = "SECONDS",
+      description =
+          "The load before the first run, during which the new JVMs compile their data path. Default: ${DEFAULT-VALUE}")
   int initialLoadSeconds = 10;
 
   @Option(

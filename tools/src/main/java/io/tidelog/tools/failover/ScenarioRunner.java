@@ -44,7 +44,7 @@ final class ScenarioRunner implements Scenario.Figures {
     this.options = options;
     this.loadArguments = loadArguments;
     createLoadOptions("");
-createLoadOptions("--duration " + options.initialLoadSeconds);
+    createLoadOptions("--duration " + options.initialLoadSeconds);
   }
 
   /** Creates the topics and their producer state, with a load that also warms up every JVM. */
@@ -52,7 +52,11 @@ createLoadOptions("--duration " + options.initialLoadSeconds);
     runLoad(target, "--warmup 0 --duration " + options.initialLoadSeconds);
     List<Integer> owners =
         IntStream.range(0, IDLE_TOPIC_PARTITION_COUNT)
-            .mapToObj(index -> options.idleOnVictim ? options.brokerCount - 1 : index % (options.brokerCount - 1))
+            .mapToObj(
+                index ->
+                    options.idleOnVictim
+                        ? options.brokerCount - 1
+                        : index % (options.brokerCount - 1))
             .toList();
     for (int index = 0; index < options.idlePartitionCount; index += owners.size()) {
       int count = Math.min(owners.size(), options.idlePartitionCount - index);

@@ -1,0 +1,123 @@
+package io.tidelog.cli.watchdog;
+
+import static io.tidelog.cloud.blocking.NativeLibrary.LIBC;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cloud.blocking.NativeLibrary;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A child process that shares the broker's address space. Linux frees the memory of an exiting
+ * process before it closes its sockets, which hides a crash from controllers and clients for 50 to
+ * 200 ms per GiB. With this child, the memory is freed afterwards. See journal/takeover-time.md.
+ *
+ * <p>The child runs no Java code. It blocks in one read of a socket whose peer only the broker has,
+ * and exits when that peer is closed. No promise depends on it.
+ */
+public final class AddressSpaceHolder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AddressSpaceHolder.class);
+
+  // The values are those of Linux on x86-64 and AArch64.
+  private static final int CLONE_VM = 0x100;
+  private static final int SIG_BLOCK = 0;
+  private static final int SIGNAL_SET_BYTES = 128;
+  private static final int AF_UNIX = 1;
+  private static final int SOCK_STREAM_CLOEXEC = 0x80001;
+  private static final int IONBF = 2;
+  private static final int O_RDONLY = 0;
+  private static final int STACK_BYTES = 64 << 10;
+  private static final int STACK_ALIGNMENT_BYTES = 16;
+
+  private AddressSpaceHolder() {}
+
+  /** Must precede the first socket and volume, since the child gets a copy of every descriptor. */
+  public static void startProcess() {
+    var finished = new CompletableFuture<Void>();
+    Thread.ofPlatform().name("address-space").daemon().start(() -> runParentThread(finished));
+    finished.join();
+  }
+
+  private static void runParentThread(CompletableFuture<Void> finished) {
+    try {
+      cloneProcess();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot apply fast.exit.enabled, so a crash is noticed later: {}", e.toString());
+    } finally {
+      finished.complete(null);
+    }
+    // The child uses this thread's thread-local storage.
+    while (true) {
+      LockSupport.park();
+    }
+  }
+
+  private static void cloneProcess() throws IOException {
+    int listener = callLibc("socket", AF_UNIX, SOCK_STREAM_CLOEXEC, 0);
+    int reader = callLibc("socket", AF_UNIX, SOCK_STREAM_CLOEXEC, 0);
+    connectSockets(reader, listener);
+    // clone(2) passes one argument, so the child calls fgetc on a stream that needs no allocation.
+    MemorySegment stream =
+        MemorySegment.ofAddress(LIBC.callFunction("fdopen", JAVA_LONG, reader, "r").value());
+    callLibc("setvbuf", stream, MemorySegment.NULL, IONBF, 0L);
+    // The child inherits this mask, and must never run the JVM's signal handlers.
+    MemorySegment allSignals = Arena.global().allocate(SIGNAL_SET_BYTES).fill((byte) -1);
+    callLibc("pthread_sigmask", SIG_BLOCK, allSignals, MemorySegment.NULL);
+    int pid = startChild(stream);
+    callLibc("accept", listener, MemorySegment.NULL, MemorySegment.NULL);
+    // A child that is stopped with the broker's process group would never exit.
+    callLibc("setpgid", pid, pid);
+  }
+
+  /** The child outlives the broker briefly, and must not keep its working directory in use. */
+  private static int startChild(MemorySegment stream) throws IOException {
+    MemorySegment function = Linker.nativeLinker().defaultLookup().findOrThrow("fgetc_unlocked");
+    MemorySegment stack = Arena.global().allocate(STACK_BYTES, STACK_ALIGNMENT_BYTES);
+    int directory = callLibc("open", ".", O_RDONLY);
+    try {
+      callLibc("chdir", "/");
+      return callLibc("clone", function, stack.asSlice(STACK_BYTES), CLONE_VM, stream);
+    } finally {
+      callLibc("fchdir", directory);
+      callLibc("close", directory);
+    }
+  }
+
+  /** Makes {@code reader} the first pending connection of {@code listener}. */
+  private static void connectSockets(int reader, int listener) throws IOException {
+    Path directory = Files.createTempDirectory("tidelog");
+    Path path = directory.resolve("socket");
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(path.toString());
+      MemorySegment address = arena.allocate(Short.BYTES + name.byteSize(), Short.BYTES);
+      address.set(JAVA_SHORT, 0, (short) AF_UNIX);
+      address.asSlice(Short.BYTES).copyFrom(name);
+      callLibc("bind", listener, address, (int) address.byteSize());
+      callLibc("listen", listener, 1);
+      callLibc("connect", reader, address, (int) address.byteSize());
+    } finally {
+      Files.deleteIfExists(path);
+      Files.delete(directory);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private static int callLibc(String name, Object... arguments) throws IOException {
+    NativeLibrary.Result result = LIBC.callFunction(name, JAVA_INT, arguments);
+    if (result.value() < 0) {
+      throw new IOException(name + " failed: " + NativeLibrary.describeErrno(result.errno()));
+    }
+    return (int) result.value();
+  }
+}
