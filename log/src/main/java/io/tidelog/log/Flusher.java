@@ -21,7 +21,7 @@ final class Flusher {
   /** The longest wait of a WAL that takes no appends; its handoffs get the bandwidth first. */
   private static final long INACTIVE_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A flush that leaves more full segments than this for the next one has started late. */
+  /** The flush of an inactive WAL is urgent if it leaves more full segments than this. */
   private static final int MAX_TIMELY_SEGMENT_COUNT = 2;
 
   private static final long MAX_FILL_TIME_MS = 30_000;
@@ -118,9 +118,7 @@ final class Flusher {
       }
       startFlush(
           new Flush(tails.getAllTails(), backlog.firstSegmentNumber(), endSegmentNumber, segments),
-          backlog.lastSegmentNumber() - endSegmentNumber > MAX_TIMELY_SEGMENT_COUNT
-              ? 0
-              : Math.max(0, fillTimeMs - FLUSH_OVERHEAD_MS));
+          estimateAvailableMs(Math.max(0, backlog.lastSegmentNumber() - endSegmentNumber), active));
       if (!inMemory) {
         LongStream.range(
                 endSegmentNumber,
@@ -128,6 +126,13 @@ final class Flusher {
             .forEach(segments::prefetchSegment);
       }
     }
+  }
+
+  /** A fast writer fills several segments within one tick, which does not make its flush late. */
+  private long estimateAvailableMs(long remainingSegmentCount, boolean active) {
+    return !active && remainingSegmentCount > MAX_TIMELY_SEGMENT_COUNT
+        ? 0
+        : Math.max(0, fillTimeMs - fillTimeMs * remainingSegmentCount / flushSegmentCount - FLUSH_OVERHEAD_MS);
   }
 
   private void sampleFillTime(long segmentNumber, long nowNs) {
