@@ -32,7 +32,7 @@ get_read_counters() {
 
 get_write_counters() {
   get_metric tidelog_produce_bytes_total
-  "$tidelog" history list --dir "$directory" | awk '{ sum += $2 } END { printf "%.0f ", sum }'
+  get_metric 'tidelog_history_object_bytes_total.*"put".*"upload"'
   date +%s%3N
 }
 
