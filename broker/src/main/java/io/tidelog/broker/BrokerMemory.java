@@ -22,7 +22,7 @@ public final class BrokerMemory {
           0,
           0,
           1L << 40,
-          "The memory that a broker may use, at least 1536 MiB. 0 means 90% of its container or machine, and at most 6 GiB in a local cluster. A third is heap. The listed defaults of wal.follower.memory.bytes, cache.hot.bytes, cache.cold.bytes, kafka.request.memory.bytes and kafka.response.memory.bytes apply to 6 GiB, and scale with it. Below that, the cold cache shrinks with its square.");
+          "The memory that a broker may use, at least 1536 MiB. 0 means 90% of its container or machine, and at most 6 GiB in a local cluster. A third is heap. The listed defaults of wal.follower.memory.bytes, cache.hot.bytes, cache.cold.bytes, history.cleaner.map.bytes, kafka.request.memory.bytes and kafka.response.memory.bytes apply to 6 GiB, and scale with it. Below that, the cold cache shrinks with its square.");
 
   private static final long MIN_BYTES = 1536L << 20;
 
@@ -34,6 +34,7 @@ public final class BrokerMemory {
           LogSettings.HOT_CACHE_BYTES,
           LogSettings.FOLLOWER_MEMORY_BYTES,
           HistorySettings.CACHE_COLD_BYTES,
+          HistorySettings.CLEANER_MAP_BYTES,
           ListenerSettings.REQUEST_MEMORY_BYTES,
           ListenerSettings.RESPONSE_MEMORY_BYTES);
 

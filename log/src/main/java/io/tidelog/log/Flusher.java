@@ -132,7 +132,11 @@ final class Flusher {
   private long estimateAvailableMs(long remainingSegmentCount, boolean active) {
     return !active && remainingSegmentCount > MAX_TIMELY_SEGMENT_COUNT
         ? 0
-        : Math.max(0, fillTimeMs - fillTimeMs * remainingSegmentCount / flushSegmentCount - FLUSH_OVERHEAD_MS);
+        : Math.max(
+            0,
+            fillTimeMs
+                - fillTimeMs * remainingSegmentCount / flushSegmentCount
+                - FLUSH_OVERHEAD_MS);
   }
 
   private void sampleFillTime(long segmentNumber, long nowNs) {

@@ -79,7 +79,10 @@ public final class PartitionCleaner {
     var offsets =
         new OffsetMap(
             limitOffset - cleanOffset,
-            context.settings().getValue(HistorySettings.CLEANER_MAP_BYTES));
+            (int)
+                Math.min(
+                    Integer.MAX_VALUE,
+                    context.settings().getValue(HistorySettings.CLEANER_MAP_BYTES)));
     return mapKeys(offsets, cleanOffset, limitOffset)
         .thenCompose(
             mappedOffset -> {

@@ -117,13 +117,13 @@ public final class HistorySettings {
           MAX_INTERVAL_MS,
           "How often a broker asks the controller for a maintenance job.");
 
-  public static final Setting<Integer> CLEANER_MAP_BYTES =
-      Setting.ofInt(
+  public static final Setting<Long> CLEANER_MAP_BYTES =
+      Setting.ofLong(
           "history.cleaner.map.bytes",
-          64 * MIB,
+          128L * MIB,
           1024,
-          1024 * MIB,
-          "The most memory for the keys of one pass over a compacted topic's partition, at 30 bytes per key.");
+          1L << 40,
+          "The most memory for the keys of one pass over a compacted topic's partition, at 30 bytes per key. A pass uses at most 2 GiB.");
 
   public static final Setting<Long> ERASE_DEADLINE_MS =
       Setting.ofLong(

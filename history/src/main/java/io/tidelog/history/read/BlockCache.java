@@ -43,10 +43,13 @@ final class BlockCache {
   private static final long UNREAD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
   private static final int MAX_RANGE_EXTENT_COUNT = 8;
-  /** A request costs about as much CPU as 1/128 of the largest range, which is 64 KiB by default. */
-private static final int REQUEST_COST_DIVISOR = 128;
 
-private static final int MAX_RANGE_BLOCK_COUNT = 256;
+  /**
+   * A request costs about as much CPU as 1/128 of the largest range, which is 64 KiB by default.
+   */
+  private static final int REQUEST_COST_DIVISOR = 128;
+
+  private static final int MAX_RANGE_BLOCK_COUNT = 256;
 
   /** A request may read a byte that nobody needs for every eight that are needed. */
   private static final int NEEDED_BYTES_PER_SKIPPED_BYTE = 8;
@@ -347,10 +350,11 @@ private static final int MAX_RANGE_BLOCK_COUNT = 256;
       List<Entry> range = new ArrayList<>(List.of(first));
       while (addNeighbor(range, queuedByLocation.higherEntry(range.getLast().location))
           || addNeighbor(range, queuedByLocation.lowerEntry(range.getFirst().location))) {}
-      pacer.chargeBytes(maxRangeBytes / REQUEST_COST_DIVISOR + 
-          range.stream()
-              .mapToLong(entry -> ENTRY_OVERHEAD_BYTES + (long) entry.location.sizeBytes())
-              .sum());
+      pacer.chargeBytes(
+          maxRangeBytes / REQUEST_COST_DIVISOR
+              + range.stream()
+                  .mapToLong(entry -> ENTRY_OVERHEAD_BYTES + (long) entry.location.sizeBytes())
+                  .sum());
       reader.readRange(
           range.stream().map(entry -> entry.location).toList(),
           payloads ->
