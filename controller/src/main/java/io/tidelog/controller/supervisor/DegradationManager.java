@@ -39,8 +39,10 @@ final class DegradationManager {
   /** The time after an increase in which a volume that cannot carry it becomes slow. */
   private static final long SATURATION_DELAY_MS = 20_000;
 
-  /** Writers detect a stall on ticks of 250 ms, so all report a common one within this time. */
-  private static final long STALL_COMPARISON_DELAY_MS = 400;
+  /** The longest wait for the reports that show whether the other WALs stall too. */
+  private static final long STALL_COMPARISON_TIMEOUT_MS = 1_500;
+
+  private static final long STALL_COMPARISON_INTERVAL_MS = 100;
 
   /** A new leader has no reports yet, and receives retries from stalls that have ended. */
   private static final long STALL_HANDLING_DELAY_MS = 2_000;
@@ -117,7 +119,7 @@ final class DegradationManager {
     slowdown.recordStall(walEpoch);
     detector.recordStall(wal.holderBrokerId());
     if (context.getTimeMs() >= stallHandlingStartMs) {
-      context.scheduleMs(STALL_COMPARISON_DELAY_MS, () -> handleStall(walEpoch));
+      compareStall(walEpoch, context.getTimeMs());
     }
   }
 
@@ -146,6 +148,19 @@ final class DegradationManager {
         restoreLoad(broker, broker.degradation(), timers);
       }
     }
+  }
+
+  private void compareStall(long walEpoch, long reportTimeMs) {
+    context.scheduleMs(
+        STALL_COMPARISON_INTERVAL_MS,
+        () -> {
+          if (slowdown.areOthersFastSince(reportTimeMs)
+              || context.getTimeMs() - reportTimeMs >= STALL_COMPARISON_TIMEOUT_MS) {
+            handleStall(walEpoch);
+          } else {
+            compareStall(walEpoch, reportTimeMs);
+          }
+        });
   }
 
   /** The writer's network or its busy threads may be the cause, which a new volume would keep. */
@@ -232,11 +247,9 @@ final class DegradationManager {
           || isCapacityMissing()) {
         setWeight(broker, degradation.cause(), MIN_WEIGHT_PERCENT);
       }
-    } else if (degradation.cause() == Cause.SLOW_VOLUME && slowdown.isFleetSlow()) {
-      setWeight(broker, degradation.cause(), 100); // Its volume was only the first to be slow.
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
-    } else if (nowMs - timers.stepStartMs >= timers.refillIntervalMs) {
+    } else if (nowMs - timers.stepStartMs >= (slowdown.isFleetSlow() ? STEP_INTERVAL_MS : timers.refillIntervalMs)) {
       timers.increaseTimeMs = nowMs;
       setWeight(broker, degradation.cause(), Math.min(100, 2 * degradation.weightPercent()));
     }

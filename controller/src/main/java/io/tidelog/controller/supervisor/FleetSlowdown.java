@@ -70,6 +70,16 @@ final class FleetSlowdown {
     return hasProgress(wal) && !isSlow(wal);
   }
 
+  /** Returns whether a third of the other WALs have reported fast writes after {@code timeMs}. */
+  boolean areOthersFastSince(long timeMs) {
+    List<Wal> wals = context.getFleet().getTargetWals();
+    long fastCount =
+        wals.stream()
+            .filter(wal -> !isSlow(wal) && progressTimeMsByWalEpoch.getOrDefault(wal.walEpoch(), timeMs) > timeMs)
+            .count();
+    return 3 * fastCount >= wals.size() - 1;
+  }
+
   /** Ignores silent brokers, whose fences may be waiting for a stalled mirror. */
   boolean isFleetSlow() {
     List<Wal> wals =

@@ -1,5 +1,7 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.metadata.protocol.BrokerCommand;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -104,6 +106,18 @@ class DegradationTest {
     List.of(0, 1, 2).forEach(id -> fleet.getBroker(id).clientRoundTripMs = 0);
 
     assertEquals(35_000, (double) fleet.runUntil(() -> fleet.getDegradation(3) != null), 5_000);
+  }
+
+  @Test
+  void keepsTheWalThatIsFirstToReportACommonSlowdown() {
+    SimulatedFleet fleet = createLoadedFleet(4);
+    long moveCount = fleet.committedMoveCount;
+    fleet.writeLatencyMsByWal = _ -> 1_000;
+
+    assertNotNull(fleet.getSupervisor().findRefusal(new BrokerCommand.RetireSlowWal(fleet.getWal(1).walEpoch())));
+    fleet.scheduler.runFor(10_000);
+
+    assertEquals(moveCount, fleet.committedMoveCount);
   }
 
   @Test
