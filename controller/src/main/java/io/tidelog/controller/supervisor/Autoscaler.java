@@ -36,6 +36,7 @@ final class Autoscaler {
   private record Demand(long timeMs, int brokerCount) {}
 
   private final LeaderContext context;
+  private final DegradationDetector symptoms;
   private final LoadTracker loads;
   private final FailureDetector detector;
   private final CapacityEstimator capacities;
@@ -55,12 +56,14 @@ final class Autoscaler {
   Autoscaler(
       LeaderContext context,
       FailureDetector detector,
+      DegradationDetector symptoms,
       LoadTracker loads,
       CapacityEstimator capacities,
       Provisioner provisioner) {
     this.detector = detector;
     this.capacities = capacities;
     this.context = context;
+    this.symptoms = symptoms;
     this.loads = loads;
     this.provisioner = provisioner;
     Settings settings = context.settings;
@@ -93,7 +96,7 @@ final class Autoscaler {
     recentDemands.add(new Demand(nowMs, demandWithHeadroom));
     FleetTable fleet = context.getFleet();
     boolean uploadFailed = updateFailedUploadCount();
-    if (uploadFailed || hasFault()) {
+    if (uploadFailed || symptoms.hasRecentStall() || hasFault()) {
       // Evacuated brokers are replaced, and a reduction that has not been carried out is withdrawn.
       long evacuatedCount = fleet.getActiveBrokers().stream().filter(Broker::isEvacuated).count();
       desiredBrokerCount =

@@ -85,6 +85,10 @@ final class DegradationDetector {
     stallTimeMsByBrokerId.put(brokerId, context.getTimeMs());
   }
 
+  boolean hasRecentStall() {
+    return !stallTimeMsByBrokerId.isEmpty();
+  }
+
   int getSymptomCount() {
     return symptoms.size();
   }

@@ -249,7 +249,8 @@ final class DegradationManager {
       }
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
-    } else if (nowMs - timers.stepStartMs >= (slowdown.isFleetSlow() ? STEP_INTERVAL_MS : timers.refillIntervalMs)) {
+    } else if (nowMs - timers.stepStartMs
+        >= (slowdown.isFleetSlow() ? STEP_INTERVAL_MS : timers.refillIntervalMs)) {
       timers.increaseTimeMs = nowMs;
       setWeight(broker, degradation.cause(), Math.min(100, 2 * degradation.weightPercent()));
     }

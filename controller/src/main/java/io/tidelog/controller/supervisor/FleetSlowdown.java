@@ -75,7 +75,10 @@ final class FleetSlowdown {
     List<Wal> wals = context.getFleet().getTargetWals();
     long fastCount =
         wals.stream()
-            .filter(wal -> !isSlow(wal) && progressTimeMsByWalEpoch.getOrDefault(wal.walEpoch(), timeMs) > timeMs)
+            .filter(
+                wal ->
+                    !isSlow(wal)
+                        && progressTimeMsByWalEpoch.getOrDefault(wal.walEpoch(), timeMs) > timeMs)
             .count();
     return 3 * fastCount >= wals.size() - 1;
   }

@@ -91,7 +91,7 @@ public final class Supervisor implements AutoCloseable {
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities);
     deletions = new TopicDeletionMonitor(context);
-    autoscaler = new Autoscaler(context, detector, loads, capacities, provisioner);
+    autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, provisioner);
   }
 
   public void startSupervision() {

@@ -1,9 +1,8 @@
 package io.tidelog.controller.supervisor;
 
-import io.tidelog.metadata.protocol.BrokerCommand;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +11,7 @@ import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Degradation.Cause;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -114,7 +114,10 @@ class DegradationTest {
     long moveCount = fleet.committedMoveCount;
     fleet.writeLatencyMsByWal = _ -> 1_000;
 
-    assertNotNull(fleet.getSupervisor().findRefusal(new BrokerCommand.RetireSlowWal(fleet.getWal(1).walEpoch())));
+    assertNotNull(
+        fleet
+            .getSupervisor()
+            .findRefusal(new BrokerCommand.RetireSlowWal(fleet.getWal(1).walEpoch())));
     fleet.scheduler.runFor(10_000);
 
     assertEquals(moveCount, fleet.committedMoveCount);
