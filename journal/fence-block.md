@@ -47,6 +47,8 @@ A marker now has a durable position, which a fenced writer can raise. Recovery t
 (`WITHOUT_MARKER_BEFORE_SCAN`), and does not compare it with a committed end. In the first attempt, a commit without data reset
 that position to 0, because its end was set after its completion. A unit test found that.
 
+The marker and the damage multiply the model's states, so its bounds fell from 5 data and 4 state frames to 4 and 3. Both rings still wrap.
+
 ## Slow management calls
 
 Cancelling an attachment after 8 s never finishes if all take 10 s, and waiting never finishes if one hangs. Calls are now

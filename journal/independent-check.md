@@ -67,7 +67,7 @@ The fault runs found neither of the first two defects. Both came from reading, a
 | A cold read that a `read_uncommitted` Fetch started was served to a `read_committed` Fetch on the same connection, with a record of an open transaction | Fixed in `bbbb15b`, and checked again |
 | A connection that closed between two network loops never released its memory (by reading) | Reported fixed; never reproduced |
 | One damaged read of a WAL's last frame ended the recovery there (by reading) | `9d4c7cc` reads it twice |
-| After `abandon-wal`, a consumer at the first lost offset skips the range without an error, even with `auto.offset.reset=error`. One further inside gets the error | Open, and documented |
+| After `abandon-wal`, a consumer at the first lost offset skips the range without an error, even with `auto.offset.reset=error`. One further inside gets the error | [Fixed](lost-ranges.md) after this check |
 | In two runs, broker faults of the test suspended a key compaction or a merge, which then waits for an hour | Open, and documented |
 | librdkafka reported offset -1 for 4 sends, each stored once | Documented |
 
@@ -91,7 +91,7 @@ These were not observed either way:
 
 | Change | Verdict |
 |---|---|
-| `7ea2803` did not damage frames whose confirmation is unrecorded | Weaker. `9d4c7cc` damages them again and fixes the expected end. Stored damage to a broker's last 20 ms still truncates silently, which the test of `8e5387d` forbade |
+| `7ea2803` did not damage frames whose confirmation is unrecorded | Weaker. `9d4c7cc` damages them again and fixes the expected end. Stored damage to a broker's last 20 ms still truncates silently, which the test of `8e5387d` forbade. After this check, `f5d602b` fixed that and removed the exemption |
 | `a58ade4` refreshed the transactional librdkafka producer's metadata every 500 ms | Weaker: it hid stalls on stale metadata. `473a2ab` restored the default for that producer |
 | `e87ccec` extended every progress timeout after a full budget | Weaker. `473a2ab` limits it to new producers |
 | `274c281` tolerated a fatal error after `purge()` | Weaker. `473a2ab` requires a fault or a timeout; during one, a wrong sequence error to that producer still passes |

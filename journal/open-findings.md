@@ -24,8 +24,9 @@
   logs were not examined to confirm that this was its cause, but the long run has since passed with that seed.
 - That change shifted `HistorySimulationTest`, whose eleventh seed then reported an intact object as truncated. After an invalid range,
   the reader loads the object's layout with a second request, which can be damaged or see another version. It now tries three times.
+- **`simulation/check-guards` hung** without the ownership check. That check then failed at once, and Fetch repeated it without a
+  delay, so simulated time stopped. Fetch now answers `NOT_LEADER_OR_FOLLOWER`, and all 22 removals are caught.
 
 ## Open
 
-- `simulation/check-guards` caught its first ten removals. The simulation of the eleventh had not ended after 23 minutes.
 - The slowest extreme requests are denied Produce and Fetch requests with hundreds of topic names of 32 KB.
