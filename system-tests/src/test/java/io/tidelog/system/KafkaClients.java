@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -50,6 +51,21 @@ public final class KafkaClients {
         () -> {
           consumer.poll(Duration.ofMillis(100)).forEach(records::add);
           return records.size() >= recordCount;
+        });
+    return records;
+  }
+
+  /** Polls until each assigned partition has reached its end offset, and returns the records. */
+  public static List<ConsumerRecord<String, String>> pollToEnd(
+      KafkaConsumer<String, String> consumer, ToLongFunction<TopicPartition> getEndOffset) {
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    TestCluster.waitUntil(
+        consumer.assignment() + " are read to their end",
+        () -> {
+          consumer.poll(Duration.ofMillis(50)).forEach(records::add);
+          return consumer.assignment().stream()
+              .allMatch(
+                  partition -> consumer.position(partition) >= getEndOffset.applyAsLong(partition));
         });
     return records;
   }

@@ -28,6 +28,8 @@ class BrokerSecurityTest {
       kafka.tls.client.trust.file=trust.pem | kafka.tls.certificate.file
       kafka.tls.certificate.file=absent.pem kafka.tls.key.file=absent.pem | absent.pem
       kafka.sasl.mechanisms=GSSAPI | expected PLAIN
+          kafka.listener.name.absent.sasl.mechanisms=PLAIN | neither DEFAULT nor in kafka.listeners
+          bind.host=0.0.0.0 kafka.sasl.mechanisms=PLAIN kafka.listener.name.default.sasl.mechanisms= | kafka.allow.unauthenticated=true
       kafka.admin.password=hunter2 | kafka.sasl.mechanisms
       kafka.acl.mode=on kafka.acl.super.users=alice | kafka.acl.super.users
       """)

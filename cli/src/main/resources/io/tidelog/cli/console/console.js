@@ -79,7 +79,7 @@ const groupTable = new Table(getElement('groups'), {
   getKey: group => group.name,
   sortField: 'lag',
   descending: true,
-  emptyText: 'No group with committed offsets.',
+  emptyText: 'No broker reports a group with committed offsets.',
   columns: [
     {title: 'Group', field: 'name', className: 'name'},
     createNumberColumn('Partitions', 'partitionCount'),

@@ -7,7 +7,6 @@ import io.tidelog.cli.local.LocalNode;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,20 +185,10 @@ public final class KafkaFixture implements AutoCloseable {
                         .collect(
                             Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())))
                 .all());
-    List<ConsumerRecord<String, String>> records = new ArrayList<>();
     try (var consumer = createConsumer(Map.of())) {
       consumer.assign(partitions);
-      TestCluster.waitUntil(
-          "the committed records of " + topicName + " are read",
-          () -> {
-            consumer.poll(Duration.ofMillis(50)).forEach(records::add);
-            return partitions.stream()
-                .allMatch(
-                    partition ->
-                        consumer.position(partition) >= endOffsets.get(partition).offset());
-          });
+      return KafkaClients.pollToEnd(consumer, partition -> endOffsets.get(partition).offset());
     }
-    return records;
   }
 
   List<String> readCommittedValues(String topicName) {

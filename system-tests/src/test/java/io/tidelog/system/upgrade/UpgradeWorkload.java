@@ -235,14 +235,7 @@ final class UpgradeWorkload implements AutoCloseable {
         KafkaClients.createConsumer(bootstrap, createProperties("admin", properties))) {
       consumer.assign(List.of(partition));
       long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
-      List<ConsumerRecord<String, String>> records = new ArrayList<>();
-      TestCluster.waitUntil(
-          partition + " is read to offset " + endOffset,
-          () -> {
-            consumer.poll(Duration.ofMillis(50)).forEach(records::add);
-            return consumer.position(partition) >= endOffset;
-          });
-      return records;
+      return KafkaClients.pollToEnd(consumer, _ -> endOffset);
     }
   }
 
