@@ -10,7 +10,8 @@ library, five record verifiers and four sets of operations on a local cluster.
 | A second main jar with the tools and the emulator | Not built. The start-up cache is trained with all roles in one JVM and needs the same class path at run time, so brokers would keep the emulator |
 | One main jar, and a class loader for each optional jar | Chosen. The launcher and the cache are unchanged, and `ArchiveTest` checks which jars each node has open |
 
-The first version shipped no logging provider, because the new module inherited its test scope.
+The first version shipped no logging provider, because the new module inherited its test scope. Merging the two `fault`
+commands into methods of one class was reverted, because picocli passed null for `--scope`.
 
 ## What was merged
 

@@ -103,6 +103,7 @@ class LocalClusterTest {
       runCommand(1, "drain", 0, "--timeout", 2, "--dir", directory)
           .assertErrorContains("Timed out");
       runCommand(0, "fault", "object-service", "--unavailable", false, "--dir", directory);
+      runCommand(0, "fault", "volume-service", "--unavailable", false, "--dir", directory);
       runCommand(0, "drain", 0, "--dir", directory);
       topic.verifyRecords();
 
