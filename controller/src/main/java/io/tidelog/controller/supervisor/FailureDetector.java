@@ -1,5 +1,7 @@
 package io.tidelog.controller.supervisor;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
@@ -9,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +37,10 @@ final class FailureDetector {
   private static final class Session {
     long lastContactMs;
     long nextProbeMs = Long.MIN_VALUE;
+
+    /** When a standby last failed to reach it although it was responsive. */
+    long failedCheckMs = Long.MIN_VALUE;
+
     long contactCount;
     int probeCount;
     boolean disconnected;
@@ -179,10 +186,16 @@ final class FailureDetector {
     long contactCount = session.contactCount;
     for (int index = 0; index < Math.min(PROBER_COUNT, candidates.size()); index++) {
       Broker standby = candidates.get(session.probeCount++ % candidates.size());
+      CompletableFuture<Boolean> pathCheck =
+          session.disconnected
+              ? completedFuture(true)
+              : checkPath(standby, candidates.get(session.probeCount % candidates.size()));
       context.onCompletion(
-          prober.probeBroker(standby, suspect),
-          reached -> {
-            if (!reached && session.contactCount == contactCount) {
+          prober
+              .probeBroker(standby, suspect)
+              .thenCompose(reached -> reached ? completedFuture(false) : pathCheck),
+          failed -> {
+            if (failed && session.contactCount == contactCount) {
               fenceBroker(suspect, "brokerId=" + standby.brokerId() + " cannot reach it either");
             }
           },
@@ -190,6 +203,32 @@ final class FailureDetector {
               LOG.debug(
                   "brokerId={} did not answer a probe: {}", standby.brokerId(), error.toString()));
     }
+  }
+
+  /**
+   * Completes with whether the standby can reach a responsive broker in time. If not, its probes
+   * prove nothing. Without a second responsive broker, the recent checks decide.
+   */
+  private CompletableFuture<Boolean> checkPath(Broker standby, Broker reference) {
+    if (reference.equals(standby)) {
+      return completedFuture(
+          sessionsByBrokerEpoch.values().stream()
+              .noneMatch(
+                  session ->
+                      session.failedCheckMs > context.getTimeMs() - sessionTimeoutMs
+                          && session.lastContactMs > session.failedCheckMs));
+    }
+    CompletableFuture<Boolean> check = prober.probeBroker(standby, reference);
+    Session referenceSession = getSession(reference);
+    context.onCompletion(
+        check,
+        reached -> {
+          if (!reached) {
+            referenceSession.failedCheckMs = context.getTimeMs();
+          }
+        },
+        _ -> {});
+    return check;
   }
 
   private void fenceBroker(Broker broker, String reason) {

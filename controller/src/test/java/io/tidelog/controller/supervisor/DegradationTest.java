@@ -124,6 +124,19 @@ class DegradationTest {
   }
 
   @Test
+  void fencesNoBrokerForLostHeartbeatsWhileEveryProbeTimesOut() {
+    SimulatedFleet fleet = createLoadedFleet(4);
+    fleet.getRunningBrokers().forEach(broker -> setRoundTrips(broker, 400, 200));
+    for (int silentCount : List.of(1, 0, 3, 0, 2, 0)) {
+      fleet
+          .getRunningBrokers()
+          .forEach(broker -> broker.cutOffFromController = broker.brokerId < silentCount);
+      fleet.scheduler.runFor(3_000);
+    }
+    assertEquals(0, fleet.fencedCount);
+  }
+
+  @Test
   void movesNothingInThirtyMinutesOfOverloadWithUnevenLatencies() {
     SimulatedFleet fleet = createLoadedFleet(6);
     fleet.getRunningBrokers().forEach(broker -> broker.maxBytesPerSecond = 5e6);

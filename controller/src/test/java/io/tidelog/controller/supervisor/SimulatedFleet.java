@@ -335,9 +335,14 @@ final class SimulatedFleet {
   private CompletableFuture<Boolean> probeBroker(Broker standby, Broker suspect) {
     var reached = new CompletableFuture<Boolean>();
     SimulatedBroker broker = getBroker(suspect.brokerId());
+    boolean timesOut =
+        broker.paused
+            || Math.max(broker.peerRoundTripMs, getBroker(standby.brokerId()).peerRoundTripMs)
+                > PROBE_TIMEOUT_MS;
     if (getBroker(standby.brokerId()).isReachable()) {
       scheduler.scheduleMs(
-          broker.paused ? PROBE_TIMEOUT_MS : 1, () -> reached.complete(broker.isReachable()));
+          timesOut ? PROBE_TIMEOUT_MS : 1,
+          () -> reached.complete(!timesOut && broker.isReachable()));
     }
     return reached;
   }
