@@ -12,19 +12,23 @@ import io.tidelog.tools.checker.Event;
 import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.tools.workload.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
  * Moves every partition of a cluster without clients, and counts the bytes that the router delivers
  * to brokers meanwhile. A copy of the history would be among them, whatever its source. The reads
- * of maintenance jobs, which start on their own schedule, are subtracted.
+ * of maintenance jobs, which start on their own schedule, are subtracted, and so is the rate of
+ * heartbeats and polls before the move.
  */
 record IdleMove(SandboxCluster cluster, ClientTrace trace) {
+  private record Sample(long timeNs, long receivedBytes) {}
+
   /** Longer than the flush and the compaction that follow the last write, or a move. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
 
+  private static final Duration BASELINE_DURATION = Duration.ofSeconds(2);
   private static final Duration MAX_READ_DURATION = Duration.ofMillis(300);
 
   void moveAllPartitions() {
@@ -36,7 +40,9 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
               .flatMap(topic -> topic.partitions().stream())
               .toList();
       int brokerCount = cluster.getNodes(Role.BROKER).size();
-      long startBytes = countBytesWithoutMaintenance();
+      Sample baseline = takeSample();
+      Polling.sleepFor(BASELINE_DURATION);
+      Sample start = takeSample();
       admin.submitCommand(
           new TopicCommand.ReassignPartitions(
               partitions.stream()
@@ -53,8 +59,14 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
           });
       Polling.sleepFor(SETTLING_DURATION);
 
+      Sample end = takeSample();
+      double durationRatio =
+          (double) (end.timeNs() - start.timeNs()) / (double) (start.timeNs() - baseline.timeNs());
+      long idleBytes =
+          Math.round(durationRatio * (double) (start.receivedBytes() - baseline.receivedBytes()));
       trace.addEvent(
-          new Event.IdleMove(partitions.size(), countBytesWithoutMaintenance() - startBytes));
+          new Event.IdleMove(
+              partitions.size(), end.receivedBytes() - start.receivedBytes() - idleBytes));
     }
   }
 
@@ -64,18 +76,18 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
   }
 
   /** Reads the interfaces' counters while no job reads, since a job counts only completed reads. */
-  private long countBytesWithoutMaintenance() {
-    var result = new AtomicLong();
+  private Sample takeSample() {
+    var samples = new ArrayList<Sample>();
     Polling.waitUntil(
         "no maintenance job reads objects",
         Workload.PROGRESS_TIMEOUT,
         () -> {
           long maintenanceBytes = countMaintenanceBytes();
-          result.set(countReceivedBytes() - maintenanceBytes);
+          samples.add(new Sample(trace.getTimeNs(), countReceivedBytes() - maintenanceBytes));
           Polling.sleepFor(MAX_READ_DURATION);
           return countMaintenanceBytes() == maintenanceBytes;
         });
-    return result.get();
+    return samples.getLast();
   }
 
   private long countMaintenanceBytes() {
