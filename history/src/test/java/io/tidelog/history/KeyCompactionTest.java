@@ -100,6 +100,26 @@ class KeyCompactionTest {
     assertEquals(1, markerCount);
   }
 
+  /** The first deletion uses up the shard's trim for the next 90 minutes. */
+  @Test
+  void trimsTheDeletedRecordsOfThePartitionThatItReserves() {
+    PartitionModel model = fixture.createPartition(EAGER);
+    model.appendRecords(
+        Compression.NONE, createRecord("a", "1"), createRecord("b", "1"), createRecord("c", "1"));
+    flushAndRun(0);
+    fixture.controller.advanceLogStartOffset(model.partitionId, 1);
+    fixture.scheduler.runFor(40_000);
+
+    fixture.controller.advanceLogStartOffset(model.partitionId, 2);
+    model.appendRecords(Compression.NONE, createRecord("d", "1"));
+    flushAndRun(40_000);
+
+    ReadResult result =
+        fixture.scheduler.awaitResult(fixture.startRead(fixture.members.getLast(), model, 2, 1));
+    assertEquals(1, RecordBatches.wrapBatch(result.batches(), 0).countOrNull());
+    fixture.verifyBucket();
+  }
+
   @Test
   void leavesRecordsWithinTheMinimumLag() {
     Map<String, String> configs = new HashMap<>(EAGER);

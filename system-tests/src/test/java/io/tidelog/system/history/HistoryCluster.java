@@ -137,7 +137,7 @@ final class HistoryCluster implements AfterAllCallback {
                 offset ->
                     new ProducerRecord<>(
                         partition.topic(),
-                        0,
+                        partition.partition(),
                         baseTimeMs + offset,
                         "key-" + offset,
                         formatValue(offset)))

@@ -1,0 +1,62 @@
+package io.tidelog.system.history;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.system.KafkaClients;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.compatibility.WireClient;
+import io.tidelog.system.protocol.Batches;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Fetch requests whose partitions are all in objects. */
+final class ColdFetchTest {
+  @RegisterExtension
+  private static final HistoryCluster HISTORY =
+      new HistoryCluster(Map.of("balancer.enabled", "false"));
+
+  @Test
+  void servesEveryColdPartitionOfAClientWithoutASession() {
+    KafkaClients.getResult(
+        HISTORY.kafkaAdmin.createTopics(List.of(new NewTopic("lagging", 16, (short) 1))).all());
+    List<TopicPartition> partitions =
+        IntStream.range(0, 16).mapToObj(index -> new TopicPartition("lagging", index)).toList();
+    partitions.stream()
+        .filter(partition -> HISTORY.getOwnerId(partition) == 0)
+        .forEach(HISTORY::moveToOtherBroker);
+    partitions.forEach(
+        partition -> HISTORY.produceRecords(partition, 0, 40, System.currentTimeMillis()));
+    partitions.forEach(HISTORY::evictFromHotCache);
+    long coldBytes = HISTORY.sumMetric("tidelog_fetch_cold_bytes_total");
+
+    // The offsets never advance, so every partition keeps lagging.
+    var request =
+        Batches.createFetchRequest("lagging", 0, 16)
+            .setMaxBytes(25_000)
+            .setMinBytes(1)
+            .setMaxWaitMs(500);
+    Set<Integer> servedIndexes = new HashSet<>();
+    try (var client =
+        new WireClient(HISTORY.clusterAdmin.fetchView().brokers().get(0).kafkaAddress())) {
+      TestCluster.waitUntil(
+          "every partition has returned records",
+          () -> {
+            client.<FetchResponseData>callBroker(request, 12).responses().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(partition -> !Batches.readValues(partition).isEmpty())
+                .forEach(partition -> servedIndexes.add(partition.partitionIndex()));
+            return servedIndexes.size() == 16;
+          });
+    }
+
+    assertTrue(HISTORY.sumMetric("tidelog_fetch_cold_bytes_total") - coldBytes >= 16 * 1024);
+  }
+}
