@@ -33,5 +33,5 @@ has the most. RPC uses the same rule for connections that have not authenticated
 
 `WAL_CORRUPT` first required an unavailable partition. A test that damaged old records before a takeover showed the flaw: recovery
 reads only the end of a WAL, so the partitions got new owners, every upload of that WAL failed, and the cluster was reported healthy.
-The problem is now also reported while a broker that has found damage holds a closed WAL. The broker's counter lasts until its
-restart, so a later takeover by the same broker shows the problem again until that WAL is uploaded. A gauge of damaged WALs would be exact.
+A first fix combined the broker's event counter with any closed WAL that it held, which would have raised the problem again at each
+later takeover. The broker now exports a gauge of the damaged WALs that still exist.

@@ -56,6 +56,10 @@ final class LogMetrics implements MultiCollector {
         "state_bytes",
         "Size of the partition states, mostly producer entries",
         LogStatistics::stateBytes);
+    metrics.addGauge(
+        "corrupt_wals",
+        "WALs that the broker cannot recover or upload because of damage",
+        _ -> log.countCorruptWals());
     registry.register(metrics);
     metrics.addEventCounter();
   }

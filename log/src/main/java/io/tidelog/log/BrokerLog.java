@@ -173,6 +173,11 @@ public final class BrokerLog implements Log {
     return context.getEventCount(event);
   }
 
+  /** Returns the number of existing WALs that this broker cannot read. Any thread may call this. */
+  public long countCorruptWals() {
+    return context.corruptWalEpochs.stream().filter(getView().wals()::containsKey).count();
+  }
+
   /** Releases every volume and all memory. Call it on the scheduler. */
   public void close() {
     closed = true;

@@ -169,6 +169,7 @@ final class Flusher {
                     .uploadFlush(wal.walEpoch(), wal.holderEpoch(), slices, availableMs),
                 version -> {
                   context.countEvent(LogEvent.FLUSH_COMMITTED);
+                  context.corruptWalEpochs.remove(wal.walEpoch());
                   lastCommitVersion = version;
                   flushing = false;
                   flush.releaseSegments();
@@ -179,10 +180,11 @@ final class Flusher {
 
   private void failFlush(Flush flush, Throwable error) {
     LOG.warn("Flush of walEpoch={} failed: {}", wal.walEpoch(), error.toString());
-    context.countEvent(
-        error instanceof CorruptWalException || error instanceof CorruptDataException
-            ? LogEvent.WAL_CORRUPT
-            : LogEvent.FLUSH_FAILED);
+    if (error instanceof CorruptWalException || error instanceof CorruptDataException) {
+      context.reportCorruptWal(wal.walEpoch());
+    } else {
+      context.countEvent(LogEvent.FLUSH_FAILED);
+    }
     retryTimeNs = context.scheduler.getTimeNs() + RETRY_DELAY_NS;
     flushing = false;
     flush.releaseSegments();

@@ -9,7 +9,9 @@ import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.wal.Ring;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -33,6 +35,9 @@ final class LogContext {
   private final IntSupplier getHeldWalCount;
   private final AtomicLongArray eventCounts;
 
+  /** The WALs that have had damage since their last flush. Any thread may read this. */
+  final Set<Long> corruptWalEpochs;
+
   /** The memory of the hot caches of all WALs that this broker has written. */
   private long segmentBytes;
 
@@ -49,6 +54,7 @@ final class LogContext {
     batchIndex = new BatchIndex(hotCacheBytes);
     effects = new LogEffects();
     eventCounts = new AtomicLongArray(LogEvent.values().length);
+    corruptWalEpochs = ConcurrentHashMap.newKeySet();
   }
 
   /** Creates the context of a recovered WAL, which has no hot cache. */
@@ -61,6 +67,7 @@ final class LogContext {
     batchIndex = parent.batchIndex;
     effects = parent.effects;
     eventCounts = parent.eventCounts;
+    corruptWalEpochs = parent.corruptWalEpochs;
   }
 
   long getSegmentBytes() {
@@ -84,6 +91,11 @@ final class LogContext {
     long sizeBytes =
         Math.min(MAX_COLD_BYTES, hotCacheBytes / 2) / Math.max(1, getHeldWalCount.getAsInt());
     return (int) Math.max(2, sizeBytes / ring.segmentSizeBytes());
+  }
+
+  void reportCorruptWal(long walEpoch) {
+    corruptWalEpochs.add(walEpoch);
+    countEvent(LogEvent.WAL_CORRUPT);
   }
 
   void countEvent(LogEvent event) {

@@ -103,7 +103,7 @@ final class WalOpener {
   }
 
   void reportCorruption(Throwable error) {
-    context.countEvent(LogEvent.WAL_CORRUPT);
+    context.reportCorruptWal(wal.walEpoch());
     LOG.error(
         "Cannot recover walEpoch={} on volumeId={}; its partitions stay offline",
         wal.walEpoch(),

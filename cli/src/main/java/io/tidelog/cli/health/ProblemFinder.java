@@ -75,9 +75,7 @@ public final class ProblemFinder {
         cluster,
         Kind.WAL_CORRUPT,
         "A corrupt WAL was found by",
-        broker ->
-            (cluster.unavailablePartitionCount() > 0 || holdsClosedWal(cluster, broker))
-                && getMetric(broker, "tidelog_log_events_total", "event=\"wal_corrupt\"") > 0);
+        broker -> getMetric(broker, "tidelog_log_corrupt_wals") > 0);
     checkBrokers(
         cluster,
         Kind.UPLOADS_FAILING,
@@ -109,13 +107,6 @@ public final class ProblemFinder {
       String noun = brokerIds.size() == 1 ? " broker " : " brokers ";
       problems.add(Problem.of(kind, description + noun + String.join(", ", brokerIds)));
     }
-  }
-
-  /** A WAL with damaged records is never uploaded, although its partitions have new owners. */
-  private static boolean holdsClosedWal(ClusterStatus cluster, BrokerStatus status) {
-    return cluster.wals().stream()
-        .map(ClusterStatus.WalStatus::wal)
-        .anyMatch(wal -> !wal.isWritable() && wal.holderBrokerId() == status.broker().brokerId());
   }
 
   private boolean isUnresponsive(BrokerStatus status) {

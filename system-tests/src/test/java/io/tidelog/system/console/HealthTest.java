@@ -129,7 +129,7 @@ class HealthTest {
 
   @Test
   void reportsAFleetWithoutMemoryForAnotherFailure() throws IOException {
-    // A heap of 256 MiB holds 16,384 partitions.
+    // A heap of 256 MiB holds 8,192 partitions.
     try (var fleet =
             TestCluster.startCluster(
                 3,
@@ -138,7 +138,7 @@ class HealthTest {
                     "-Xmx256m -XX:SoftMaxHeapSize=200m -XX:TieredStopAtLevel=1"));
         Admin admin = fleet.createKafkaAdmin()) {
       KafkaClients.getResult(
-          admin.createTopics(List.of(new NewTopic("telemetry", 17_000, (short) 1))).all());
+          admin.createTopics(List.of(new NewTopic("telemetry", 8_500, (short) 1))).all());
       fleet.getBroker(2).killProcess();
       assertProblemReported(fleet, Kind.FLEET_DEGRADED, "After another failure");
     }
@@ -168,6 +168,17 @@ class HealthTest {
       fixture.getBroker(1).killProcess();
 
       assertProblemReported(fixture.cluster, Kind.WAL_CORRUPT, "broker 0");
+      runCommand(
+          0,
+          "abandon-wal",
+          wal.walEpoch(),
+          "--force",
+          "--confirm",
+          "--dir",
+          fixture.cluster.getDirectory());
+      TestCluster.waitUntil(
+          "the problem has ended",
+          () -> !listExportedKinds(fixture.cluster).contains(Kind.WAL_CORRUPT));
     }
   }
 
