@@ -28,6 +28,12 @@ The load generator could record a trace, which would leave one method of checkin
 a million records, each read by three groups in polls of one record, took 465 bytes of heap and 3.7 µs of checking per record.
 The scenario at full size has 632 million records, and would need 290 GB. The digests take 40 bytes per partition and reader.
 
+## The tests on two cores
+
+All tests that could run there passed under `taskset -c 0,1`, except the aged fault test. Its ten nodes and its clients used both cores
+completely, and clients stalled for 90 s before the first fault. A quarter of the record rate changed nothing, since most of the work
+is in moves, new producers and maintenance. It passed on four cores, so CI skips it below that.
+
 ## Size
 
 The aim was to delete a third of the code, and it was missed. It was a wrong guess that the overlapping designs held many duplicate

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,9 @@ class FaultRunnerTest {
   @ValueSource(strings = {"small", "aged"})
   void survivesOneRoundOfFaults(String profile) throws IOException, InterruptedException {
     Programs.assumeUserNamespaces();
+    Assumptions.assumeTrue(
+        !profile.equals("aged") || Runtime.getRuntime().availableProcessors() >= 4,
+        "The aged profile saturates fewer than 4 cores before the first fault");
     Path directory =
         Files.createTempDirectory(
             Files.createDirectories(Path.of("target", "clusters")), "FaultRunnerTest-");
