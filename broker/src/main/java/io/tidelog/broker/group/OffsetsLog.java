@@ -78,7 +78,10 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
 
   private long walFullDeadlineMs;
 
-  private record StoredShard(
+  /** The offset after an unconfirmed batch or, if the WAL is full, the wait for its capacity. */
+private record Attempt(long endOffset, @Nullable CompletableFuture<Void> capacity) {}
+
+private record StoredShard(
       GroupShard shard, Supplier<List<KeyedRecord>> records, long endOffset) {}
 
   /** The producer's latest marker on a leader epoch when a verification began. */
@@ -218,12 +221,9 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
       short transactionVersion) {
     try {
       while (true) {
-        OptionalLong endOffset =
-            awaitLogThread(() -> appendBatch(topicPartition, guard, records, transactionVersion));
-        if (endOffset.isPresent()) {
-          return endOffset.getAsLong();
-        }
-        var _ = threads.awaitLogOperation(this::awaitCapacity);
+        Attempt attempt = awaitLogThread(() -> appendBatch(topicPartition, guard, records, transactionVersion));
+        CompletableFuture<Void> capacity = attempt.capacity();
+if (capacity == null) { return attempt.endOffset(); } var _ = threads.awaitLogOperation(() -> capacity);
       }
     } catch (RuntimeException e) {
       publisher.recordWriteFailure();
@@ -287,10 +287,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
             shard.getPartition().getHighWatermark()));
   }
 
-  /**
-   * Returns the offset after the batch, which is not yet confirmed, or nothing if the WAL is full.
-   */
-  private OptionalLong appendBatch(
+    private Attempt appendBatch(
       TopicPartition topicPartition,
       VerificationGuard guard,
       MemoryRecords records,
@@ -300,7 +297,8 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     checkTransaction(partition, batch, guard, transactionVersion);
     AppendResult result = logAccess.tryAppendBatch(partition, records);
     if (result == null) {
-      return OptionalLong.empty();
+      // The wait begins in this task, or it could miss the event that ends it.
+return new Attempt(-1, awaitCapacity());
     }
     walFull = false;
     verifications.remove(guard);
@@ -310,7 +308,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
         logAccess
             .confirmCommit(result.getCommitSequence(), result)
             .thenRun(() -> reportHighWatermark(topicPartition, partition));
-    return OptionalLong.of(result.getBaseOffset() + requireNonNull(batch.countOrNull()));
+    return new Attempt(result.getBaseOffset() + requireNonNull(batch.countOrNull()), null);
   }
 
   private CompletableFuture<Void> awaitCapacity() {
