@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -79,9 +78,9 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
   private long walFullDeadlineMs;
 
   /** The offset after an unconfirmed batch or, if the WAL is full, the wait for its capacity. */
-private record Attempt(long endOffset, @Nullable CompletableFuture<Void> capacity) {}
+  private record Attempt(long endOffset, @Nullable CompletableFuture<Void> capacity) {}
 
-private record StoredShard(
+  private record StoredShard(
       GroupShard shard, Supplier<List<KeyedRecord>> records, long endOffset) {}
 
   /** The producer's latest marker on a leader epoch when a verification began. */
@@ -221,9 +220,13 @@ private record StoredShard(
       short transactionVersion) {
     try {
       while (true) {
-        Attempt attempt = awaitLogThread(() -> appendBatch(topicPartition, guard, records, transactionVersion));
+        Attempt attempt =
+            awaitLogThread(() -> appendBatch(topicPartition, guard, records, transactionVersion));
         CompletableFuture<Void> capacity = attempt.capacity();
-if (capacity == null) { return attempt.endOffset(); } var _ = threads.awaitLogOperation(() -> capacity);
+        if (capacity == null) {
+          return attempt.endOffset();
+        }
+        var _ = threads.awaitLogOperation(() -> capacity);
       }
     } catch (RuntimeException e) {
       publisher.recordWriteFailure();
@@ -287,7 +290,7 @@ if (capacity == null) { return attempt.endOffset(); } var _ = threads.awaitLogOp
             shard.getPartition().getHighWatermark()));
   }
 
-    private Attempt appendBatch(
+  private Attempt appendBatch(
       TopicPartition topicPartition,
       VerificationGuard guard,
       MemoryRecords records,
@@ -298,7 +301,7 @@ if (capacity == null) { return attempt.endOffset(); } var _ = threads.awaitLogOp
     AppendResult result = logAccess.tryAppendBatch(partition, records);
     if (result == null) {
       // The wait begins in this task, or it could miss the event that ends it.
-return new Attempt(-1, awaitCapacity());
+      return new Attempt(-1, awaitCapacity());
     }
     walFull = false;
     verifications.remove(guard);

@@ -68,6 +68,7 @@ public final class NetworkLoop {
   /** Makes this loop's connections move to {@code target} for costly requests. Precedes any use. */
   void setIsolationLoop(NetworkLoop target) {
     isolationLoop = target;
+    target.sharedBuffers.expectLargeResponses();
     target.returnLoop = requireNonNullElse(target.returnLoop, this);
     sharedBuffers.reader.refuseCostlyRequests();
   }

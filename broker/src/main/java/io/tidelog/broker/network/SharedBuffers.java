@@ -23,10 +23,19 @@ final class SharedBuffers {
    */
   private static final int WRITE_BUFFER_BYTES = 1 << 20;
 
+  /** Twice the highest value of fetch.max.bytes. */
+  private static final int MAX_RESPONSE_BYTES = 256 << 20;
+
   final WireReader reader = new WireReader();
   final WireWriter writer = new WireWriter();
   private @Nullable ByteBuf readBuffer;
   private @Nullable ByteBuf writeBuffer;
+  private boolean expectsLargeResponses;
+
+  /** Makes responses grow in place, instead of through ever larger buffers that the JDK zeroes. */
+  void expectLargeResponses() {
+    expectsLargeResponses = true;
+  }
 
   /** Returns a retained buffer that has no readable bytes. */
   ByteBuf retainReadBuffer(ByteBufAllocator allocator) {
@@ -46,8 +55,7 @@ final class SharedBuffers {
    * or releases.
    */
   ByteBuf takeWriteBuffer(ByteBufAllocator allocator) {
-    ByteBuf buffer =
-        writeBuffer == null ? allocator.directBuffer(WRITE_BUFFER_BYTES) : writeBuffer.clear();
+    ByteBuf buffer = writeBuffer == null ? allocateWriteBuffer(allocator) : writeBuffer.clear();
     writeBuffer = null;
     return buffer;
   }
@@ -58,6 +66,12 @@ final class SharedBuffers {
     } else {
       buffer.release();
     }
+  }
+
+  private ByteBuf allocateWriteBuffer(ByteBufAllocator allocator) {
+    return expectsLargeResponses
+        ? ReservedBuffer.allocateBuffer(WRITE_BUFFER_BYTES, MAX_RESPONSE_BYTES)
+        : allocator.directBuffer(WRITE_BUFFER_BYTES);
   }
 
   void releaseBuffers() {

@@ -107,7 +107,11 @@ final class QuotaHandlers {
             .map(QuotaHandlers::normalizeAddress)
             .sorted(Comparator.comparing(ClientQuotaRecord.EntityData::entityType))
             .toList();
+    // An unsupported key is never stored, and each record repeats the entity's long names.
     return operations.stream()
+        .filter(
+            operation ->
+                operation.value() != null || getSupportedKeys(entity).contains(operation.key()))
         .map(
             operation -> {
               var record = new ClientQuotaRecord().setEntity(sortedEntity).setKey(operation.key());
@@ -129,11 +133,14 @@ final class QuotaHandlers {
     }
   }
 
+  private static Set<String> getSupportedKeys(ClientQuotaEntity entity) {
+    return entity.entries().containsKey(ClientQuotaEntity.IP)
+        ? Set.of(QuotaConfig.IP_CONNECTION_RATE_OVERRIDE_CONFIG)
+        : Quotas.TYPES_BY_KEY.keySet();
+  }
+
   private static double validateValue(ClientQuotaEntity entity, String key, double value) {
-    Set<String> supportedKeys =
-        entity.entries().containsKey(ClientQuotaEntity.IP)
-            ? Set.of(QuotaConfig.IP_CONNECTION_RATE_OVERRIDE_CONFIG)
-            : Quotas.TYPES_BY_KEY.keySet();
+    Set<String> supportedKeys = getSupportedKeys(entity);
     if (!supportedKeys.contains(key)) {
       throw new InvalidRequestException(
           "Quota " + key + " is not supported; use one of " + new TreeSet<>(supportedKeys));

@@ -53,6 +53,8 @@ import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -124,6 +126,22 @@ class TenantIsolationTest {
         assertTrue(client.isClosedByServer());
       }
     }
+  }
+
+  @Test
+  void ignoresTheRemovalOfManyUnknownQuotas() {
+    var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "x".repeat(32_000)));
+    var removals =
+        IntStream.range(0, 40_000)
+            .mapToObj(index -> new ClientQuotaAlteration.Op("unknown-" + index, null))
+            .toList();
+
+    assertDoesNotThrow(
+        () ->
+            getResult(
+                ADMIN
+                    .alterClientQuotas(List.of(new ClientQuotaAlteration(entity, removals)))
+                    .all()));
   }
 
   @Test
