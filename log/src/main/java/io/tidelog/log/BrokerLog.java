@@ -302,7 +302,8 @@ public final class BrokerLog implements Log {
     LOG.info("Opening {}", wal);
     HeldWal held;
     if (wal.phase() == Wal.Phase.REVOKED) {
-      held = new RecoveredWal(context, wal, followers.takeWal(wal.walEpoch()));
+      held =
+          new RecoveredWal(context, wal, wal.isLost() ? null : followers.takeWal(wal.walEpoch()));
     } else {
       writerWal = new WriterWal(context, wal, commitTracker);
       maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 6;

@@ -32,6 +32,7 @@ public final class AddressSpaceHolder {
   // The values are those of Linux on x86-64 and AArch64.
   private static final int CLONE_VM = 0x100;
   private static final int SIG_BLOCK = 0;
+  private static final int SIGKILL = 9;
   private static final int SIGNAL_SET_BYTES = 128;
   private static final int AF_UNIX = 1;
   private static final int SOCK_STREAM_CLOEXEC = 0x80001;
@@ -74,20 +75,28 @@ public final class AddressSpaceHolder {
     // The child inherits this mask, and must never run the JVM's signal handlers.
     MemorySegment allSignals = Arena.global().allocate(SIGNAL_SET_BYTES).fill((byte) -1);
     callLibc("pthread_sigmask", SIG_BLOCK, allSignals, MemorySegment.NULL);
-    int pid = startChild(stream);
-    callLibc("accept", listener, MemorySegment.NULL, MemorySegment.NULL);
+    int pid = startChild(stream, listener);
     // A child that is stopped with the broker's process group would never exit.
     callLibc("setpgid", pid, pid);
   }
 
   /** The child outlives the broker briefly, and must not keep its working directory in use. */
-  private static int startChild(MemorySegment stream) throws IOException {
+  private static int startChild(MemorySegment stream, int listener) throws IOException {
     MemorySegment function = Linker.nativeLinker().defaultLookup().findOrThrow("fgetc_unlocked");
     MemorySegment stack = Arena.global().allocate(STACK_BYTES, STACK_ALIGNMENT_BYTES);
     int directory = callLibc("open", ".", O_RDONLY);
     try {
       callLibc("chdir", "/");
-      return callLibc("clone", function, stack.asSlice(STACK_BYTES), CLONE_VM, stream);
+      // Until the accept, the child would not notice the broker's exit, so it is linked in advance.
+      LIBC.callFunction("accept", JAVA_INT, -1, MemorySegment.NULL, MemorySegment.NULL);
+      int pid = callLibc("clone", function, stack.asSlice(STACK_BYTES), CLONE_VM, stream);
+      try {
+        callLibc("accept", listener, MemorySegment.NULL, MemorySegment.NULL);
+      } catch (IOException e) {
+        callLibc("kill", pid, SIGKILL);
+        throw e;
+      }
+      return pid;
     } finally {
       callLibc("fchdir", directory);
       callLibc("close", directory);

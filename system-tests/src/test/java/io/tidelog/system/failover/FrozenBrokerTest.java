@@ -143,6 +143,22 @@ class FrozenBrokerTest {
     waitUntil("the holder has released the memory", () -> holder.info().command().isEmpty());
   }
 
+  @Test
+  void keepsServingWithoutItsAddressSpaceHolder() {
+    ProcessHandle holder = findAddressSpaceHolder();
+
+    holder.destroyForcibly();
+    waitUntil("the holder has exited", () -> holder.info().command().isEmpty());
+
+    try (var client = new WireClient(address)) {
+      client.sendRequest(new ApiVersionsRequestData(), 0);
+      assertEquals(0, ((ApiVersionsResponseData) client.receiveResponse()).errorCode());
+    } finally {
+      // The next test gets a new process with a holder.
+      broker.killProcess();
+    }
+  }
+
   /** The child that has the broker's own arguments reads them from the shared address space. */
   private ProcessHandle findAddressSpaceHolder() {
     ProcessHandle process = ProcessHandle.of(broker.getPid()).orElseThrow();

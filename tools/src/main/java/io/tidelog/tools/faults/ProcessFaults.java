@@ -84,8 +84,18 @@ final class ProcessFaults {
             1,
             Availability.INTERRUPTED,
             this::killAndRestartControllers));
-    faultTypes.add(new FaultType("freeze broker beside its watchdog", 3, Availability.RESTORED,
-            random -> injectFault(cluster.chooseNode(random, Role.BROKER), node -> { node.pauseMainProcess(); return node::resumeProcess; })));
+    faultTypes.add(
+        new FaultType(
+            "freeze broker beside its watchdog",
+            3,
+            Availability.RESTORED,
+            random ->
+                injectFault(
+                    cluster.chooseNode(random, Role.BROKER),
+                    node -> {
+                      node.pauseMainProcess();
+                      return node::resumeProcess;
+                    })));
     faultTypes.add(
         createFaultType("brief pauses broker", 4, Role.BROKER, ProcessFaults::pauseRepeatedly));
     return faultTypes;
