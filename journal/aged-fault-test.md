@@ -71,7 +71,8 @@ The first cause also explains the only violation of seed 51: a drain ended 0.65 
 **`COPIED_HISTORY`.** Brokers received 5.2 MB during the idle move, against the usual 0.7 MB. Merges and erasures run on their own
 schedule and read that much, although that run recorded no counter to prove it. Their reads are now subtracted, and all uncounted traffic
 still counts. Stopping the object store for the measurement would have hidden a copy that is made in the background.
-Once standbys followed the WALs, the figure rose to between 1.7 and 2.6 MB, about half the limit. The rate just before the move is now subtracted too.
+Once standbys followed the WALs, the figure rose to between 1.7 and 2.6 MB, about half the limit. The lowest of three rates just before the move
+is now subtracted too. A copy that a move triggered through a maintenance job would go unnoticed.
 
 **A full budget without faults.** The budget filled 60 s after the test's start, which a slow start could put inside the period in which
 no send may take 5 s. That minute now counts from the start of the clients.

@@ -70,7 +70,7 @@ final class RetryingProducer {
   private boolean stopped;
 
   /**
-   * Whether a batch was REQUEUING for so long that its successor may have counted as the oldest.
+   * Whether, since the queue was last empty, a batch was REQUEUING for so long that its successor may have counted as the oldest.
    */
   private boolean hasStalled;
 
@@ -100,7 +100,8 @@ final class RetryingProducer {
     if (stopped) {
       return CompletableFuture.completedFuture(false);
     }
-    var batch = new Batch();
+    hasStalled &= !batches.isEmpty();
+ var batch = new Batch();
     batch.send = oracle.createSend(this, partition, transaction);
     batch.records =
         transaction == null

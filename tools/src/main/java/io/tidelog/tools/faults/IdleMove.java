@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 /**
  * Moves every partition of a cluster without clients, and counts the bytes that the router delivers
  * to brokers meanwhile. A copy of the history would be among them, whatever its source. The reads
- * of maintenance jobs, which start on their own schedule, are subtracted, and so is the rate of
+ * of maintenance jobs, which start on their own schedule, are subtracted, and so is the lowest rate of
  * heartbeats and polls before the move.
  */
 record IdleMove(SandboxCluster cluster, ClientTrace trace) {
@@ -28,7 +28,8 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
   /** Longer than the flush and the compaction that follow the last write, or a move. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
 
-  private static final Duration BASELINE_DURATION = Duration.ofSeconds(2);
+  private static final Duration BASELINE_INTERVAL = Duration.ofMillis(700);
+private static final int BASELINE_COUNT = 3;
   private static final Duration MAX_READ_DURATION = Duration.ofMillis(300);
 
   void moveAllPartitions() {
@@ -40,9 +41,14 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
               .flatMap(topic -> topic.partitions().stream())
               .toList();
       int brokerCount = cluster.getNodes(Role.BROKER).size();
-      Sample baseline = takeSample();
-      Polling.sleepFor(BASELINE_DURATION);
       Sample start = takeSample();
+      double idleBytesPerNs = Double.MAX_VALUE;
+      for (int index = 0; index < BASELINE_COUNT; index++) {
+        Sample previous = start;
+        Polling.sleepFor(BASELINE_INTERVAL);
+        start = takeSample();
+        idleBytesPerNs = Math.clamp((double) (start.receivedBytes() - previous.receivedBytes()) / (double) (start.timeNs() - previous.timeNs()), 0, idleBytesPerNs);
+      }
       admin.submitCommand(
           new TopicCommand.ReassignPartitions(
               partitions.stream()
@@ -60,10 +66,7 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
       Polling.sleepFor(SETTLING_DURATION);
 
       Sample end = takeSample();
-      double durationRatio =
-          (double) (end.timeNs() - start.timeNs()) / (double) (start.timeNs() - baseline.timeNs());
-      long idleBytes =
-          Math.round(durationRatio * (double) (start.receivedBytes() - baseline.receivedBytes()));
+      long idleBytes = Math.round(idleBytesPerNs * (double) (end.timeNs() - start.timeNs()));
       trace.addEvent(
           new Event.IdleMove(
               partitions.size(), end.receivedBytes() - start.receivedBytes() - idleBytes));
