@@ -70,7 +70,8 @@ final class RetryingProducer {
   private boolean stopped;
 
   /**
-   * Whether, since the queue was last empty, a batch was REQUEUING for so long that its successor may have counted as the oldest.
+   * Whether, since the queue was last empty, a batch was REQUEUING for so long that its successor
+   * may have counted as the oldest.
    */
   private boolean hasStalled;
 
@@ -101,7 +102,7 @@ final class RetryingProducer {
       return CompletableFuture.completedFuture(false);
     }
     hasStalled &= !batches.isEmpty();
- var batch = new Batch();
+    var batch = new Batch();
     batch.send = oracle.createSend(this, partition, transaction);
     batch.records =
         transaction == null

@@ -29,6 +29,8 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.slf4j.Logger;
@@ -127,10 +129,20 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
       RatisInternals.stopPauseMonitor(server);
       RaftServer.Division started = server.getDivision(RaftConfiguration.GROUP_ID);
       verifyLoadedState(started);
+      discardOutdatedLog(started.getRaftLog());
       return started;
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
+    }
+  }
+
+  /** If damage has ended the log before the snapshot, Ratis would refuse each append as a gap. */
+  private void discardOutdatedLog(RaftLog log) {
+    long snapshotIndex = LogPosition.of(stateMachine.getLastAppliedTermIndex()).index();
+    TermIndex lastEntry = log.getLastEntryTermIndex();
+    if (lastEntry != null && lastEntry.getIndex() < snapshotIndex) {
+      log.onSnapshotInstalled(snapshotIndex).join();
     }
   }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.controller.QuorumFixtures;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -50,6 +52,34 @@ class DamagedDiskTest {
       }
     }
     return tests;
+  }
+
+  @Test
+  void rejoinsIfDamageEndsTheLogBeforeTheSnapshot() throws IOException {
+    try (var quorum = new TestQuorum(directory, 3)) {
+      quorum.startMembers(0, 1, 2);
+      for (int index = 0; index < TERM_COUNT * KEYS_PER_TERM; index++) {
+        quorum.commitKey("key" + index, 0);
+        quorum.awaitKey("key" + index);
+      }
+      quorum.stopMembers(0);
+      try (Stream<Path> files =
+          Files.list(RatisInternals.getLogDirectory(quorum.getDirectory(0)))) {
+        for (Path file : files.toList()) {
+          int position = Files.readString(file, StandardCharsets.ISO_8859_1).indexOf("key2");
+          if (position >= 0) {
+            damageFile(file, position * Byte.SIZE);
+          }
+        }
+      }
+      for (String key : List.of("rejoined", "restarted")) {
+        quorum.startMembers(0);
+        quorum.commitKey(key, 0);
+        quorum.awaitKey(key);
+        assertTrue(quorum.getMember(0).keys.contains("key2"));
+        quorum.stopMembers(0);
+      }
+    }
   }
 
   /** Returns disks with two snapshots and a purged log. */

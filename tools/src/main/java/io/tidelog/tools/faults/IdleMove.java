@@ -19,8 +19,8 @@ import java.util.stream.Collectors;
 /**
  * Moves every partition of a cluster without clients, and counts the bytes that the router delivers
  * to brokers meanwhile. A copy of the history would be among them, whatever its source. The reads
- * of maintenance jobs, which start on their own schedule, are subtracted, and so is the lowest rate of
- * heartbeats and polls before the move.
+ * of maintenance jobs, which start on their own schedule, are subtracted, and so is the lowest rate
+ * of heartbeats and polls before the move.
  */
 record IdleMove(SandboxCluster cluster, ClientTrace trace) {
   private record Sample(long timeNs, long receivedBytes) {}
@@ -29,7 +29,7 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
 
   private static final Duration BASELINE_INTERVAL = Duration.ofMillis(700);
-private static final int BASELINE_COUNT = 3;
+  private static final int BASELINE_COUNT = 3;
   private static final Duration MAX_READ_DURATION = Duration.ofMillis(300);
 
   void moveAllPartitions() {
@@ -47,7 +47,12 @@ private static final int BASELINE_COUNT = 3;
         Sample previous = start;
         Polling.sleepFor(BASELINE_INTERVAL);
         start = takeSample();
-        idleBytesPerNs = Math.clamp((double) (start.receivedBytes() - previous.receivedBytes()) / (double) (start.timeNs() - previous.timeNs()), 0, idleBytesPerNs);
+        idleBytesPerNs =
+            Math.clamp(
+                (double) (start.receivedBytes() - previous.receivedBytes())
+                    / (double) (start.timeNs() - previous.timeNs()),
+                0,
+                idleBytesPerNs);
       }
       admin.submitCommand(
           new TopicCommand.ReassignPartitions(
