@@ -78,3 +78,22 @@ is now subtracted too. A copy that a move triggered through a maintenance job wo
 no send may take 5 s. That minute now counts from the start of the clients.
 
 Using librdkafka 2.14 in the short run would avoid the defect after `purge()`, but its transactional producer hung in one of four runs.
+
+## Long runs
+
+One more run against `8e5387d`, with 359 faults in 300 s, reported all nine of its known faults. These runs had a target of 1,000 faults:
+
+| Seed | Commit | Result |
+|---|---|---|
+| 41 | `3a790bf2` | No violation |
+| 51 | `3a790bf2` | One `CLIENT_ERROR`, from the drain above |
+| 52, with librdkafka 2.14 | `422cc411` | No offset expired, and a consumer hung |
+| 51 | `b44159df` | Ended after 684 faults, because a controller never became ready. Not repeated after the fix |
+| 41 | Shortly before `9d1f0aac` | No violation |
+
+- **No offset expired.** Kafka's coordinator starts its expiry timer when it loads, and moves came more often than that timer's 30 s.
+  The interval is now a thousandth of the retention, as by default. Seed 41 then saw 63 expiries instead of 10.
+- **The consumer** received offset 151,932 just after a broker's kill, and its thread never returned. The commit of 151,933 took
+  effect without entering the trace, which gave 30 false `WRONG_COMMITTED_OFFSET`. No stack was recorded.
+- **The controller** had an inverted bit early in its Raft log. Ratis truncated the log there, below the snapshot, and refused every
+  later entry as a gap. Such a log is now discarded at the start. `DamagedDiskTest` reproduces the gap without that.
