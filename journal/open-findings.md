@@ -29,4 +29,3 @@
 
 ## Open
 
-- The slowest extreme requests are denied Produce and Fetch requests with hundreds of topic names of 32 KB.

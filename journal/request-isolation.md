@@ -50,3 +50,42 @@ parser, which sizes the collections first.
   each is still a copy of 1 MB into a socket.
 - The faster CreateTopics parser removed a protection. The authorizer duplicated a denied request, which grew the same
   collections in cubic time. One of 10,522 requests in a 30-minute run of the fuzzer stalled a thread that way.
+
+## Costly Produce and Fetch requests
+
+The first 30-minute run of the fuzzer delayed the second client by more than 100 ms in over 300 of 12,083 requests, and once by
+873 ms. The guess was collector pauses. The collector's log showed no allocation stall, and a profile of the periods in which a
+network thread was busy without a gap showed other causes. All figures are from a virtual machine with 8 cores, with the
+optimizing compiler off.
+
+| Cause | Delay | Change |
+|---|---|---|
+| The JDK zeroes each new direct buffer in one call. Its page faults took up to 10 ms per MB, and a safepoint waits for it | 60 to 300 ms, in almost every case of six 15 MB requests | Large requests and responses reserve addresses, are not zeroed and grow in place |
+| Parsing and answering 65,536 partitions | 140 to 320 ms | The isolation loop |
+| Hashing, copying and authorizing topic names of 32 KB | Up to 873 ms | A limit on their total size, and one decision for each topic |
+| DeleteGroups kept 16 operations in each of 50 shards, and a commit waited behind them at each of its steps | 70 to 150 ms, for seconds | About 32 operations for the whole request |
+| 65,536 appends in one task of the log's thread | 70 to 120 ms | Slices of 4,096, each after the commit of the previous one |
+
+The first four were measured only together: of 1,095 requests, two then exceeded 60 ms, against 78 before.
+
+| Option for costly requests | Result |
+|---|---|
+| A lower limit on partitions | Rejected by calculation. A Java producer fits 15,000 into 1 MB, and six such requests still take 80 ms |
+| Parsing and encoding on workers | Not built. Fetch sessions and authorization caches belong to the loop, and receiving and TLS would stay there |
+| Moving the connection to a loop of its own | Chosen. Connections could already move, and this covers every step. Clients that send costly requests share one thread |
+
+The next 30-minute run had three of 13,112 requests above 100 ms, and one stalled thread. One delay of 1,050 ms was a new
+defect: the group coordinator began to wait for WAL space one task after its append had failed, and missed the event.
+The stalled thread was hashing a name of 32 KB for each of thousands of unknown quota keys that a request removed.
+
+## Load that is not one request
+
+| Case | Cause | Change | Before | After |
+|---|---|---|---|---|
+| 4,000 consumers of 1 MB stop reading | The kernel copied up to 4 MB into each socket | `TCP_NOTSENT_LOWAT`, from the loop's connection count | 43, 84 and 180 ms | 40, 46 and 64 ms |
+| 600 consumers of 7 MB | The same | The same | 117, 122 and 128 ms | 17, 18 and 19 ms |
+| 1,000 full Metadata responses, p99 of four rounds | The next response's task arrived before the loop's queue was empty, so it did not poll its sockets | A timer releases the next response | 53, 154, 206 and 45 ms | 56, 23, 9 and 5 ms |
+| 32 connections saturate the volume, single runs | Up to 32 MB were unconfirmed, and a small request then waited for its turn | Large requests keep 8 MiB unconfirmed | p50 90 and p99 177 ms, at 452 MB/s | 20 and 161 ms, at 414 MB/s |
+| 15,000 idle connections, on a shared machine | The balancer moved connections without cost, and took the CPU time of those moves for load | Idle connections stay | 120, 168 and 288 ms | 10, 15 and 18 ms |
+
+A fixed small limit on unsent bytes was rejected, because it would add wake-ups to every ordinary Fetch response.

@@ -128,3 +128,10 @@ the lost write above because it treated a fence as permanent: a model checks onl
 | Drain completed | 23,491 | 38,842 |
 
 No seed evicted producers, reported a corrupt WAL or retried a batch older than its producer's last five.
+
+## The group coordinator
+
+Kafka's coordinator blocks in two places: in each append, and after a topic's deletion. Virtual threads on the simulation's scheduler
+would run both unchanged. They were rejected because a monitor that parallel runs share would resume one from a foreign thread.
+Instead `CoordinatorThreads` lets an event call the log directly, and the simulation does not report deleted topics. So the wait for
+WAL space and the deletion of offsets are left to the system tests.
