@@ -4,6 +4,8 @@
 |---|---|---|
 | Fault test, default; seeds 42 and 46 | `c634483`, `1f12250` | No violation |
 | Reservations not enforced, seed 44; load profile, seed 45 | `1f12250` | No violation |
+| With a marker before each acknowledgement: default, seeds 1301 and 1303 | `f5d602b`, `4449ab4` | No violation |
+| The same, reservations not enforced, seed 1302 | `1412448` | No violation |
 | Faults of 120 s, seed 43 | `c634483` | No violation |
 | Aged, seed 41 | `c634483` | Four `WRONG_COMPACTION`, and a budget that the workload did not reach |
 | Aged, seed 47 | `cc1adf0` | No violation |
