@@ -34,6 +34,11 @@ All tests that could run there passed under `taskset -c 0,1`, except the aged fa
 completely, and clients stalled for 90 s before the first fault. A quarter of the record rate changed nothing, since most of the work
 is in moves, new producers and maintenance. It passed on four cores, so CI skips it below that.
 
+The `small` profile passed once and failed once on two cores, with slow moves and a stalled librdkafka group. At a quarter of the rate it
+passed four runs of four, so CI uses that rate below four cores. The suite took 83 minutes there, without the tests that need
+Ceph, an emulated guest, Kafka, Helm or a browser. The nodes' processes use most of that time. The start-up cache saved only 27% of the CPU
+time of one cluster's start, and the tests do not use it.
+
 ## Size
 
 The aim was to delete a third of the code, and it was missed. It was a wrong guess that the overlapping designs held many duplicate

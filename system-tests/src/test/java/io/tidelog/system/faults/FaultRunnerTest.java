@@ -20,13 +20,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs {@code tidelog fault-test} briefly. Its files stay in {@code target/clusters}. */
 class FaultRunnerTest {
   private static final int TIMEOUT_MINUTES = 10;
+  private static final boolean HAS_FOUR_CORES = Runtime.getRuntime().availableProcessors() >= 4;
+
+  /** At the default rate, two cores delay a send beyond the 5 s limit of a move. */
+  private static final int RECORDS_PER_SECOND = HAS_FOUR_CORES ? 1000 : 250;
 
   @ParameterizedTest
   @ValueSource(strings = {"small", "aged"})
   void survivesOneRoundOfFaults(String profile) throws IOException, InterruptedException {
     Programs.assumeUserNamespaces();
     Assumptions.assumeTrue(
-        !profile.equals("aged") || Runtime.getRuntime().availableProcessors() >= 4,
+        !profile.equals("aged") || HAS_FOUR_CORES,
         "The aged profile saturates fewer than 4 cores before the first fault");
     Path directory =
         Files.createTempDirectory(
@@ -34,7 +38,16 @@ class FaultRunnerTest {
 
     try (CommandRun run =
         CommandRun.startCommand(
-            Map.of(), "fault-test", "--profile", profile, "--faults", 8, "--output", directory)) {
+            Map.of(),
+            "fault-test",
+            "--profile",
+            profile,
+            "--faults",
+            8,
+            "--rate",
+            RECORDS_PER_SECOND,
+            "--output",
+            directory)) {
       assertTrue(run.getProcess().waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES), run::toString);
       run.assertExitCode(0);
     }
