@@ -55,15 +55,19 @@ fill_topics() {
 }
 
 replay_topics() {
-  local filled_bytes stored_bytes start_ms before
+  local filled_bytes stored_bytes start_ms before found
   read -r filled_bytes stored_bytes start_ms _ <"$directory/$prefix.fill"
   before=$(get_read_counters)
+  : >"$directory/replay.log"
   "$tidelog" bench --dir "$directory" --topic-prefix "$prefix" --groups 1 --warmup 0 --duration 36000 "${options[@]}" \
     ${start_time:+--start-time $start_time} --replay-from "$(date -u -d "@$((start_ms / 1000))" +%FT%TZ)" 2>"$directory/replay.log" |
-    grep -E '^(Throughput|CPU server|Verification)' | sed 's/^/Replay /'
-  echo "$before $(get_read_counters)" | awk -v filled="$filled_bytes" -v stored="$stored_bytes" '{
-    printf "Replay of %.1f GB: %.0f GETs of data per GB, %d of index pages, %.3f bytes read per stored byte, %d other cold bytes\n",
-      filled / 1e9, ($5 - $1) * 1e9 / filled, $6 - $2, ($7 - $3) / stored, $8 - $4 - filled }'
+    grep -E '^(Throughput|CPU server|Verification)' | sed 's/^/Replay /' &
+  until grep -q '^Found the offsets' "$directory/replay.log"; do kill -0 $! && sleep 0.02 || exit 1; done
+  found=$(get_metric 'tidelog_history_object_requests_total.*"get".*"read"')
+  wait $!
+  echo "$before $(get_read_counters)" | awk -v filled="$filled_bytes" -v stored="$stored_bytes" -v found="$found" '{
+    printf "Replay of %.1f GB: %d GETs of data for the lookup, then %.0f per GB, %d of index pages, %.3f bytes read per stored byte, %d other cold bytes\n",
+      filled / 1e9, found - $1, ($5 - found) * 1e9 / filled, $6 - $2, ($7 - $3) / stored, $8 - $4 - filled }'
 }
 
 # Looks up the times at the percentages $2... of the fill, with $1 partitions in a request.
@@ -100,7 +104,7 @@ run_step() {
       run_live_load $WARMUP_SECONDS &
       until grep -q "^ *1 s " "$directory/live.log"; do kill -0 $! && sleep 0.1 || exit 1; done
       start_time=$(date -u -d "+$((WARMUP_SECONDS - 1)) seconds" +%FT%T.%3NZ) run_step "${1#live:}"
-      wait $!
+      wait
       ;;
     *) echo "Unknown step: $1" >&2 && exit 2 ;;
   esac
