@@ -161,10 +161,22 @@ class ErasureTest {
     fixture.verifyPartition(after);
   }
 
+  /** Most groups have one object, and one group at a time would take three times the deadline. */
+  @Test
+  void runsSeveralGroupsAtOnceIfTheDeadlineRequiresIt() {
+    uploadSharedObjects(300);
+    fixture.store.setLatencyMs(2000, 2000);
+
+    fixture.controller.deleteTopic(2);
+    fixture.scheduler.runFor(DEADLINE_MS);
+
+    assertEquals(0, countObjects(deleted));
+  }
+
   @Test
   void reportsABacklogThatEndangersTheDeadline() {
     uploadSharedObjects(300);
-    fixture.store.setLatencyMs(2000, 2000);
+fixture.store.setLatencyMs(4000, 4000);
 
     fixture.controller.deleteTopic(2);
     fixture.scheduler.runFor(DEADLINE_MS / 2);

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ErasureJob {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureJob.class);
-  private static final int MAX_WORKER_COUNT = 32;
+  
   private static final int OBJECTS_PER_WORKER = 32;
 
   // About twice the time that the rewrite of one object takes on S3.
@@ -91,22 +91,20 @@ final class ErasureJob {
     LongSummaryStatistics sizes =
         due.stream().mapToLong(row -> row.usage().liveBytes()).summaryStatistics();
     int workerCount = computeWorkerCount(sizes);
-    context.cacheReservation().accept(workerCount == 1 ? 0 : workerCount * sizes.getMax());
+    
     int selectedCount = Math.min(due.size(), workerCount * OBJECTS_PER_WORKER);
     due.subList(selectedCount, due.size()).forEach(this::deferObject);
     return AsyncLoops.runWithWorkers(
-            context.getExecutor(), due.subList(0, selectedCount), workerCount, this::eraseObject)
-        .whenComplete((_, _) -> context.cacheReservation().accept(0));
+            context.getExecutor(), due.subList(0, selectedCount), workerCount, row -> context.rewriteLimiter().runRewrite(row.usage().liveBytes(), () -> eraseObject(row)));
   }
 
-  /** Returns the fewest concurrent rewrites that finish in time, as memory allows. */
+  /** Returns the fewest concurrent rewrites that finish in time. */
   private int computeWorkerCount(LongSummaryStatistics sizes) {
     long sequentialMs =
         sizes.getCount() * REWRITE_OVERHEAD_MS + sizes.getSum() / REWRITE_BYTES_PER_MS;
     long requiredCount = Math.ceilDiv(sequentialMs, Math.max(1, job.availableMs()));
-    long allowedCount =
-        context.getSetting(HistorySettings.CACHE_COLD_BYTES) / 4 * 3 / Math.max(1, sizes.getMax());
-    return Math.clamp(Math.min(requiredCount, allowedCount), 1, MAX_WORKER_COUNT);
+    
+    return Math.clamp(requiredCount, 1, RewriteLimiter.MAX_RUNNING_COUNT);
   }
 
   private void deferObject(UsageTable.Row row) {

@@ -18,7 +18,6 @@ import java.util.function.LongConsumer;
 /**
  * What one job needs. Its steps run one after another, on the executor.
  *
- * @param cacheReservation sets how many bytes of the cold cache's memory the jobs use
  * @param timeMs the cluster time at which the job was planned
  */
 record JobContext(
@@ -27,7 +26,7 @@ record JobContext(
     BlockReader reader,
     ExtentLoader extentLoader,
     ObjectWriter writer,
-    LongConsumer cacheReservation,
+    RewriteLimiter rewriteLimiter,
     long brokerEpoch,
     long timeMs) {
   Executor getExecutor() {

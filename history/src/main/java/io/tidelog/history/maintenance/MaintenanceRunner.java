@@ -1,5 +1,8 @@
 package io.tidelog.history.maintenance;
 
+import java.util.HashMap;
+import io.tidelog.metadata.protocol.HistoryCommand.JobResult;
+import java.util.Map;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
@@ -43,17 +46,22 @@ public final class MaintenanceRunner {
   /** A broker that cannot write then fails its job, which releases the inputs for another. */
   private static final int MAX_PUT_ATTEMPT_COUNT = 10;
 
+  /** A group with less time is urgent, since concurrency within it cannot make it shorter. */
+  private static final long MIN_ERASURE_DURATION_MS = 10_000;
+
+  private static final int MAX_URGENT_JOB_COUNT = 8;
+
   private final HistoryContext context;
   private final Scheduler scheduler;
   private final ObjectStore store;
   private final BlockReader reader;
   private final ExtentLoader extentLoader;
-  private final LongConsumer cacheReservation;
+  private final RewriteLimiter rewriteLimiter;
   private final LongSupplier brokerEpoch;
   private final ClusterClock clock;
   private final MaintenancePolicy policy;
   private final List<JobKey> servedKeys = new ArrayList<>();
-  private final Set<JobKey.Kind> runningKinds = EnumSet.noneOf(JobKey.Kind.class);
+  private final Map<JobKey, Boolean> urgencyByRunningKey = new HashMap<>();
   private Scheduler.Timer pollTimer = () -> {};
   private long warningTimeNs;
 
@@ -76,7 +84,7 @@ public final class MaintenanceRunner {
     this.store = store;
     this.reader = reader;
     this.extentLoader = extentLoader;
-    this.cacheReservation = cacheReservation;
+    rewriteLimiter = new RewriteLimiter(context, cacheReservation);
     this.brokerEpoch = brokerEpoch;
     this.clock = clock;
     policy = HistorySettings.readMaintenancePolicy(context.settings());
@@ -94,9 +102,7 @@ public final class MaintenanceRunner {
   private void requestJob() {
     List<JobKey.Kind> kinds =
         Arrays.stream(JobKey.Kind.values())
-            .filter(
-                kind ->
-                    runningKinds.stream().noneMatch(running -> running.getSlot() == kind.getSlot()))
+            .filter(kind -> hasCapacity(kind.getSlot()))
             .toList();
     if (closed || requesting || kinds.isEmpty()) {
       return;
@@ -122,6 +128,12 @@ public final class MaintenanceRunner {
           }
         },
         _ -> finishCycle());
+  }
+
+  /** Urgent jobs share a slot. */
+  private boolean hasCapacity(JobKey.Slot slot) {
+    List<Boolean> urgencies = urgencyByRunningKey.entrySet().stream().filter(running -> running.getKey().kind().getSlot() == slot).map(Map.Entry::getValue).toList();
+    return urgencies.size() < MAX_URGENT_JOB_COUNT && !urgencies.contains(false);
   }
 
   private void finishCycle() {
@@ -155,7 +167,7 @@ public final class MaintenanceRunner {
                 job,
                 attemptId,
                 new JobContext(
-                    context, store, reader, extentLoader, writer, cacheReservation, epoch, timeMs));
+                    context, store, reader, extentLoader, writer, rewriteLimiter, epoch, timeMs));
           }
           requestJob();
         },
@@ -164,7 +176,7 @@ public final class MaintenanceRunner {
 
   private void startAttempt(MaintenanceJob job, ObjectId attemptId, JobContext jobContext) {
     JobKey key = job.inputs().key();
-    runningKinds.add(key.kind());
+    urgencyByRunningKey.put(key, job instanceof MaintenanceJob.Erasure erasure && erasure.availableMs() < MIN_ERASURE_DURATION_MS);
     scheduler.onCompletion(
         AsyncLoops.startOnExecutor(context.executor(), () -> runJob(job, jobContext))
             .thenCompose(
@@ -193,7 +205,7 @@ public final class MaintenanceRunner {
 
   private void endAttempt(JobKey key, String outcome) {
     context.metrics().jobs().labelValues(key.kind().getMetricLabel(), outcome).inc();
-    runningKinds.remove(key.kind());
+    urgencyByRunningKey.remove(key);
     requestJob();
   }
 
