@@ -130,3 +130,28 @@ reads of a seek took at most 395 ms, to which the data read adds up to 200.
 
 Receiving costs about 1 CPU second per GB, and serving ranges of 1 MiB about 1.5, after the first few GB. That was
 measured from `/proc` on a shared 32-core AMD EPYC VM, with 8 concurrent PUTs of 128 MiB and 64 concurrent GETs.
+
+## Faster replays and lookups
+
+These are single runs on a guest with 8 vCPUs, whose host withheld between 0 and 1.4 cores, so small differences mean little. The broker
+has 4 cores, and the p99 without a replay was 14 to 17 ms. *Wait* is the network thread's time in the run queue over 18 s.
+
+| Five lookups in 1,333 partitions | First lookup | Producer p99 | Wait |
+|---|---|---|---|
+| 384 concurrent index reads; four threads decompress whole extents | 3.4 s | 33.3 ms | 2.0 s |
+| **One thread decompresses up to the match** | 2.4 s | 22.8 ms | 0.8 s |
+| The same, with a scheduler slice of 0.2 ms for the network threads | 2.4 s | 20.4 ms | 0.8 s |
+| The same, with `SCHED_IDLE` for the history's threads | 2.5 s | 16.8 ms | 0.1 s |
+
+`SCHED_IDLE` was not adopted. Beside another busy process it would starve uploads, and a starved thread delays every safepoint. Beside
+a replay it gained little (20.1 against 20.9 ms): single seconds still had a p99 of 50 ms, with no wait. Their cause is unknown. The first touch of the
+cold cache's memory is a guess that was not tested.
+
+A profile showed half of the network thread searching the hot cache, once for each waiting partition in each response. An
+entry now remembers its miss, and that thread's time fell from 19 s to 7 s (on a restarted broker, which also has less to search).
+
+The backoff's fixed threshold let a replay use up all the room below 10 ms. It now follows the p99 without a replay. Its gain was not
+measured by itself.
+
+Skipping the ownership check for a found timestamp saved about 1 ms for each serial lookup, and was wrong: a former owner could return
+an offset that its successor had deleted. The check now overlaps the search.

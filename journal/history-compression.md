@@ -46,3 +46,28 @@ run, which dilutes the two unprefetched reads at each partition's start.
 
 Its store never answered a read of a data object. The new trim of a first extent made one, so all jobs stopped after an
 hour and the snapshot grew to 12.8 MB, while the short test still passed. That test now requires index updates at its end.
+
+## Candidates, and partitions that advance together
+
+Each reader now announces the extents within its share of the cache as *candidates*. A candidate takes no memory, and is read
+only when a request for its neighbor starts. `ReplaySimulation` replays 48 flushes; the columns are GETs per GB, with index pages.
+
+| Version | Compressible, 333 Zipf | 1,333 Zipf | Random, 333 uniform | 333 Zipf | 1,333 Zipf |
+|---|---|---|---|---|---|
+| Candidates, and a cache of 1 GiB | 184 | 254 | 164 | 257 | 366 |
+| Partitions with equally many extents are neighbors | 62 | 148 | 164 | 184 | 239 |
+| **A read ends at an object's boundary** | **60** | **116** | **164** | **181** | **227** |
+| The same with a cache of 256 MiB | 150 | 242 | 748 | 297 | 445 |
+| 110 flushes, without the boundary rule | 72 | 205 | 154 | 189 | 235 |
+| 110 flushes, with it | 58 | 121 | 154 | 178 | 218 |
+
+The boundary rule looked useless until the longer run: without it, neighbors of slightly different rates drift apart.
+Delaying the readers that are ahead was not built, since it would tie independent consumers together. Merging more extents
+would also help after a resize, but by calculation needs 3 to 4 more PUTs per GB, which breaks the budget.
+
+## Flushes that stayed plain
+
+On a running broker at 125 MB/s, JSON took 0.56 bytes per byte instead of 0.15, because the later objects of a flush started
+after the compression deadline. It is now two thirds of the available time instead of one. With a WAL of 2 GiB at 100 MB/s, most flushes
+also counted as a backlog, since one tick filled three segments; they stayed plain, in objects of 11 MB. The available time
+now falls in proportion to the lateness. With both changes, 100 MB/s gives 0.146.

@@ -176,7 +176,7 @@ class ErasureTest {
   @Test
   void reportsABacklogThatEndangersTheDeadline() {
     uploadSharedObjects(300);
-fixture.store.setLatencyMs(4000, 4000);
+    fixture.store.setLatencyMs(4000, 4000);
 
     fixture.controller.deleteTopic(2);
     fixture.scheduler.runFor(DEADLINE_MS / 2);

@@ -57,11 +57,11 @@ class TimestampLookupTest {
     fixture.scheduler.runUntil(read::isDone, 300);
     assertEquals(3, HistoryFixture.verifyRead(models.getFirst(), 2, 4, read.join()));
     lookups.forEach(lookup -> lookup.cancel(false));
-long finishedCount = HistoryFixture.getCounter(member, "object_requests", "read");
+    long finishedCount = HistoryFixture.getCounter(member, "object_requests", "read");
     fixture.scheduler.runFor(10_000);
     // Only the 256 requests in flight still complete.
-assertTrue(finishedCount < 500, "finishedCount=" + finishedCount);
-assertTrue(HistoryFixture.getCounter(member, "object_requests", "read") <= finishedCount + 256);
+    assertTrue(finishedCount < 500, "finishedCount=" + finishedCount);
+    assertTrue(HistoryFixture.getCounter(member, "object_requests", "read") <= finishedCount + 256);
   }
 
   private CompletableFuture<Optional<TimestampedOffset>> startLookup(PartitionModel model) {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the per-partition lookups of ListOffsets and OffsetForLeaderEpoch. Their answers move a
- * consumer's position, so none is given before this broker has
- * proved that it owned the partition. Thread-safe.
+ * consumer's position, so none is given before this broker has proved that it owned the partition.
+ * Thread-safe.
  */
 final class OffsetLookups {
   /**
@@ -75,13 +75,19 @@ final class OffsetLookups {
     long deadlineNs = log.getScheduler().getTimeNs() + TIMEOUT_NS;
     List<Lookup> lookups = queries.stream().map(query -> new Lookup(query, deadlineNs)).toList();
     var unstarted = new ConcurrentLinkedQueue<>(lookups);
-    // A first match needs only a proof from after the request's arrival, which can overlap its search.
-    CompletableFuture<Boolean> earlyConfirmation = queries.stream().allMatch(Query::findsFirstMatch) ? log.confirmOwnership() : CompletableFuture.completedFuture(false);
+    // A first match needs only a proof from after the request's arrival, which can overlap its
+    // search.
+    CompletableFuture<Boolean> earlyConfirmation =
+        queries.stream().allMatch(Query::findsFirstMatch)
+            ? log.confirmOwnership()
+            : CompletableFuture.completedFuture(false);
     return startRunners(unstarted, Math.min(queries.size(), MAX_CONCURRENT_COUNT))
         .thenCompose(
             _ ->
-                (lookups.stream().allMatch(Lookup::isFinal) ? earlyConfirmation : log.confirmOwnership())
-                        .completeOnTimeout(false, TIMEOUT_NS / 4, TimeUnit.NANOSECONDS))
+                (lookups.stream().allMatch(Lookup::isFinal)
+                        ? earlyConfirmation
+                        : log.confirmOwnership())
+                    .completeOnTimeout(false, TIMEOUT_NS / 4, TimeUnit.NANOSECONDS))
         .thenApplyAsync(
             confirmed -> lookups.stream().map(lookup -> lookup.getAnswer(confirmed)).toList(),
             executor);

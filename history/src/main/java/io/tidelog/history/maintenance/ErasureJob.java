@@ -2,7 +2,6 @@ package io.tidelog.history.maintenance;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.context.AsyncLoops;
-import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.format.BlockPayload;
 import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.format.ObjectFooter;
@@ -32,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ErasureJob {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureJob.class);
-  
+
   private static final int OBJECTS_PER_WORKER = 32;
 
   // About twice the time that the rewrite of one object takes on S3.
@@ -91,11 +90,15 @@ final class ErasureJob {
     LongSummaryStatistics sizes =
         due.stream().mapToLong(row -> row.usage().liveBytes()).summaryStatistics();
     int workerCount = computeWorkerCount(sizes);
-    
+
     int selectedCount = Math.min(due.size(), workerCount * OBJECTS_PER_WORKER);
     due.subList(selectedCount, due.size()).forEach(this::deferObject);
     return AsyncLoops.runWithWorkers(
-            context.getExecutor(), due.subList(0, selectedCount), workerCount, row -> context.rewriteLimiter().runRewrite(row.usage().liveBytes(), () -> eraseObject(row)));
+        context.getExecutor(),
+        due.subList(0, selectedCount),
+        workerCount,
+        row ->
+            context.rewriteLimiter().runRewrite(row.usage().liveBytes(), () -> eraseObject(row)));
   }
 
   /** Returns the fewest concurrent rewrites that finish in time. */
@@ -103,7 +106,7 @@ final class ErasureJob {
     long sequentialMs =
         sizes.getCount() * REWRITE_OVERHEAD_MS + sizes.getSum() / REWRITE_BYTES_PER_MS;
     long requiredCount = Math.ceilDiv(sequentialMs, Math.max(1, job.availableMs()));
-    
+
     return Math.clamp(requiredCount, 1, RewriteLimiter.MAX_RUNNING_COUNT);
   }
 

@@ -13,7 +13,6 @@ import io.tidelog.metadata.history.ObjectId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
 
 /**
  * What one job needs. Its steps run one after another, on the executor.

@@ -1,8 +1,5 @@
 package io.tidelog.history.maintenance;
 
-import java.util.HashMap;
-import io.tidelog.metadata.protocol.HistoryCommand.JobResult;
-import java.util.Map;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
@@ -20,9 +17,9 @@ import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -101,9 +98,7 @@ public final class MaintenanceRunner {
 
   private void requestJob() {
     List<JobKey.Kind> kinds =
-        Arrays.stream(JobKey.Kind.values())
-            .filter(kind -> hasCapacity(kind.getSlot()))
-            .toList();
+        Arrays.stream(JobKey.Kind.values()).filter(kind -> hasCapacity(kind.getSlot())).toList();
     if (closed || requesting || kinds.isEmpty()) {
       return;
     }
@@ -132,7 +127,11 @@ public final class MaintenanceRunner {
 
   /** Urgent jobs share a slot. */
   private boolean hasCapacity(JobKey.Slot slot) {
-    List<Boolean> urgencies = urgencyByRunningKey.entrySet().stream().filter(running -> running.getKey().kind().getSlot() == slot).map(Map.Entry::getValue).toList();
+    List<Boolean> urgencies =
+        urgencyByRunningKey.entrySet().stream()
+            .filter(running -> running.getKey().kind().getSlot() == slot)
+            .map(Map.Entry::getValue)
+            .toList();
     return urgencies.size() < MAX_URGENT_JOB_COUNT && !urgencies.contains(false);
   }
 
@@ -176,7 +175,10 @@ public final class MaintenanceRunner {
 
   private void startAttempt(MaintenanceJob job, ObjectId attemptId, JobContext jobContext) {
     JobKey key = job.inputs().key();
-    urgencyByRunningKey.put(key, job instanceof MaintenanceJob.Erasure erasure && erasure.availableMs() < MIN_ERASURE_DURATION_MS);
+    urgencyByRunningKey.put(
+        key,
+        job instanceof MaintenanceJob.Erasure erasure
+            && erasure.availableMs() < MIN_ERASURE_DURATION_MS);
     scheduler.onCompletion(
         AsyncLoops.startOnExecutor(context.executor(), () -> runJob(job, jobContext))
             .thenCompose(

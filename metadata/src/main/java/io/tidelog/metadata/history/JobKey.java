@@ -6,7 +6,10 @@ package io.tidelog.metadata.history;
  * @param subject the shard, erasure group, partition id or broker id that the kind names
  */
 public record JobKey(Kind kind, long subject) {
-  /** A broker runs one job in each slot, or several urgent erasures, so that a long job delays none of another slot. */
+  /**
+   * A broker runs one job in each slot, or several urgent erasures, so that a long job delays none
+   * of another slot.
+   */
   public enum Slot {
     SHORT,
     LONG,
