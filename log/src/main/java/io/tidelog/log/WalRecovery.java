@@ -46,6 +46,14 @@ final class WalRecovery {
 
   private long stateStartPosition;
 
+  private long firstDurablePosition = Long.MAX_VALUE;
+
+  /**
+   * Whether durablePosition has risen during the following. Such a writer records every
+   * acknowledged frame in a marker, which one of format version 1 did not, so short scans suffice.
+   */
+  private boolean writerObserved;
+
   WalRecovery(BlockVolume volume, WalLayout layout, Executor worker) {
     this.volume = volume;
     this.layout = layout;
@@ -54,11 +62,21 @@ final class WalRecovery {
   }
 
   /** Reads the markers, and discards the state that precedes the ring's start. */
-  CompletableFuture<WalMarkers> followMarkers(ClusterView view) {
+  CompletableFuture<Void> followMarkers(ClusterView view) {
+    return applyMarkers(view)
+        .thenAccept(
+            markers -> {
+              writerObserved |= markers.durablePosition() > firstDurablePosition;
+              firstDurablePosition = Math.min(firstDurablePosition, markers.durablePosition());
+            });
+  }
+
+  private CompletableFuture<WalMarkers> applyMarkers(ClusterView view) {
     return WalMarkers.readMarkers(volume, layout)
         .thenApplyAsync(
             markers -> {
               moveStart(Math.max(stateStartPosition, markers.stateStartPosition()), view);
+
               return markers;
             },
             worker);
@@ -85,7 +103,7 @@ final class WalRecovery {
   CompletableFuture<Result> recoverWal(Wal wal, ClusterView view) {
     var stateReader = new RingReader(volume, layout.stateRing(), worker, READ_PARALLELISM);
     var dataReader = new RingReader(volume, layout.dataRing(), worker, READ_PARALLELISM);
-    return followMarkers(view)
+    return applyMarkers(view)
         .thenCompose(
             markers ->
                 replayState(stateReader, view)
@@ -125,19 +143,19 @@ final class WalRecovery {
   }
 
   private CompletableFuture<Void> replayState(RingReader stateReader, ClusterView view) {
-    int readAheadCount = statePosition > stateStartPosition ? 1 : STATE_READ_AHEAD_COUNT;
-    return stateReader
-        .scanFrames(statePosition, readAheadCount, recordReader)
-        .thenRunAsync(
-            () -> {
-              replay.applyRecords(view);
-              if (stateStartPosition > 0
-                  && replay.getLastDescriptorsPosition() < stateStartPosition) {
-                throw new CorruptWalException(
-                    "No state record at stateStartPosition=%d", stateStartPosition);
-              }
-            },
-            worker);
+    CompletableFuture<Long> end =
+        writerObserved
+            ? stateReader.scanLastFrames(statePosition, 0, recordReader)
+            : stateReader.scanFrames(statePosition, STATE_READ_AHEAD_COUNT, recordReader);
+    return end.thenRunAsync(
+        () -> {
+          replay.applyRecords(view);
+          if (stateStartPosition > 0 && replay.getLastDescriptorsPosition() < stateStartPosition) {
+            throw new CorruptWalException(
+                "No state record at stateStartPosition=%d", stateStartPosition);
+          }
+        },
+        worker);
   }
 
   private CompletableFuture<Long> replayDurableBatches(RingReader dataReader, ClusterView view) {
@@ -164,12 +182,19 @@ final class WalRecovery {
                 payloadSizeBytes,
                 (key, buffer, index) ->
                     replay.replayBatch(key, ring.getSegmentNumber(position), buffer, index, view));
-    CompletableFuture<Long> end =
-        committedEndPosition == Wal.UNKNOWN_END
-            ? dataReader.scanFrames(scanPosition, 1, visitor)
-            : dataReader
-                .readFrames(scanPosition, committedEndPosition, visitor)
-                .thenApply(_ -> committedEndPosition);
+    CompletableFuture<Long> end;
+    if (committedEndPosition != Wal.UNKNOWN_END) {
+      end =
+          dataReader
+              .readFrames(scanPosition, committedEndPosition, visitor)
+              .thenApply(_ -> committedEndPosition);
+    } else if (writerObserved) {
+      end =
+          dataReader.scanLastFrames(
+              scanPosition, markers.durablePosition() - scanPosition, visitor);
+    } else {
+      end = dataReader.scanFrames(scanPosition, 1, visitor);
+    }
     // The markers were read before the scan, so the scan found every intact frame that they cover.
     long durablePosition = committedEndPosition == Wal.UNKNOWN_END ? markers.durablePosition() : 0;
     return end.thenApply(

@@ -3,6 +3,7 @@ package io.tidelog.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Wal;
@@ -90,6 +91,20 @@ class WalFollowerTest {
     scenario.runUntil(scenario::isEveryPartitionServed);
 
     assertEquals(1, getEventCount(scenario, LogEvent.WAL_RECOVERED_BY_FOLLOWER));
+    verifyCluster(scenario);
+  }
+
+  @Test
+  void readsLessThanOneDataSegmentAfterTheFence() {
+    var scenario =
+        new Scenario(2, 1, 256 * MIB, Map.of("cache.hot.bytes", String.valueOf(8 * MIB)));
+    scenario.produceBytes(scenario.createProducer(100), 70_000, 7_000);
+    scenario.cluster.getScheduler().runFor(500);
+
+    scenario.cluster.getBroker(0).killProcess(false);
+    scenario.runUntil(scenario::isEveryPartitionServed);
+
+    assertTrue(scenario.cluster.getBroker(FOLLOWER_ID).getDataRingReadBytes() < 2 * MIB);
     verifyCluster(scenario);
   }
 

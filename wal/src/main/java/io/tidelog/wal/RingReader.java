@@ -22,6 +22,9 @@ public final class RingReader {
   // A small read delays a WAL write that shares the host's bandwidth by about a millisecond.
   private static final int READ_SIZE_BYTES = 512 << 10;
 
+  /** Twice the largest state frame. */
+  private static final int END_WINDOW_BYTES = 512 << 10;
+
   private final BlockVolume volume;
   private final Ring ring;
   private final Executor executor;
@@ -84,6 +87,61 @@ public final class RingReader {
   public CompletableFuture<Long> pollFrames(long position, int windowBytes, FrameVisitor visitor) {
     return readFrameWindow(position, windowBytes)
         .thenApplyAsync(buffer -> visitFrames(buffer, position, visitor), executor);
+  }
+
+  /**
+   * Equals {@link #scanFrames} for a ring that ends about {@code expectedBytes} after {@code
+   * startPosition}. It reads whole segments only if it finds a frame header at the hole, within
+   * END_WINDOW_BYTES after it, or at the start of the next segment.
+   */
+  public CompletableFuture<Long> scanLastFrames(
+      long startPosition, long expectedBytes, FrameVisitor visitor) {
+    int remainingBytes = ring.getRemainingBytes(startPosition);
+    return readBytes(
+            startPosition,
+            Math.min(
+                remainingBytes, Math.clamp(expectedBytes, 0, remainingBytes) + END_WINDOW_BYTES))
+        .thenComposeAsync(
+            buffer -> {
+              long position = visitFrames(buffer, startPosition, visitor);
+              long foundBytes = position - startPosition;
+              if (foundBytes > 0) {
+                boolean underestimated = foundBytes >= expectedBytes + END_WINDOW_BYTES / 2;
+                return scanLastFrames(
+                    position,
+                    underestimated ? 2 * foundBytes : Math.max(0, expectedBytes - foundBytes),
+                    visitor);
+              }
+              long nextPosition = position + remainingBytes;
+              int nextSizeBytes =
+                  Math.clamp(
+                      END_WINDOW_BYTES - remainingBytes,
+                      BlockVolume.BLOCK_SIZE_BYTES,
+                      ring.segmentSizeBytes());
+              // The hole is read twice, since the first read may have been damaged in transit.
+              return readBytes(position, BlockVolume.BLOCK_SIZE_BYTES)
+                  .thenCombine(
+                      readBytes(nextPosition, nextSizeBytes),
+                      (hole, next) ->
+                          hasAnyHeader(buffer, position)
+                              || hasAnyHeader(hole, position)
+                              || hasAnyHeader(next, nextPosition))
+                  .thenCompose(
+                      found ->
+                          found
+                              ? scanFrames(position, 1, visitor)
+                              : CompletableFuture.completedFuture(position));
+            },
+            executor);
+  }
+
+  private boolean hasAnyHeader(ByteBuf buffer, long startPosition) {
+    for (int index = 0; index < buffer.writerIndex(); index += BlockVolume.BLOCK_SIZE_BYTES) {
+      if (Frames.hasHeader(buffer, index, ring, startPosition + index)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** {@code reads} has consecutive segments, the first from {@code startPosition}. */

@@ -44,12 +44,16 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
       List<ByteBuf> scanned = new ArrayList<>();
       List<ByteBuf> read = new ArrayList<>();
       var scanEnd = reader.scanFrames(startPosition, 1, collectPayloads(scanned));
+      List<ByteBuf> last = new ArrayList<>();
+      var lastEnd = reader.scanLastFrames(startPosition, 0, collectPayloads(last));
       var reading =
           reader.readFrames(startPosition, committer.getConfirmedPosition(), collectPayloads(read));
       completeOperations();
 
       assertEquals(committer.getFramePosition(), scanEnd.resultNow());
       assertNull(reading.resultNow());
+      assertEquals(scanEnd.resultNow(), lastEnd.resultNow());
+      assertEquals(scanned, last);
       assertEquals(concatenateBuffers(expected), concatenateBuffers(scanned));
       assertEquals(concatenateBuffers(expected), concatenateBuffers(read));
     }
@@ -67,6 +71,9 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
     completeOperations();
 
     assertEquals(CorruptWalException.class, scanEnd.exceptionNow().getClass());
+    var lastEnd = reader.scanLastFrames(0, 0, (_, _, _, _) -> {});
+    completeOperations();
+    assertEquals(CorruptWalException.class, lastEnd.exceptionNow().getClass());
   }
 
   @ParameterizedTest
@@ -78,11 +85,13 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
 
     content[index] ^= 1;
     var scanEnd = reader.scanFrames(0, 1, (_, _, _, _) -> {});
+    var lastEnd = reader.scanLastFrames(0, 0, (_, _, _, _) -> {});
     host.completeReads();
     content[index] ^= 1;
     completeOperations();
 
     assertEquals(committer.getConfirmedPosition(), scanEnd.resultNow());
+    assertEquals(committer.getConfirmedPosition(), lastEnd.resultNow());
   }
 
   @Test
