@@ -66,7 +66,7 @@ optimizing compiler off.
 | DeleteGroups kept 16 operations in each of 50 shards, and a commit waited behind them at each of its steps | 70 to 150 ms, for seconds | About 32 operations for the whole request |
 | 65,536 appends in one task of the log's thread | 70 to 120 ms | Slices of 4,096, each after the commit of the previous one |
 
-The first four were measured only together: of 1,095 requests, two then exceeded 60 ms, against 78 before.
+The first four were measured only together: of 1,095 requests, two then exceeded 60 ms, against 77 before.
 
 | Option for costly requests | Result |
 |---|---|
