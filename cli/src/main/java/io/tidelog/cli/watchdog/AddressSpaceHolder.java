@@ -13,6 +13,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -31,7 +32,7 @@ public final class AddressSpaceHolder {
 
   // The values are those of Linux on x86-64 and AArch64.
   private static final int CLONE_VM = 0x100;
-  private static final int SIG_BLOCK = 0;
+  private static final int SIG_SETMASK = 2;
   private static final int SIGKILL = 9;
   private static final int SIGNAL_SET_BYTES = 128;
   private static final int AF_UNIX = 1;
@@ -40,6 +41,12 @@ public final class AddressSpaceHolder {
   private static final int O_RDONLY = 0;
   private static final int STACK_BYTES = 64 << 10;
   private static final int STACK_ALIGNMENT_BYTES = 16;
+
+  /**
+   * SIGILL, SIGTRAP, SIGBUS, SIGFPE and SIGSEGV. Compiled Java code raises them, as for a null
+   * check, and the kernel kills a process whose thread has blocked the one that it raises.
+   */
+  private static final List<Integer> SYNCHRONOUS_SIGNALS = List.of(4, 5, 7, 8, 11);
 
   private AddressSpaceHolder() {}
 
@@ -72,12 +79,30 @@ public final class AddressSpaceHolder {
     MemorySegment stream =
         MemorySegment.ofAddress(LIBC.callFunction("fdopen", JAVA_LONG, reader, "r").value());
     callLibc("setvbuf", stream, MemorySegment.NULL, IONBF, 0L);
-    // The child inherits this mask, and must never run the JVM's signal handlers.
-    MemorySegment allSignals = Arena.global().allocate(SIGNAL_SET_BYTES).fill((byte) -1);
-    callLibc("pthread_sigmask", SIG_BLOCK, allSignals, MemorySegment.NULL);
-    int pid = startChild(stream, listener);
+    MemorySegment previousMask = blockAsynchronousSignals();
+    int pid;
+    try {
+      pid = startChild(stream, listener);
+    } finally {
+      callLibc("pthread_sigmask", SIG_SETMASK, previousMask, MemorySegment.NULL);
+    }
     // A child that is stopped with the broker's process group would never exit.
     callLibc("setpgid", pid, pid);
+  }
+
+  /**
+   * Returns the previous mask. The child inherits the new one, so that a signal that is meant for
+   * the broker runs none of the JVM's handlers there.
+   */
+  private static MemorySegment blockAsynchronousSignals() throws IOException {
+    MemorySegment mask = Arena.global().allocate(SIGNAL_SET_BYTES, Long.BYTES);
+    callLibc("sigfillset", mask);
+    for (int signal : SYNCHRONOUS_SIGNALS) {
+      callLibc("sigdelset", mask, signal);
+    }
+    MemorySegment previousMask = Arena.global().allocate(SIGNAL_SET_BYTES, Long.BYTES);
+    callLibc("pthread_sigmask", SIG_SETMASK, mask, previousMask);
+    return previousMask;
   }
 
   /** The child outlives the broker briefly, and must not keep its working directory in use. */
