@@ -7,6 +7,7 @@ import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -35,6 +36,17 @@ public final class WarmUp implements AutoCloseable {
 
   /** The scratch brokers' log lines have ids that no real broker is likely to have. */
   private static final int FIRST_BROKER_ID = 1_000_000_000;
+
+  /** Any local process can connect to a scratch broker, which shares the real broker's memory. */
+  private static final Map<String, String> MEMORY_LIMITS =
+      Map.of(
+          "network.threads", "2",
+          "cache.hot.bytes", "33554432",
+          "cache.cold.bytes", "67108864",
+          "kafka.max.connections", "128",
+          "kafka.request.max.bytes", "1048576",
+          "kafka.request.memory.bytes", "16777216",
+          "kafka.response.memory.bytes", "16777216");
 
   /** A running broker and its Kafka port. */
   public record ScratchBroker(int kafkaPort, Runnable closer) implements AutoCloseable {
@@ -139,26 +151,14 @@ public final class WarmUp implements AutoCloseable {
   }
 
   private ScratchBroker startBroker(ScratchController controller, int brokerId) {
-    var settings =
-        new Settings(
-            Map.of(
-                "node.id",
-                String.valueOf(brokerId),
-                "bind.host",
-                SyntheticClients.HOST,
-                "kafka.port",
-                "0",
-                // Only DescribeQuorum would use this address.
-                "controller.addresses",
-                SyntheticClients.HOST + ":1",
-                "cluster.secret",
-                secret,
-                "network.threads",
-                "2",
-                "cache.hot.bytes",
-                "33554432",
-                "cache.cold.bytes",
-                "67108864"));
+    Map<String, String> entries = new HashMap<>(MEMORY_LIMITS);
+    entries.put("node.id", String.valueOf(brokerId));
+    entries.put("bind.host", SyntheticClients.HOST);
+    entries.put("kafka.port", "0");
+    entries.put("cluster.secret", secret);
+    // Only DescribeQuorum would use this address.
+    entries.put("controller.addresses", SyntheticClients.HOST + ":1");
+    var settings = new Settings(entries);
     return brokerStarter.apply(settings, new ScratchBackends(controller, "warm-up-" + brokerId));
   }
 }
