@@ -5,7 +5,8 @@ package io.tidelog.controller.supervisor;
  * cut a connection may stay silent for as long again. Not thread-safe.
  */
 final class CommonOutage {
-  private static final long MAX_RETRANSMISSION_TIMEOUT_MS = 120_000;
+  /** By then, request timeouts have replaced the silent connections. */
+  private static final long MAX_RECOVERY_MS = 30_000;
 
   /** The time from the start of a cut until the reports show it. */
   private static final long DETECTION_DELAY_MS = 2_000;
@@ -17,7 +18,7 @@ final class CommonOutage {
     if (!isRecent(nowMs)) {
       startTimeMs = nowMs - DETECTION_DELAY_MS;
     }
-    recoveryDeadlineMs = nowMs + Math.min(nowMs - startTimeMs, MAX_RETRANSMISSION_TIMEOUT_MS);
+    recoveryDeadlineMs = nowMs + Math.min(nowMs - startTimeMs, MAX_RECOVERY_MS);
   }
 
   /** Returns whether some connections may not have recovered yet. */

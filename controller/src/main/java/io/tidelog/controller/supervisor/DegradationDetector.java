@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DegradationDetector {
   private static final long MAX_REPORT_AGE_MS = 5_000;
+  private static final long LATE_REPORT_AGE_MS = 1_500;
 
   /** A time is slow if it exceeds this multiple of its baseline by the margin of its kind. */
   private static final int SLOWDOWN_FACTOR = 4;
@@ -69,6 +70,7 @@ final class DegradationDetector {
   private final Map<Integer, Symptom> symptoms = new HashMap<>();
   private final Map<Integer, Long> stallTimeMsByBrokerId = new HashMap<>();
   private final CommonOutage clientOutage = new CommonOutage();
+  private final CommonOutage networkOutage = new CommonOutage();
   private final Set<Long> reachedWalEpochs = new HashSet<>();
   private final Map<Long, Long> trafficExpectedMsByWalEpoch = new HashMap<>();
 
@@ -87,6 +89,11 @@ final class DegradationDetector {
 
   boolean hasRecentStall() {
     return !stallTimeMsByBrokerId.isEmpty();
+  }
+
+  /** Returns whether most brokers have or recently had a slow network, so reports mean little. */
+  boolean isFleetNetworkSlow() {
+    return networkOutage.isRecent(context.getTimeMs());
   }
 
   int getSymptomCount() {
@@ -129,6 +136,12 @@ final class DegradationDetector {
       clientOutage.recordOutage(context.getTimeMs());
     }
     symptoms.clear();
+    if (holdsForMajority(context.getFleet().getActiveBrokers(), this::hasSlowNetwork)) {
+      networkOutage.recordOutage(context.getTimeMs());
+    }
+    if (isFleetNetworkSlow()) {
+      return;
+    }
     for (Sample sample : samples) {
       Cause cause;
       if (hasSlowPeerPaths(sample, timesMsByPeerId, peerBaselineMs)) {
@@ -156,6 +169,13 @@ final class DegradationDetector {
         cause == Cause.SLOW_VOLUME
             || (cause == Cause.CLIENT_NETWORK && hasUnreachableClients(report));
     return new Symptom(cause, endTimeMs - (coversWindow ? REPORT_WINDOW_MS : 0), endTimeMs);
+  }
+
+  private boolean hasSlowNetwork(Broker broker) {
+    LoadTracker.Report report = loads.findReport(broker);
+    return report != null
+        && (context.getTimeMs() - report.timeMs() > LATE_REPORT_AGE_MS
+            || holdsForMajority(report.health().roundTripMsByPeerId().values(), timeMs -> timeMs > ROUND_TRIP_MARGIN_MS));
   }
 
   private static boolean hasUnreachableClients(LoadTracker.Report report) {

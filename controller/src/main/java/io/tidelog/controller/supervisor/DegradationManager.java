@@ -166,7 +166,7 @@ final class DegradationManager {
   /** The writer's network or its busy threads may be the cause, which a new volume would keep. */
   private void handleStall(long walEpoch) {
     Wal wal = context.getFleet().findWal(walEpoch);
-    if (wal == null || !wal.isWritable()) {
+    if (wal == null || !wal.isWritable() || detector.isFleetNetworkSlow()) {
       return;
     }
     Broker writer = context.getFleet().getHolder(wal);

@@ -137,6 +137,19 @@ class DegradationTest {
   }
 
   @Test
+  void retiresAStalledWalOnlyAfterTheFleetsNetworkHasRecovered() {
+    SimulatedFleet fleet = createLoadedFleet(4);
+    fleet.getRunningBrokers().forEach(broker -> setRoundTrips(broker, 400, 200));
+    fleet.scheduler.runFor(1_500);
+    fleet.getBroker(1).volumeStalledWalEpoch = fleet.getWal(1).walEpoch();
+    assertStateUnchangedFor(fleet, 20_000);
+
+    fleet.getRunningBrokers().forEach(broker -> setRoundTrips(broker, 0, 0));
+
+    assertTrue(fleet.runUntil(() -> fleet.getDegradation(1) != null) <= 30_000);
+  }
+
+  @Test
   void movesNothingInThirtyMinutesOfOverloadWithUnevenLatencies() {
     SimulatedFleet fleet = createLoadedFleet(6);
     fleet.getRunningBrokers().forEach(broker -> broker.maxBytesPerSecond = 5e6);
