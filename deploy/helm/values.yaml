@@ -26,6 +26,7 @@ broker:
     limits: {memory: 6Gi}
 
 controller:
+  # Install with 5 for production, so that one can restart while another is down. Only a restore changes the count.
   replicas: 3
   storage: 20Gi
   resources:
