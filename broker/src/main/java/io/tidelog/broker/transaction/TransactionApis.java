@@ -31,9 +31,11 @@ public final class TransactionApis {
       OffsetsMarkerWriter offsetsWriter) {
     this.logAccess = logAccess;
     this.clock = clock;
+    var pendingCalls = new PendingPeerCalls();
+    logAccess.getLog().addListener(pendingCalls);
     var transport =
         new TransactionRpc.RpcTransport(
-            settings.getValue(NodeSettings.NODE_ID), rpcServer, rpcClient);
+            settings.getValue(NodeSettings.NODE_ID), rpcServer, rpcClient, pendingCalls);
     service =
         new TransactionService(
             settings, logAccess, scheduler, clock, controller, transport, offsetsWriter);
