@@ -76,3 +76,25 @@ point has equal utilization. The estimate is used from a mean utilization of 30%
 
 The simulated test then found an older fault. A new controller leader planned at once, before it knew any load, and so evened
 out the partition counts that its predecessor had made uneven on purpose. It now measures for 10 s first.
+
+## Repeating the faults on real processes
+
+`failover-bench` now injects each fault on one node or on all. A TUN device in the test's own process supplies loss and delay, so it needs
+neither `netem` nor a package. The simulated fleet had passed all its tests, and these runs still found the following faults.
+docs/degraded-brokers.md has the figures. Its series on one node predate the last four rows.
+
+| Finding | Change | Result |
+|---|---|---|
+| Under CPU overload, three healthy WALs were retired in 80 s. A volume write takes several iterations of a busy event loop, while the process uses half of its cores | Brokers report the delay of an empty task. A latency below 30 times that is not the volume's | None in 30 minutes at 2.3 times the accepted load |
+| A cut from clients took 4.5 and 5.1 s | Retransmission timeouts count for the report's whole window, so two reports confirm them | At most 3.6 s in ten runs |
+| A lossy broker's report arrived late but described the time before the fault. Its WAL was retired, the handoff needed the lossy link, and the run took 5.3 s | A stall or an overdue report counts as a slow outgoing path | At most 4.2 s in ten runs |
+| A stall of all volumes replaced three WALs | The leader waited 400 ms for other stall reports | None |
+| After a cut of all brokers from their clients, TCP's backoff made one look unreachable | No such comparison for as long as the cut lasted, up to 30 s | None in three runs, after one in two |
+| With all volumes at 40 IOPS, one WAL was still retired, and its handoff to slow targets paused writes for 21 s | The leader waits for fast reports from a third of the others, or for 1.5 s. A single stall costs that much more | None in five runs, and a pause of 4.2 s |
+| With loss on all links, every probe exceeded its 300 ms, so one late heartbeat fenced a broker | The standby probes a responsive broker at the same time | All four WALs were still lost, now as stalls |
+| In that case, stall reports arrive seconds apart | No comparison while most brokers report late or have slow peers | None in three runs |
+
+A cut between brokers ended in 4 s, but transactions took 5.5 s, because calls in flight waited for their timeout. They now fail at the fence.
+
+Equal CPU utilization gave a broker with two cores three times the partitions of one with a single core, not twice. Fixed costs are
+the likely cause; the utilizations were not recorded.

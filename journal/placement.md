@@ -44,3 +44,15 @@ One attempt made things worse. A correction that stops once the outliers are nea
 even than a full plan does. Beside a hot partition, which is a permanent imbalance, noise then moved a partition of 6% of a
 broker's load eight times in ten simulated minutes. A correction now needs a margin of the partition's own size, up to 6%, and
 that test has no such move.
+
+## On real processes
+
+| Event | Result |
+|---|---|
+| The object store is down for 180 s, and producers wait for 148 s | The desired count stayed at 4. It rose to 6 during the catch-up |
+| A reassignment between two brokers that cannot reach each other | Another broker drained in 0.23 s, returned and was refilled. The reassignment completed after the cut |
+| Three replays of 75 MB, each followed by 50 s without traffic | No move |
+| `restart broker --all` on three brokers, ten times | No broker ever had more than 525 of 1,050 partitions |
+| 90 idle Java producers (2.8.2, 3.4.1 and 3.9.1) whose brokers are replaced | None failed |
+
+With 1,000 simulated brokers and 400,000 partitions, one fence sends 151 KB of updates and takes 6 ms of CPU, against 79 MB and 356 ms.

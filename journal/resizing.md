@@ -172,3 +172,21 @@ the balancer is off. The machine's load varied more than the two rows differ.
 
 `BalancerTest` plans and completes a rebalancing of 400,000 partitions with simulated brokers, and takes over a broker
 in the middle of it. The planner works in steps of 2,000 partitions, so a plan does not delay a takeover.
+
+## Moving while brokers join
+
+The 180 attachments take until second 35, and 30,000 moves after them took 12 s more. The balancer now plans with a placeholder for
+each broker that has no WAL, and carries out only the moves to WALs that are still empty. docs/scaling.md describes the machines.
+
+| Step | Balanced at 120 |
+|---|---|
+| With placeholders, and 18 default JVMs starting on each 8 cores | Not within 58 s. The starting JVMs missed heartbeats, 17 were fenced, and the first plan waited until second 30 |
+| The same without watchdogs and the optimizing compiler | 40, 41 and 41 s |
+| Filling from all sources alike. The guess was that the last targets waited for the three sources with a surplus | 39 to 42 s in eight cycles, six of them at 40 s: at most 1 s better. In one cycle, the last plan came 2.3 s after the last WAL |
+
+The pause of 500 ms was met for writes with 24 brokers, and missed with 120 on the same machines. Their CPUs were saturated, but a
+limit in the controller was not ruled out. Consumers pause for over 1 s at either size, during the moves; the cause was not found.
+
+Two side findings. Commits of all positions every 100 ms were 2 MB/s on one partition, four times a broker's share of this small load,
+so the scenario no longer commits. And the fleet's total counted a moved partition twice until its source reported, which made the
+autoscaler ask for seven brokers instead of six.

@@ -50,7 +50,9 @@ final class TransactionRpc {
   }
 
   /** Node RPC, except that a call to this broker uses the handler directly. */
-  record RpcTransport(int brokerId, RpcServer server, RpcClient client, PendingPeerCalls pendingCalls) implements Transport {
+  record RpcTransport(
+      int brokerId, RpcServer server, RpcClient client, PendingPeerCalls pendingCalls)
+      implements Transport {
     @Override
     public <Q, R> BiFunction<Broker, Q, CompletableFuture<R>> bindMethod(
         RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
@@ -58,7 +60,8 @@ final class TransactionRpc {
       return (broker, request) ->
           broker.brokerId() == brokerId
               ? handler.apply(request)
-              : pendingCalls.trackCall(broker, client.callMethod(broker.rpcAddress(), method, request, TIMEOUT_MS));
+              : pendingCalls.trackCall(
+                  broker, client.callMethod(broker.rpcAddress(), method, request, TIMEOUT_MS));
     }
   }
 

@@ -175,7 +175,9 @@ final class DegradationDetector {
     LoadTracker.Report report = loads.findReport(broker);
     return report != null
         && (context.getTimeMs() - report.timeMs() > LATE_REPORT_AGE_MS
-            || holdsForMajority(report.health().roundTripMsByPeerId().values(), timeMs -> timeMs > ROUND_TRIP_MARGIN_MS));
+            || holdsForMajority(
+                report.health().roundTripMsByPeerId().values(),
+                timeMs -> timeMs > ROUND_TRIP_MARGIN_MS));
   }
 
   private static boolean hasUnreachableClients(LoadTracker.Report report) {
