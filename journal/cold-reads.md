@@ -96,6 +96,8 @@ within seconds of its end, and no record was lost or repeated.
 
 ### Replays
 
+The script's arguments were those of that release.
+
 ```sh
 bench/history-replay.sh /tmp/replay 15000 14 baseline,throttled,unthrottled,partition \
   --set object-service/data.directory=/dev/shm/objects --set 'broker/launch.prefix=taskset -c 0-3'
