@@ -81,9 +81,13 @@ have no connection left on which it could acknowledge wrongly.
 A pause of 0.6 s had been reported to delay producers by up to 4.5 s. `failover-bench pause` did not reproduce that: the slowest
 acknowledgement of four runs took 0.63 to 0.68 s.
 
-## What remains
+## A host without power
 
-The first takeover of a new cluster took 1.0 to 1.5 s on that machine, so clients missed the 3 s in the first run of each series.
+If the whole host is frozen or without power, the three cases above need a component on the network path that ends connections.
 
-If the whole host is frozen or without power, the three cases above still wait for the request timeout. That needs a component on
-the network path that resets connections, and none was measured.
+| Option | Outcome |
+|---|---|
+| A firewall rule that answers with a reset | Not built. A client whose request the host has acknowledged sends no further packet |
+| HAProxy with `on-marked-down shutdown-sessions` and a check every 300 ms | Measured with `failover-bench cut-off --haproxy`. In ten runs, commits paused for 1.3 to 2.3 s, against the whole rest of the run without it. The median slowest acknowledgement rose from 1.8 to 1.9 s |
+
+The proxy is not a default, because all traffic would pass through it. [Failover](../docs/failover.md#measurements) has the current figures.

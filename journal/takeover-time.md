@@ -16,7 +16,7 @@ The floor for that is about 0.35 s at the volume's 500 MB/s. The code was also c
 | Fixed 84-byte producer entries, copied as they are in memory | The first version (commit 83ff937): 1.63 and 1.82 s on a shared machine at load 58 |
 | Varints, with ids and offsets as differences and only the batches that exist | Chosen. With the next row: 13 to 16 MB read, and 0.36, 0.40 and 0.86 s at load 65 |
 | Rotate snapshots by their encoded size | Needed for the gain: the old trigger used the size in memory, and would have let 63 MB of descriptors accumulate. Not measured alone |
-| Standbys that follow the state ring continuously | Not built. It removes the read, but triples the state's memory and reads each volume all the time |
+| Standbys that follow the state ring continuously | Not built then; see [the follower](following-standby.md). It removes the read, but triples the state's memory and reads each volume all the time |
 | The recoverer keeps every partition | Not built. It saves the transfer but not the write, and overloads one broker |
 
 The benchmark's idle producers have one batch each, which encodes in about 8 bytes. A producer with five batches takes
