@@ -90,6 +90,7 @@ One more run against `8e5387d`, with 359 faults in 300 s, reported all nine of i
 | 52, with librdkafka 2.14 | `422cc411` | No offset expired, and a consumer hung |
 | 51 | `b44159df` | Ended after 684 faults, because a controller never became ready. Not repeated after the fix |
 | 41 | Shortly before `9d1f0aac` | No violation |
+| 52 | The same | No violation |
 
 - **No offset expired.** Kafka's coordinator starts its expiry timer when it loads, and moves came more often than that timer's 30 s.
   The interval is now a thousandth of the retention, as by default. Seed 41 then saw 63 expiries instead of 10.
