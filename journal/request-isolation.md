@@ -78,6 +78,9 @@ The next 30-minute run had three of 13,112 requests above 100 ms, and one stalle
 defect: the group coordinator began to wait for WAL space one task after its append had failed, and missed the event.
 The stalled thread was hashing a name of 32 KB for each of thousands of unknown quota keys that a request removed.
 
+With those fixed and the slices, a 30-minute run passed: the longest of 10,732 delays was 92 ms. The broker's log has one safepoint
+that took 181 ms to reach. The test did not report it, and its cause is unknown.
+
 ## Load that is not one request
 
 | Case | Cause | Change | Before | After |
@@ -87,5 +90,7 @@ The stalled thread was hashing a name of 32 KB for each of thousands of unknown 
 | 1,000 full Metadata responses, p99 of four rounds | The next response's task arrived before the loop's queue was empty, so it did not poll its sockets | A timer releases the next response | 53, 154, 206 and 45 ms | 56, 23, 9 and 5 ms |
 | 32 connections saturate the volume, single runs | Up to 32 MB were unconfirmed, and a small request then waited for its turn | Large requests keep 8 MiB unconfirmed | p50 90 and p99 177 ms, at 452 MB/s | 20 and 161 ms, at 414 MB/s |
 | 15,000 idle connections, on a shared machine | The balancer moved connections without cost, and took the CPU time of those moves for load | Idle connections stay | 120, 168 and 288 ms | 10, 15 and 18 ms |
+
+A later Metadata run had a p99 of 32 to 51 ms, but also 44 ms without any Metadata request.
 
 A fixed small limit on unsent bytes was rejected, because it would add wake-ups to every ordinary Fetch response.

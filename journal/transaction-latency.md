@@ -62,3 +62,10 @@ open files each.
 | One member leaves | 1.8 s (8.7 s) | 2.3 s (0.7 s) | | 3.2 s (1.8 s) |
 | KIP-848 rebalance, 200 ms heartbeats: 10 members join | Not finished | | | 7.0 s (6.0 s) |
 | One member leaves | | | | 1.8 s (1.2 s) |
+
+## With the fence block
+
+A request for a loaded group no longer visits the log's thread before the coordinator; its gain was not measured alone. On a
+virtual machine with 8 cores for three brokers and the clients, three runs at light load gave a p50 of 4.7, 8.2 and 5.4 ms for
+an offset commit, and 13.6, 24.4 and 20.0 ms for a transaction. A plain acknowledgement takes at least 3.0 ms there, because a
+confirmation is three sequential volume operations. So 2.5 and 7.5 ms need a shorter confirmation, not only a faster coordinator.
