@@ -68,7 +68,7 @@ The fault runs found neither of the first two defects. Both came from reading, a
 | A connection that closed between two network loops never released its memory (by reading) | Reported fixed; never reproduced |
 | One damaged read of a WAL's last frame ended the recovery there (by reading) | `9d4c7cc` reads it twice |
 | After `abandon-wal`, a consumer at the first lost offset skips the range without an error, even with `auto.offset.reset=error`. One further inside gets the error | [Fixed](lost-ranges.md) after this check |
-| In two runs, broker faults of the test suspended a key compaction or a merge, which then waits for an hour | Open, and documented |
+| In two runs, broker faults of the test suspended a key compaction or a merge, which then waited for an hour | `2182ee79` shortened the first wait to one index interval |
 | librdkafka reported offset -1 for 4 sends, each stored once | Documented |
 
 ## The defects of 0.1.0
@@ -100,3 +100,52 @@ These were not observed either way:
 | `473a2ab` infers the offset of a deleted record that was acknowledged with -1 | As strict as the clients' trace allows |
 | `8dc455a`, `48f0df5`, `7fc12ea`, `bbb6b35`, the shared client layer and the renames | As strict |
 | The simulation's erased first batch, `UnknownVariant`, the offsets in `StoredClusterTest`, the aged WAL of 1 MiB, and `cc1adf0` | Accepted: each follows a deliberate change or removes a state that the product or a real client cannot have |
+
+## A second check, from `e2a3fc57` to `2308896e`
+
+A model that wrote none of these commits repeated the check. It added 600 partitions with single-record batches, each compared
+by id, offset, order and content, and a record that survives a power loss. No run lost, moved, duplicated or reordered an
+acknowledged record. A damaged copy of that load's log produced six kinds of violation in each run.
+
+| Commit | Configuration | Median added batches/s | Faults | Acknowledged | Reads | Reports |
+|---|---|---|---|---|---|---|
+| `4449ab45` | Small, forced migration | 13,986 | 18 | 3,915,243 | 8,769,400 | librdkafka hung |
+| `a1ec194d` | Large, forced migration | 14,001 | 15 | 3,385,118 | 7,509,196 | librdkafka hung |
+| `29a661f5` | Small, forced migration, 60,000 offered | 19,894 | 5 | 4,142,428 | 8,609,154 | 0 |
+| `2308896e` | Small, two power losses of all nodes | 7,398 after the second | 12 | 1,944,722 | 4,372,373 | Two groups did not resume |
+| `2308896e` | Large | 41,811 | 9 | 8,559,088 | 17,646,773 | 0 |
+| `2308896e` | 341 reassignments and one drain | 11,957 | 1 | 658,253 | 1,436,737 | 0; the slowest send took 3.0 s |
+
+The last four shared 8 cores with their clients, and the first three of them saturated those. The slowest send of the added load
+under faults took 48 s. Only forced migration is known to have used several network threads. Security, quotas, real storage
+back ends, network partitions and the erase deadline were not checked.
+
+- **The hangs** were in `send_offsets_to_transaction()`, once after only a pause. In the first run, the sends without a callback
+  also appeared as 2 unknown values and 2 skips. [librdkafka's report](https://github.com/confluentinc/librdkafka/issues/5511)
+  names a cached coordinator that leaves Metadata, so a drain may cause it too. The runs with debug logs did not hang.
+- **The groups** read nothing after the first power loss, which also ended their members. The run ended about 60 s after the
+  second restart, and coordinators kept moving, which restarts the wait of 45 s for a departed member. That cause is inferred.
+  In a separate test that killed all nodes and members, both protocols resumed at their committed positions after 44 and 45 s.
+- **Moves copy no history.** During three moves of a partition of 200 MB, the object service read 2 KB. A consumer then made it read 200 MB.
+- **A lost range** gave librdkafka an error at and just before its start, and `earliest` continued after it. No uncommitted record was read.
+
+| Finding | Status |
+|---|---|
+| After `36710599`, a paused former owner answered a timestamp lookup with offset 0, although its successor had confirmed a log start of 5. Found by reading, and reproduced | Fixed in `bf826314`. Of 11 repetitions, one got `NOT_LEADER_OR_FOLLOWER` and ten a closed connection |
+| The warm-up's unauthenticated loopback listeners had the memory limits of a whole broker (by reading) | Limited in `8bb24be8`; still unauthenticated |
+| The address space holder could outlive a broker that ended before `accept`, and a lost WAL's followed volume stayed open (by reading) | `a1ec194d` closes the volume and shortens that window |
+| The leak detector twice reported a shared read buffer, each time within 3 s of a warm-up's end | Open. One warm-up left 5 MiB of direct memory, and three left 13 MiB |
+| The holder blocked `SIGSEGV`, which could kill a starting broker | The reading missed it, and CI found it. Fixed in `c81fb444` |
+
+| Change to a test | Verdict |
+|---|---|
+| `ed034d89`, `07b7bf66` and `a7ef485b` merged the load generators and verifiers | As strict. Every test of a damaged trace remains, and the checker imports no other package of the project |
+| `WalRecoveryFuzzTest`, against `8e5387d` | Stricter: it exempts no frame, and adds the last frames and followers |
+| `BacklogTakeoverTest` allows 4,096 more bytes | Accepted: that is the second read of the last block, whatever the backlog |
+| `533b892d` gave the purging producer a timeout of 10 s | Stricter without faults; it times out less often during them |
+| `d81f618b` counts the budget's idle minute from the clients' start | Accepted: promise 5 does not cover a full budget |
+| `fbf229da` tolerated every sequence error after one stall | Weaker. `4ec06738` ends the tolerance when the queue is empty |
+| `9d1f0aac` subtracted one sample of idle traffic from a move's | Weaker: a burst could hide a copy. `4ec06738` takes the lowest of three |
+| `9b845dff` subtracts maintenance reads from a move's traffic | Weaker: it trusts the broker's counter, and would miss a copy made by a maintenance job |
+| `d26f7fe3` and `7d3c3368` skip the aged run and quarter the rate below four cores | Weaker on such machines only |
+| `TimestampLookupTest` allowed 750 reads instead of 250 | A weaker bound on cost. `bf826314` ties it to the reads in flight |
