@@ -5,12 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.state.ClusterState;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -76,6 +79,39 @@ class BackupTest {
     var error = assertThrows(CompletionException.class, () -> FinalChecks.restoreBackup(cluster));
     assertInstanceOf(UncheckedIOException.class, error.getCause());
     assertTrue(error.getMessage().contains(latest.getKey()), error.getMessage());
+  }
+
+  @Test
+  void listsTheBackupsAgainIfOneGrowsAfterTheListing() {
+    SimulatedCluster cluster = runUntilAnObjectIsDeleted();
+    FinalChecks.stopNodes(cluster);
+    var objects = cluster.getObjects();
+    var scheduler = cluster.getScheduler();
+    String key =
+        scheduler
+            .awaitResult(new BackupStore(objects, Runnable::run).listBackups())
+            .getLast()
+            .getKey();
+    byte[] content = objects.getContent(key);
+    scheduler.awaitResult(
+        objects.putObject(key, new ByteArrayBody(Arrays.copyOf(content, content.length - 1))));
+    long getCount = objects.getCounters().getCount();
+
+    var replay =
+        new MirrorRestore(
+                SimulatedLeader.createContext(
+                    cluster,
+                    cluster.createProcess("restore"),
+                    cluster.getVolumes().createHost("restore")),
+                null)
+            .inspectMirror();
+    // The first GET reads the generation's snapshot.
+    while (objects.getCounters().getCount() < getCount + 2 && !replay.isDone()) {
+      scheduler.runFor(1);
+    }
+    scheduler.awaitResult(objects.putObject(key, new ByteArrayBody(content)));
+
+    assertTrue(scheduler.awaitResult(replay).lossless());
   }
 
   private static SimulatedCluster runUntilAnObjectIsDeleted() {

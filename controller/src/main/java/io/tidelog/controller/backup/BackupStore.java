@@ -98,6 +98,21 @@ public final class BackupStore {
         .thenApply(_ -> entries);
   }
 
+  /**
+   * Returns whether a backup of another size now has the key of {@code object}. A leader that
+   * repeats a PUT writes the same version with a later time.
+   */
+  public CompletableFuture<Boolean> isReplaced(ObjectSummary object) {
+    return listBackups()
+        .thenApply(
+            entries ->
+                entries.stream()
+                    .anyMatch(
+                        entry ->
+                            entry.getKey().equals(object.key())
+                                && entry.sizeBytes() != object.sizeBytes()));
+  }
+
   /** Returns the first snapshot of each generation by its number. */
   public CompletableFuture<NavigableMap<Long, ObjectSummary>> listGenerations() {
     NavigableMap<Long, ObjectSummary> objectsByNumber = new TreeMap<>();

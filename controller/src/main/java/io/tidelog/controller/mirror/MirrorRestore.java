@@ -223,7 +223,19 @@ public final class MirrorRestore {
                     .backups()
                     .readBackup(object)
                     .thenApply(Optional::of)
-                    .exceptionallyComposeAsync(this::classifyReadFailure, scope))
+                    .exceptionallyComposeAsync(
+                        failure ->
+                            context
+                                .backups()
+                                .isReplaced(object)
+                                .thenComposeAsync(
+                                    replaced ->
+                                        replaced
+                                            ? CompletableFuture.completedFuture(
+                                                Optional.<BackupStore.Backup>empty())
+                                            : classifyReadFailure(failure),
+                                    scope),
+                        scope))
         .thenApply(
             backup ->
                 backup.map(
