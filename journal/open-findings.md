@@ -12,9 +12,14 @@
 | Simulation, seeds 10,000 to 29,999 | `1f12250` | Seeds 23580 and 25308 failed |
 | Simulation, 65,000 other seeds | `b411174` | No violation |
 | Extreme requests for 30 minutes | `32c5bc9` | Over 300 of 12,083 requests delayed the second client by more than 100 ms, and one by 873 ms |
+| Fault test: default, seed 61; reservations not enforced, seed 63; 300 faults of the load profile, seed 64 | `4a90b39` | No violation |
+| Aged, seed 62 | `4a90b39` | `NO_PROGRESS` after 574 faults; see below |
+| Simulation, 12,000 seeds from 200,000 | `4a90b39` | Seed 210557 failed |
 
 ## Fixed afterwards
 
+- **Seed 210557:** a restore reported an intact backup as damaged. It kept reading the listed size after a repeated PUT had changed
+  it. It now lists again; the seed passes, and `BackupTest` fails without the change.
 - **Seed 25308** was a wrong answer. A read of objects took the aborted transactions from the partition's state when it began.
   It finished after key compaction had removed an abort marker, so a consumer would have dropped that producer's later, committed
   records. The state's list now applies only to markers beyond the result. The seed passes with that change alone, and
@@ -30,4 +35,14 @@
   delay, so simulated time stopped. Fetch now answers `NOT_LEADER_OR_FOLLOWER`, and all 22 removals are caught.
 
 ## Open
+
+- **Aged seed 62.** The workload's one Java Admin client completed no call from 785 s to 905 s, after packet loss and a cut between
+  all brokers and the clients. Other clients continued, and every broker restarted meanwhile. It resumed once the drains had ended.
+  No record was lost. The cause is unknown, because the run has no log of Kafka's client.
+- A healthy broker was evacuated once for `CLIENT_NETWORK`, while a lone consumer read 2 GB on separate machines.
+- A broker's warm-up listens on two unauthenticated loopback ports, and leaves 5 to 13 MiB of direct memory allocated.
+- The fast-exit child outlives a broker that dies directly after starting it.
+- After `abandon-wal`, a consumer that replays a compacted topic and discards a prefetched error can cross the lost range silently.
+- A range that no extent covers stops consumers and fails `history verify`, but not `status --check`.
+- On two cores, the tests took 83 minutes without those that need Ceph, QEMU, Kafka or a browser.
 
