@@ -39,6 +39,8 @@
 - **Aged seed 62.** The workload's one Java Admin client completed no call from 785 s to 905 s, after packet loss and a cut between
   all brokers and the clients. Other clients continued, and every broker restarted meanwhile. It resumed once the drains had ended.
   No record was lost. The cause is unknown, because the run has no log of Kafka's client.
+- Full Metadata of 40,000 partitions for 1,000 clients takes 1.60, 1.83 and 1.56 s of CPU in its third round, against 1.09, 0.98 and
+  0.84 s on 0.1.0 (`bench control --scenario topics`, replication factor 1). It was not profiled.
 - A healthy broker was evacuated once for `CLIENT_NETWORK`, while a lone consumer read 2 GB on separate machines.
 - A broker's warm-up listens on two unauthenticated loopback ports, and leaves 5 to 13 MiB of direct memory allocated.
 - The fast-exit child outlives a broker that dies directly after starting it.
