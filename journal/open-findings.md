@@ -14,6 +14,9 @@
 | Extreme requests for 30 minutes | `32c5bc9` | Over 300 of 12,083 requests delayed the second client by more than 100 ms, and one by 873 ms |
 | Fault test: default, seed 61; reservations not enforced, seed 63; 300 faults of the load profile, seed 64 | `4a90b39` | No violation |
 | Aged, seed 62 | `4a90b39` | `NO_PROGRESS` after 574 faults; see below |
+| Aged, seed 51 | `4a90b39` | Four `WRONG_COMMITTED_OFFSET` of one group; see below |
+| Aged, seed 65 | `4a90b39` | No violation |
+| Extreme requests for 30 minutes | `4a90b39` | Request seeds 11, 3588 and 6180 delayed the second client by 193, 139 and 121 ms |
 | Simulation, 12,000 seeds from 200,000 | `4a90b39` | Seed 210557 failed |
 
 ## Fixed afterwards
@@ -36,6 +39,9 @@
 
 ## Open
 
+- **Aged seed 51.** An idle group committed at 49.7 s, and its offsets were absent at 160.6 s, although the retention is two minutes.
+  In between, two brokers' clocks were 120 s behind, at 71 s and 104 s, and a controller started three days behind at 116 s.
+  The cluster's agreed time may have run ahead, or the commit's timestamp behind. It was not traced, and the logs were not kept.
 - **Aged seed 62.** The workload's one Java Admin client completed no call from 785 s to 905 s, after packet loss and a cut between
   all brokers and the clients. Other clients continued, and every broker restarted meanwhile. It resumed once the drains had ended.
   No record was lost. The cause is unknown, because the run has no log of Kafka's client.
