@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.protocol.HistoryCommand;
@@ -159,6 +160,31 @@ class ErasureTest {
 
     assertFalse(isStored(secret));
     fixture.verifyPartition(after);
+  }
+
+  /** Each PUT's first attempt takes effect up to ten minutes late, and erasure runs after 15 s. */
+  @Test
+  void refusesALatePutOfAnUploadAfterAnErasure() {
+    var quick = new HistoryFixture(1, 2, Map.of("history.erase.deadline.ms", "60000"));
+    PartitionModel erased = quick.createPartition(Map.of());
+    PartitionModel retained = quick.createPartition(Map.of());
+    for (int round = 0; round < 5; round++) {
+      quick.partitions.forEach(model -> quick.appendBatches(model, 10, 500));
+      quick.store.setFaultProbability(FakeObjectStore.Fault.LATE_PUT, 1);
+      quick.scheduler.scheduleMs(1000, quick.store::clearFaults);
+      quick.uploadFlush();
+    }
+
+    quick.controller.deleteTopic(1);
+    quick.scheduler.runFor(700_000);
+
+    assertEquals(
+        List.of(),
+        quick.store.getKeys().stream()
+            .filter(
+                key -> quick.readFooter(key).entriesByPartitionId().containsKey(erased.partitionId))
+            .toList());
+    quick.verifyPartition(retained);
   }
 
   /** Most groups have one object, and one group at a time would take three times the deadline. */

@@ -40,7 +40,7 @@ final class SizedStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
-    throw new UnsupportedOperationException("The history makes no conditional put");
+    return putObject(key, body);
   }
 
   @Override

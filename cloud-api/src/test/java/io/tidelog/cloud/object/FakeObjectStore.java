@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -47,6 +48,17 @@ public final class FakeObjectStore implements ObjectStore {
     CORRUPT_READ
   }
 
+  /** The kinds of request. */
+  public enum Request {
+    PUT,
+    PUT_IF_ABSENT,
+    REPLACE,
+    READ_ENTITY_TAG,
+    READ_RANGE,
+    DELETE,
+    LIST
+  }
+
   /** Requests that reached the bucket, and their bytes. */
   public record Counters(
       long putCount,
@@ -67,6 +79,7 @@ public final class FakeObjectStore implements ObjectStore {
   private long maxLatencyMs = 200;
   private Supplier<CompletableFuture<?>> replacementGate =
       () -> CompletableFuture.completedFuture(null);
+  private BiFunction<Request, String, Kind> errorInjector = (_, _) -> null;
   private boolean accessDenied;
   private long putCount;
   private long getCount;
@@ -98,6 +111,11 @@ public final class FakeObjectStore implements ObjectStore {
     accessDenied = denied;
   }
 
+  /** Fails each request, without any effect, for whose key {@code injector} returns a kind. */
+  public synchronized void setErrorInjector(BiFunction<Request, String, Kind> injector) {
+    errorInjector = injector;
+  }
+
   public synchronized void clearFaults() {
     Arrays.fill(probabilityByFault, 0);
   }
@@ -126,17 +144,17 @@ public final class FakeObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
-    return submitPut(key, body, _ -> true);
+    return submitPut(Request.PUT, key, body, _ -> true);
   }
 
   @Override
   public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
-    return submitPut(key, body, Objects::isNull);
+    return submitPut(Request.PUT_IF_ABSENT, key, body, Objects::isNull);
   }
 
   @Override
   public CompletableFuture<String> readEntityTag(String key) {
-    return submitRequest(() -> computeEntityTag(readContent(key)));
+    return submitRequest(Request.READ_ENTITY_TAG, key, () -> computeEntityTag(readContent(key)));
   }
 
   @Override
@@ -146,6 +164,7 @@ public final class FakeObjectStore implements ObjectStore {
         .thenCompose(
             _ ->
                 submitPut(
+                    Request.REPLACE,
                     key,
                     body,
                     content -> content != null && computeEntityTag(content).equals(entityTag)));
@@ -172,7 +191,7 @@ public final class FakeObjectStore implements ObjectStore {
   }
 
   private synchronized CompletableFuture<Void> submitPut(
-      String key, ObjectBody body, Predicate<byte[]> precondition) {
+      Request request, String key, ObjectBody body, Predicate<byte[]> precondition) {
     if (drawFault(Fault.CORRUPT_PUT)) {
       return failAfter(maxLatencyMs, Kind.UNAVAILABLE, Fault.CORRUPT_PUT);
     }
@@ -184,6 +203,8 @@ public final class FakeObjectStore implements ObjectStore {
     }
     // The body is read at completion, which exposes callers that release it early.
     return submitRequest(
+        request,
+        key,
         () -> {
           if (!storeObject(key, readBody(body), precondition)) {
             throw new ObjectStoreException(
@@ -198,6 +219,8 @@ public final class FakeObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<ByteBuf> readRange(String key, long position, int sizeBytes) {
     return submitRequest(
+        Request.READ_RANGE,
+        key,
         () -> {
           byte[] content = readContent(key);
           if (position < 0 || sizeBytes <= 0 || position + sizeBytes > content.length) {
@@ -221,6 +244,8 @@ public final class FakeObjectStore implements ObjectStore {
     checkState(keys.size() <= PAGE_SIZE, "keyCount=%d exceeds %d", keys.size(), PAGE_SIZE);
     List<String> copiedKeys = List.copyOf(keys);
     return submitRequest(
+        Request.DELETE,
+        String.join(",", keys),
         () -> {
           deleteCount++;
           copiedKeys.forEach(contentByKey::remove);
@@ -231,6 +256,8 @@ public final class FakeObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<ObjectPage> listObjects(String prefix, String continuationToken) {
     return submitRequest(
+        Request.LIST,
+        prefix,
         () -> {
           listCount++;
           return createPage(contentByKey, content -> content.length, prefix, continuationToken);
@@ -286,8 +313,13 @@ public final class FakeObjectStore implements ObjectStore {
     }
   }
 
-  private synchronized <T> CompletableFuture<T> submitRequest(Supplier<T> operation) {
+  private synchronized <T> CompletableFuture<T> submitRequest(
+      Request request, String key, Supplier<T> operation) {
     long latencyMs = random.nextLong(minLatencyMs, maxLatencyMs + 1);
+    Kind injectedKind = errorInjector.apply(request, key);
+    if (injectedKind != null) {
+      return failAfter(latencyMs, injectedKind, Fault.OUTAGE);
+    }
     if (accessDenied) {
       return failAfter(latencyMs, Kind.DENIED, Fault.OUTAGE);
     }

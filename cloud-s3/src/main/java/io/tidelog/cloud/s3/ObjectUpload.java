@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.checksums.SdkChecksum;
@@ -98,6 +99,14 @@ final class ObjectUpload extends Transfer<Void> {
     }
     var _ = channel.write(request);
     sendNextChunk(channel);
+  }
+
+  @Override
+  Set<Kind> getTestedStates() {
+    if (preconditions.containsKey("If-Match")) {
+      return Set.of(Kind.ALREADY_EXISTS, Kind.NOT_FOUND);
+    }
+    return preconditions.isEmpty() ? Set.of() : Set.of(Kind.ALREADY_EXISTS);
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A ranged GET, which accepts only exactly the requested bytes. */
@@ -38,6 +39,11 @@ final class RangeDownload extends Transfer<ByteBuf> {
     channel
         .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
         .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+  }
+
+  @Override
+  Set<Kind> getTestedStates() {
+    return Set.of(Kind.NOT_FOUND, Kind.INVALID_RANGE);
   }
 
   @Override

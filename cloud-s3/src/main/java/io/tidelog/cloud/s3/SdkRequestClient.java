@@ -8,6 +8,7 @@ import io.tidelog.cloud.object.ObjectStore.ObjectSummary;
 import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -182,7 +183,9 @@ final class SdkRequestClient implements AutoCloseable {
     if (!errors.isEmpty()) {
       throw new ObjectStoreException(
           S3Errors.classifyError(
-              response.sdkHttpResponse().statusCode(), String.valueOf(errors.getFirst().code())),
+              response.sdkHttpResponse().statusCode(),
+              String.valueOf(errors.getFirst().code()),
+              Set.of()),
           "DELETE failed for %d keys, first: %s".formatted(errors.size(), errors.getFirst()),
           null);
     }
@@ -269,7 +272,7 @@ final class SdkRequestClient implements AutoCloseable {
       return new ObjectStoreException(
           response.isThrottlingException()
               ? Kind.THROTTLED
-              : S3Errors.classifyError(response.statusCode(), errorCode),
+              : S3Errors.classifyError(response.statusCode(), errorCode, Set.of()),
           description + " failed: " + errorCode + " " + failure.getMessage(),
           failure);
     }

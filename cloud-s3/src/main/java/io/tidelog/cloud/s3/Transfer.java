@@ -18,6 +18,7 @@ import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -71,6 +72,12 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
   abstract void sendRequest(Channel channel, HttpRequest request);
 
   abstract boolean isRequestSent();
+
+  /**
+   * Returns the kinds of failure with which the server can describe the object in response to this
+   * request.
+   */
+  abstract Set<Kind> getTestedStates();
 
   /**
    * Receives the parts of a 2xx response, and ends with {@link #completeTransfer} or {@link
@@ -153,7 +160,7 @@ abstract class Transfer<T> extends SimpleChannelInboundHandler<HttpObject> {
         server.recordServerTime(serverTimeMs);
       }
       finishWithFailure(
-          S3Errors.classifyError(statusCode, errorCode),
+          S3Errors.classifyError(statusCode, errorCode, getTestedStates()),
           "status "
               + statusCode
               + " "

@@ -2,13 +2,18 @@ package io.tidelog.history.io;
 
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreException;
+import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.common.Completions;
 import io.tidelog.history.context.AsyncLoops;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.format.ObjectContent;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
@@ -40,19 +45,46 @@ public final class ObjectWriter {
     this.retries = retries;
   }
 
-  /** Writes an object. Its payloads are not read after the future completes. */
+  /**
+   * Writes a new object, and succeeds only after a successful PUT. Every attempt is conditional, so
+   * that one that arrives after the commit cannot undo an erasure. The payloads are not read after
+   * the future completes.
+   */
   public CompletableFuture<Void> writeObject(ObjectContent content) {
-    return sendObject(content, store::putObject);
+    var attempted = new AtomicBoolean();
+    return sendObject(
+        content,
+        (key, body) ->
+            attempted.getAndSet(true) ? repeatPut(key, body) : store.putObjectIfAbsent(key, body),
+        Set.of());
   }
 
-  /** Like {@link #writeObject}, but fails unless the stored object has {@code entityTag}. */
+  /** Replaces a committed object, or fails if it no longer has {@code entityTag}. */
   public CompletableFuture<Void> replaceObject(ObjectContent content, String entityTag) {
-    return sendObject(content, (key, body) -> store.replaceObject(key, body, entityTag));
+    return sendObject(
+        content,
+        (key, body) -> store.replaceObject(key, body, entityTag),
+        Set.of(Kind.ALREADY_EXISTS, Kind.NOT_FOUND));
   }
 
+  /** Replaces what a failed attempt may have stored: an existing key does not prove its content. */
+  private CompletableFuture<Void> repeatPut(String key, ObjectStore.ObjectBody body) {
+    return context
+        .trackRequest(purpose, "get", 0, store.readEntityTag(key))
+        .thenApply(Optional::of)
+        .exceptionally(_ -> Optional.empty())
+        .thenCompose(
+            entityTag ->
+                entityTag.isPresent()
+                    ? store.replaceObject(key, body, entityTag.get())
+                    : store.putObjectIfAbsent(key, body));
+  }
+
+  /** Retries {@code put} after any failure whose kind is not in {@code finalKinds}. */
   private CompletableFuture<Void> sendObject(
       ObjectContent content,
-      BiFunction<String, ObjectStore.ObjectBody, CompletableFuture<Void>> put) {
+      BiFunction<String, ObjectStore.ObjectBody, CompletableFuture<Void>> put,
+      Set<Kind> finalKinds) {
     String key = context.formatKey(content.getUsage().objectId());
     var attemptCount = new AtomicInteger();
     return AsyncLoops.repeatWhile(
@@ -64,7 +96,13 @@ public final class ObjectWriter {
               .whenComplete((_, _) -> body.revokeAccess())
               .thenApply(_ -> false)
               .exceptionallyCompose(
-                  failure -> prepareRetry(key, body, attemptCount.incrementAndGet(), failure));
+                  failure ->
+                      prepareRetry(
+                          key,
+                          body,
+                          attemptCount.incrementAndGet(),
+                          Completions.unwrapFailure(failure),
+                          finalKinds));
         });
   }
 
@@ -86,13 +124,16 @@ public final class ObjectWriter {
   }
 
   private CompletableFuture<Boolean> prepareRetry(
-      String key, ObjectContent.Body body, int attemptCount, Throwable failure) {
-    boolean preconditionFailed =
-        ReadFailures.isMissing(failure)
-            || (Completions.unwrapFailure(failure) instanceof ObjectStoreException refusal
-                && refusal.getKind() == ObjectStoreException.Kind.ALREADY_EXISTS);
-    if (preconditionFailed || !retries.test(attemptCount)) {
-      return CompletableFuture.failedFuture(failure);
+      String key,
+      ObjectContent.Body body,
+      int attemptCount,
+      Throwable failure,
+      Set<Kind> finalKinds) {
+    if ((failure instanceof ObjectStoreException refusal && finalKinds.contains(refusal.getKind()))
+        || !retries.test(attemptCount)) {
+      // ReadFailures does not match an IOException, so no handler takes it for a damaged input.
+      return CompletableFuture.failedFuture(
+          new IOException("Cannot write key=" + key + ": " + failure.getMessage(), failure));
     }
     if (attemptCount % ATTEMPTS_PER_WARNING == 2) {
       LOG.warn(
@@ -100,7 +141,7 @@ public final class ObjectWriter {
           key,
           body.getKind(),
           attemptCount,
-          Completions.unwrapFailure(failure).getMessage());
+          failure.getMessage());
     }
     long delayMs = Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * attemptCount * attemptCount);
     // The key spreads the retries of different writers over time.

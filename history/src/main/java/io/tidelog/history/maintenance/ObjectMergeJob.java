@@ -118,19 +118,24 @@ final class ObjectMergeJob {
    * Leaves the parts where they are if one is unreadable, so that it does not block later merges.
    */
   private CompletableFuture<Void> writeOutput(List<Merge> merges, ObjectFooter.Kind kind) {
+    List<ByteBuf> payloads = new ArrayList<>();
     return ReadFailures.handleDamage(
-        context
-            .extentLoader()
-            .readExtents(merges.stream().flatMap(merge -> merge.parts().stream()).toList())
-            .thenCompose(
-                payloads ->
-                    CompletableFuture.supplyAsync(
-                            () -> buildOutput(merges, payloads, kind), context.getExecutor())
-                        .thenCompose(context.writer()::writeObject)
-                        .whenComplete((_, _) -> payloads.forEach(ByteBuf::release))),
-        failure ->
-            LOG.warn(
-                "A merge leaves extentCount={} unmerged: {}", merges.size(), failure.getMessage()));
+            context
+                .extentLoader()
+                .readExtents(merges.stream().flatMap(merge -> merge.parts().stream()).toList())
+                .thenAccept(payloads::addAll),
+            failure ->
+                LOG.warn(
+                    "A merge leaves extentCount={} unmerged: {}",
+                    merges.size(),
+                    failure.getMessage()))
+        .thenComposeAsync(
+            _ ->
+                payloads.isEmpty()
+                    ? CompletableFuture.<Void>completedFuture(null)
+                    : context.writer().writeObject(buildOutput(merges, payloads, kind)),
+            context.getExecutor())
+        .whenComplete((_, _) -> payloads.forEach(ByteBuf::release));
   }
 
   private ObjectContent buildOutput(
