@@ -16,7 +16,6 @@ import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.warmup.WarmUp;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.volume.VolumeHost;
-import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Node;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
@@ -74,7 +73,7 @@ public final class BrokerNode implements Node {
   private final NetworkLoops networkLoops;
   private final Scheduler scheduler;
   private final SessionClient controller;
-  private final ClusterClock clock;
+  private final SynchronizedClock clock;
   private final RpcServer rpcServer;
   private final VolumeHost volumeHost;
   private final HistoryStores stores;
@@ -102,10 +101,12 @@ public final class BrokerNode implements Node {
     scheduler = networkLoops.getLogScheduler();
     var heartbeatScheduler = new EventLoopScheduler(controllerLoop.next(), new Object());
     controller = backends.openController(controllerLoop.next());
-    clock = SynchronizedClock.startClock(brokerId, heartbeatScheduler, controller);
     rpcServer = new RpcServer(rpcLoop, settings);
     var rpcClient = new RpcClient(rpcLoop.next(), settings);
     volumeHost = backends.openVolumeHost(logLoop);
+    clock =
+        SynchronizedClock.startClock(
+            brokerId, volumeHost.getHostId(), heartbeatScheduler, controller);
     stores =
         new HistoryStores(
             backends.openObjectStore("upload", UPLOAD_CONNECTION_COUNT),
@@ -192,9 +193,12 @@ public final class BrokerNode implements Node {
             metrics);
     node.rpcServer.startListening();
     node.startServices();
-    // The first heartbeat must already report the warm-up.
+    // The first heartbeat must already report the warm-up. The broker registers only with the
+    // cluster's time, so that its own clock neither stamps nor validates a record.
     node.scheduler.onCompletion(
-        node.controller.runQuery(new ClusterQuery.DescribeCluster()),
+        node.clock
+            .getReadiness()
+            .thenCompose(_ -> node.controller.runQuery(new ClusterQuery.DescribeCluster())),
         status -> {
           node.warmUp.startIfFleetIsBusy(status);
           node.session.startSession();

@@ -1,19 +1,26 @@
 package io.tidelog.common;
 
 /**
- * The wall time on which the nodes of a cluster agree. One wrong clock cannot advance it, and among
- * three or more clocks cannot delay it. It may decrease when a clock is corrected. Thread-safe.
+ * Two bounds of the wall time, on which the nodes of a cluster agree. They contain the true time
+ * whichever single clock is wrong, and differ only while the clocks cannot outvote it. Either may
+ * decrease when a clock is corrected. Thread-safe.
  */
 public interface ClusterClock {
   /**
-   * Returns the time to store in a record. It is this node's own wall time until the first
-   * agreement, and follows its monotonic clock while no controller leads.
+   * Returns the upper bound, for a timestamp that protects data from expiry. It follows the
+   * monotonic clock while no controller leads. Until {@link #isSynchronized}, it is this node's own
+   * wall time.
    */
   long getTimeMs();
 
   /**
-   * Returns the time against which anything may be expired or deleted. It is 0 until the first
+   * Returns the lower bound, for expiry and for the schedules of jobs. It is 0 until the first
    * agreement, and stops a few seconds after the latest one.
    */
   long getAgreedTimeMs();
+
+  /** Returns whether the upper bound is known, which it may be before the lower one. */
+  default boolean isSynchronized() {
+    return getAgreedTimeMs() > 0;
+  }
 }

@@ -1,135 +1,211 @@
 package io.tidelog.controller;
 
 import io.tidelog.common.Scheduler;
-import io.tidelog.common.SteadyClock;
+import io.tidelog.controller.ClockReports.Report;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.ClockQuery;
+import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Computes the cluster's time as the lower median of the leader's wall clock and one clock for each
- * host with a running broker. Of two clocks, that is the earlier one. A delayed report only makes a
- * clock look earlier. Confined to the state's scheduler.
+ * Computes the bounds of the cluster's time as the lower and the upper median of one clock for each
+ * host with a broker or a controller. Fewer than three clocks cannot outvote a wrong one, so the
+ * nodes' references, which are earlier bounds advanced by monotonic clocks, then count too.
+ * Confined to the state's scheduler.
  */
 final class ClockAgreement {
   private static final Logger LOG = LoggerFactory.getLogger(ClockAgreement.class);
-  private static final long REPORT_TIMEOUT_MS = 10_000;
   private static final long MAX_SKEW_MS = 60_000;
   private static final long WARNING_INTERVAL_MS = 60_000;
 
-  /** With the leader's, this many clocks outvote a wrong one in either direction. */
+  /** This many clocks outvote a wrong one in either direction. */
   private static final int SUFFICIENT_HOST_COUNT = 3;
 
-  private record Report(long wallTimeMs, long steadyTimeMs, long monotonicTimeMs) {}
+  /** How long a new leader waits for sufficient hosts. Exceeds the interval of their reports. */
+  private static final long INITIAL_WAIT_MS = 3000;
 
+  /** Two clocks that are this close to the references replace them. */
+  private static final long MAX_REFERENCE_DRIFT_MS = 500;
+
+  /** See {@link ClockQuery.AgreedTime} for {@code confirmed}. */
+  private record Agreement(
+      Map<String, TimeBounds> timesByHostId, TimeBounds bounds, boolean confirmed) {}
+
+  private final ClockReports clockReports;
   private final Scheduler scheduler;
   private final String leaderHostId;
-  private final SteadyClock steadyClock;
+  private final List<Integer> followerIds;
   private final Supplier<Collection<Broker>> brokers;
-  private final Map<Integer, Report> reportsByBrokerId = new HashMap<>();
-  private long warningTimeMs;
+  private long warningTermAgeMs = -WARNING_INTERVAL_MS;
 
-  ClockAgreement(Scheduler scheduler, String leaderHostId, Supplier<Collection<Broker>> brokers) {
+  /** {@code followerIds} has the node.id of each other configured controller. */
+  ClockAgreement(
+      Scheduler scheduler,
+      String leaderHostId,
+      List<Integer> followerIds,
+      Supplier<Collection<Broker>> brokers) {
+    clockReports = new ClockReports(scheduler);
     this.scheduler = scheduler;
     this.leaderHostId = leaderHostId;
+    this.followerIds = followerIds;
     this.brokers = brokers;
-    steadyClock = new SteadyClock(scheduler);
-    warningTimeMs = getMonotonicTimeMs() - WARNING_INTERVAL_MS;
   }
 
   <R> R answerQuery(ClockQuery<R> query) {
     Object result =
         switch (query) {
           case ClockQuery.ExchangeTime request -> exchangeTime(request);
-          case ClockQuery.ListClockProblems _ ->
-              new ClockQuery.ClockProblems(listProblems(readClocks()));
+          case ClockQuery.ListClockProblems _ -> {
+            Agreement agreement = findAgreement(clockReports.listReports());
+            yield new ClockQuery.ClockProblems(
+                agreement == null ? List.of() : listProblems(agreement));
+          }
         };
     return query.getResultType().cast(result);
   }
 
   private ClockQuery.AgreedTime exchangeTime(ClockQuery.ExchangeTime request) {
-    long monotonicTimeMs = getMonotonicTimeMs();
-    reportsByBrokerId.put(
-        request.brokerId(),
-        new Report(request.wallTimeMs(), request.steadyTimeMs(), monotonicTimeMs));
-    Map<String, Long> timesByClock = readClocks();
-    if (monotonicTimeMs - warningTimeMs >= WARNING_INTERVAL_MS) {
-      for (String problem : listProblems(timesByClock)) {
+    if (request.hostId().isEmpty()) {
+      brokers.get().stream()
+          .filter(broker -> broker.brokerId() == request.reporterId())
+          .forEach(broker -> clockReports.addReport(request, broker.hostId()));
+    } else {
+      clockReports.addReport(request, request.hostId());
+    }
+    ClockQuery.LeaderTime leaderTime = clockReports.getLeaderTime();
+    List<Report> reports = clockReports.listReports();
+    Agreement agreement = findAgreement(reports);
+    // Among few clocks, the sender's own clock or reference may be the only right one.
+    if (agreement == null
+        || (agreement.timesByHostId().size() < SUFFICIENT_HOST_COUNT
+            && !getReporterIds(reports).contains(request.reporterId()))) {
+      return new ClockQuery.AgreedTime(0, 0, leaderTime, null, false);
+    }
+    if (leaderTime.termAgeMs() - warningTermAgeMs >= WARNING_INTERVAL_MS) {
+      for (String problem : listProblems(agreement)) {
         LOG.warn("{}", problem);
-        warningTimeMs = monotonicTimeMs;
+        warningTermAgeMs = leaderTime.termAgeMs();
       }
     }
-    long timeMs = timesByClock.isEmpty() ? 0 : computeMedian(timesByClock);
+    TimeBounds bounds = agreement.bounds();
+    long expiryTimeMs = computeExpiryTimeMs(agreement, reports);
+    return new ClockQuery.AgreedTime(
+        expiryTimeMs == 0 ? 0 : bounds.upperMs(),
+        expiryTimeMs,
+        leaderTime,
+        bounds,
+        agreement.confirmed());
+  }
+
+  /** Returns null while too few hosts have reported. */
+  private @Nullable Agreement findAgreement(List<Report> reports) {
+    Map<String, TimeBounds> timesByHostId = new TreeMap<>();
+    long wallTimeMs = scheduler.getWallTimeMs();
+    timesByHostId.put(leaderHostId, new TimeBounds(wallTimeMs, wallTimeMs));
+    for (Report report : reports) {
+      timesByHostId.merge(report.hostId(), report.wallTime(), TimeBounds::mergeBounds);
+    }
+    int hostCount = timesByHostId.size();
+    Collection<TimeBounds> times = timesByHostId.values();
+    var medians =
+        new TimeBounds(
+            times.stream().mapToLong(TimeBounds::lowerMs).sorted().toArray()[(hostCount - 1) / 2],
+            times.stream().mapToLong(TimeBounds::upperMs).sorted().toArray()[hostCount / 2]);
+    if (hostCount >= SUFFICIENT_HOST_COUNT) {
+      return new Agreement(timesByHostId, medians, true);
+    }
+    if (clockReports.getLeaderTime().termAgeMs() < INITIAL_WAIT_MS && isHostMissing(reports)) {
+      return null;
+    }
+    TimeBounds reference =
+        reports.stream()
+            .map(Report::reference)
+            .filter(Objects::nonNull)
+            .reduce(TimeBounds::mergeBounds)
+            .orElse(medians);
+    if (hostCount == 1) {
+      return new Agreement(timesByHostId, medians.mergeBounds(reference), false);
+    }
+    var narrowed =
+        new TimeBounds(
+            Math.clamp(reference.lowerMs(), medians.lowerMs(), medians.upperMs()),
+            Math.clamp(reference.upperMs(), medians.lowerMs(), medians.upperMs()));
+    // Bounds that come from the references must not replace them, or delays would accumulate.
+    boolean confirmed =
+        narrowed.lowerMs() - medians.lowerMs() <= MAX_REFERENCE_DRIFT_MS
+            && medians.upperMs() - narrowed.upperMs() <= MAX_REFERENCE_DRIFT_MS;
+    return new Agreement(timesByHostId, confirmed ? medians : narrowed, confirmed);
+  }
+
+  /** Returns 0 if nothing may expire. */
+  private long computeExpiryTimeMs(Agreement agreement, List<Report> reports) {
+    if (agreement.timesByHostId().size() == 1 && isHostMissing(reports)) {
+      return 0;
+    }
     // A faulty time server steps many clocks at once.
-    long latestSteadyTimeMs =
-        reportsByBrokerId.values().stream()
-            .mapToLong(report -> report.steadyTimeMs() + monotonicTimeMs - report.monotonicTimeMs())
-            .reduce(steadyClock.readTimeMs(), Math::max);
-    return new ClockQuery.AgreedTime(timeMs, Math.min(timeMs, latestSteadyTimeMs));
+    long steadyTimeMs = reports.stream().mapToLong(Report::steadyTimeMs).max().orElse(0);
+    if (steadyTimeMs > 0) {
+      return Math.min(agreement.bounds().lowerMs(), steadyTimeMs);
+    }
+    // Only new processes have reported, and another broker may have seen such a step.
+    Set<Integer> reporterIds = getReporterIds(reports);
+    return brokers.get().stream()
+            .anyMatch(broker -> broker.isRunning() && !reporterIds.contains(broker.brokerId()))
+        ? 0
+        : agreement.bounds().lowerMs();
   }
 
-  /** Returns the time of each clock by its description, or none while too few have reported. */
-  private Map<String, Long> readClocks() {
-    long monotonicTimeMs = getMonotonicTimeMs();
-    reportsByBrokerId
-        .values()
-        .removeIf(report -> monotonicTimeMs - report.monotonicTimeMs() > REPORT_TIMEOUT_MS);
-    List<Broker> running = brokers.get().stream().filter(Broker::isRunning).toList();
-    Map<String, Long> timesByClock = new TreeMap<>();
-    for (Broker broker : running) {
-      Report report = reportsByBrokerId.get(broker.brokerId());
-      if (report != null) {
-        timesByClock.merge(
-            "host " + broker.hostId(),
-            report.wallTimeMs() + monotonicTimeMs - report.monotonicTimeMs(),
-            Math::min);
-      }
-    }
-    long hostCount = running.stream().map(Broker::hostId).distinct().count();
-    if (timesByClock.size() < Math.clamp(hostCount, 1, SUFFICIENT_HOST_COUNT)) {
-      return Map.of();
-    }
-    // A clock that the leader shares with a broker counts once.
-    if (!timesByClock.containsKey("host " + leaderHostId)) {
-      timesByClock.put("the controller leader", scheduler.getWallTimeMs());
-    }
-    return timesByClock;
+  /** Returns whether a controller, or the host of a broker that is not drained, has no report. */
+  private boolean isHostMissing(List<Report> reports) {
+    Set<String> hostIds = reports.stream().map(Report::hostId).collect(Collectors.toSet());
+    return !getReporterIds(reports)
+            .containsAll(followerIds.stream().map(ClockQuery::getControllerReporterId).toList())
+        || brokers.get().stream()
+            .filter(broker -> broker.phase() != Broker.Phase.DRAINED)
+            .map(Broker::hostId)
+            .anyMatch(hostId -> !hostId.equals(leaderHostId) && !hostIds.contains(hostId));
   }
 
-  private static long computeMedian(Map<String, Long> timesByClock) {
-    return timesByClock.values().stream().sorted().toList().get((timesByClock.size() - 1) / 2);
+  private static Set<Integer> getReporterIds(List<Report> reports) {
+    return reports.stream().map(Report::reporterId).collect(Collectors.toSet());
   }
 
-  private static List<String> listProblems(Map<String, Long> timesByClock) {
+  private static List<String> listProblems(Agreement agreement) {
     List<String> problems = new ArrayList<>();
-    long agreedTimeMs = timesByClock.isEmpty() ? 0 : computeMedian(timesByClock);
-    timesByClock.forEach(
-        (clock, timeMs) -> {
-          long skewMs = timeMs - agreedTimeMs;
-          if (Math.abs(skewMs) > MAX_SKEW_MS) {
-            problems.add(
-                "The clock of %s is %d s %s the cluster's time, which is the %s of %d clocks."
-                    .formatted(
-                        clock,
-                        TimeUnit.MILLISECONDS.toSeconds(Math.abs(skewMs)),
-                        skewMs > 0 ? "ahead of" : "behind",
-                        timesByClock.size() < 3 ? "earlier" : "median",
-                        timesByClock.size()));
-          }
-        });
+    int hostCount = agreement.timesByHostId().size();
+    String source =
+        agreement.confirmed()
+            ? "is the %s of %d clocks"
+                .formatted(hostCount < SUFFICIENT_HOST_COUNT ? "earlier" : "median", hostCount)
+            : "continues from an earlier agreement";
+    agreement
+        .timesByHostId()
+        .forEach(
+            (hostId, time) -> {
+              long aheadMs = time.upperMs() - agreement.bounds().lowerMs();
+              long behindMs = agreement.bounds().lowerMs() - time.lowerMs();
+              if (Math.max(aheadMs, behindMs) > MAX_SKEW_MS) {
+                problems.add(
+                    "The clock of host %s is %d s %s the cluster's time, which %s."
+                        .formatted(
+                            hostId,
+                            TimeUnit.MILLISECONDS.toSeconds(Math.max(aheadMs, behindMs)),
+                            aheadMs > behindMs ? "ahead of" : "behind",
+                            source));
+              }
+            });
     return problems;
-  }
-
-  private long getMonotonicTimeMs() {
-    return TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs());
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.controller;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -12,7 +13,10 @@ import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.backup.BackupWriter;
 import io.tidelog.controller.client.BrokerProbes;
+import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.client.ControllerProtocol;
+import io.tidelog.controller.client.RpcControllerClient;
+import io.tidelog.controller.client.SynchronizedClock;
 import io.tidelog.controller.mirror.MirrorContext;
 import io.tidelog.controller.raft.RaftMember;
 import io.tidelog.controller.raft.RaftOptions;
@@ -21,11 +25,15 @@ import io.tidelog.controller.supervisor.BrokerProber;
 import io.tidelog.controller.supervisor.Provisioner;
 import io.tidelog.controller.supervisor.Supervisor;
 import io.tidelog.controller.supervisor.SupervisorMetrics;
+import io.tidelog.metadata.protocol.ClockQuery;
+import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.io.Closeable;
+import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** A controller process: a member of the Raft group that supervises the fleet while it leads. */
 public final class ControllerNode implements Node {
@@ -69,6 +77,7 @@ public final class ControllerNode implements Node {
       resources.addResource(service::close);
       service.startService(member, server);
       server.startListening();
+      startClockReports(settings, context.volumeHost().getHostId(), networkGroup.next());
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -111,6 +120,18 @@ public final class ControllerNode implements Node {
     resources.close();
   }
 
+  /** A follower's clock votes too, and its process keeps the cluster's time across terms. */
+  private void startClockReports(Settings settings, String hostId, EventLoop eventLoop) {
+    var client = new RpcControllerClient(settings, eventLoop);
+    resources.addResource(client::close);
+    var _ =
+        SynchronizedClock.startClock(
+            ClockQuery.getControllerReporterId(settings.getValue(NodeSettings.NODE_ID)),
+            hostId,
+            new EventLoopScheduler(eventLoop, new Object()),
+            client);
+  }
+
   private static ControllerService.LeadershipFactory createLeadershipFactory(
       Settings settings, MirrorContext context, RpcClient client, PrometheusRegistry registry) {
     Scheduler scheduler = context.scheduler();
@@ -128,10 +149,16 @@ public final class ControllerNode implements Node {
             .help("The last time at which this controller led and its backup equalled its state")
             .withoutExemplars()
             .register(registry);
+    List<Integer> followerIds =
+        IntStream.range(0, settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES).size())
+            .filter(nodeId -> nodeId != settings.getValue(NodeSettings.NODE_ID))
+            .boxed()
+            .toList();
     return (state, submit, backupSource) ->
         new Leadership(
             scheduler,
             context.volumeHost().getHostId(),
+            followerIds,
             state,
             new Supervisor(
                 settings, scheduler, state, submit, volumes, prober, provisioner, metrics),

@@ -12,6 +12,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +30,14 @@ public final class Leadership implements AutoCloseable {
   public Leadership(
       Scheduler scheduler,
       String hostId,
+      List<Integer> followerIds,
       ClusterState state,
       Supervisor supervisor,
       BackupWriter backups) {
     this.backups = backups;
     polls = new UpdatePolls(scheduler, state);
-    clocks = new ClockAgreement(scheduler, hostId, () -> state.getFleet().getBrokers());
+    clocks =
+        new ClockAgreement(scheduler, hostId, followerIds, () -> state.getFleet().getBrokers());
     this.supervisor = supervisor;
     supervisor.startSupervision();
   }

@@ -1,168 +1,285 @@
 package io.tidelog.controller;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.Address;
 import io.tidelog.common.ClusterClock;
-import io.tidelog.common.ManualScheduler;
-import io.tidelog.common.Scheduler;
-import io.tidelog.controller.client.SynchronizedClock;
-import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClockQuery;
-import io.tidelog.metadata.protocol.Command;
-import io.tidelog.metadata.protocol.CommandResult;
-import io.tidelog.metadata.protocol.ControllerClient;
-import io.tidelog.metadata.protocol.Query;
-import io.tidelog.metadata.state.ClusterState;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-final class ClockAgreementTest implements ControllerClient {
+final class ClockAgreementTest {
   private static final long DAY_MS = 86_400_000;
+  private static final long STEP_MS = 50;
 
-  private final ManualScheduler scheduler = new ManualScheduler();
-  private final ClusterState state = new ClusterState();
-  private final List<ClusterClock> clocks = new ArrayList<>();
-
-  /** Index 0 is the leader's, and the others are the brokers'. */
-  private final long[] skewsMs = new long[6];
-
-  private ClockAgreement leader = createLeader();
+  private ClockFixture fixture;
 
   @ParameterizedTest
   @CsvSource({"2, 0, 8", "2, 0, -8", "2, 1, 8", "2, 1, -8", "3, 1, 8", "3, 3, -8", "5, 0, 8"})
   void ignoresOneWrongClockAmongThreeOrMore(int brokerCount, int wrongIndex, long skewDays) {
-    skewsMs[wrongIndex] = skewDays * DAY_MS;
-    startBrokers(brokerCount);
-    for (int step = 0; step < 200; step++) {
-      scheduler.runFor(300);
-      assertAgreedTime(scheduler.getWallTimeMs());
-      if (step % 50 == 0) {
-        leader = createLeader();
-      }
+    fixture = new ClockFixture(1, IntStream.rangeClosed(1, brokerCount).toArray());
+    fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
+    fixture.scheduler.runFor(300);
+    for (int term = 0; term < 4; term++) {
+      fixture.electLeader(0);
+      assertErrorsFor(15_000, 0, 0);
     }
     assertEquals(1, listProblems().size());
   }
 
-  @Test
-  void followsTheEarlierOfTwoClocksAndRecoversOnceItIsCorrected() {
-    skewsMs[1] = DAY_MS;
-    startBrokers(1);
-    assertAgreedTime(0);
-    scheduler.runFor(3000);
-    assertAgreedTime(scheduler.getWallTimeMs());
+  @ParameterizedTest
+  @CsvSource({"1, h1", "-1, h0"})
+  void boundsTheTimeByTwoClocksAndRecoversOnceOneIsCorrected(long skewDays, String laterHostId) {
+    fixture = new ClockFixture(1, 1);
+    long skewMs = skewDays * DAY_MS;
+    fixture.skewsMs[1] = skewMs;
+    assertEquals(0, fixture.getBrokerClock(0).getAgreedTimeMs());
+    fixture.scheduler.runFor(3000);
+    assertErrorsFor(10_000, Math.min(skewMs, 0), Math.max(skewMs, 0));
     assertEquals(
         List.of(
-            "The clock of host h1 is 86400 s ahead of the cluster's time, which is the earlier of 2 clocks."),
+            "The clock of host %s is 86400 s ahead of the cluster's time, which is the earlier of 2 clocks."
+                .formatted(laterHostId)),
         listProblems());
 
-    skewsMs[1] = -DAY_MS;
-    scheduler.runFor(3000);
-    assertAgreedTime(scheduler.getWallTimeMs() - DAY_MS);
-    assertEquals(1, listProblems().size());
-
-    skewsMs[1] = 0;
-    scheduler.runFor(3000);
-    assertAgreedTime(scheduler.getWallTimeMs());
+    fixture.skewsMs[1] = 0;
+    fixture.scheduler.runFor(5000);
+    assertErrorsFor(10_000, 0, 0);
     assertEquals(List.of(), listProblems());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 8", "0, -8", "1, 8", "1, -8"})
+  void ignoresAStepOfOneOfTwoClocks(int wrongIndex, long skewDays) {
+    fixture = new ClockFixture(1, 1);
+    fixture.scheduler.runFor(3000);
+    fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
+
+    assertErrorsFor(900_000, 0, 0);
+    assertEquals(1, listProblems().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, -8})
+  void countsTheClocksOfFollowersAndEachHostOnce(long skewDays) {
+    fixture = new ClockFixture(3, 0, 1);
+    fixture.skewsMs[0] = skewDays * DAY_MS;
+    fixture.fenceBroker(1);
+    fixture.scheduler.runFor(300);
+
+    assertErrorsFor(900_000, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, -8})
+  void ignoresAWrongClockAfterTheLeadersHostHasFailed(long skewDays) {
+    fixture = new ClockFixture(3, 0, 1, 2);
+    fixture.skewsMs[1] = skewDays * DAY_MS;
+    fixture.scheduler.runFor(3000);
+    fixture.fenceBroker(0);
+    fixture.stopController(0);
+    fixture.electLeader(1);
+    fixture.scheduler.runFor(3200);
+
+    assertErrorsFor(900_000, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, -8})
+  void doesNotTrustTheLastOfSeveralHosts(long skewDays) {
+    fixture = new ClockFixture(1, 0, 1);
+    fixture.skewsMs[0] = skewDays * DAY_MS;
+    assertSafeBoundsFor(3000, 0);
+    fixture.fenceBroker(1);
+    assertSafeBoundsFor(300_000, 0);
+    fixture.removeBroker(1);
+    assertSafeBoundsFor(900_000, 0);
+    assertErrorsFor(3000, Math.min(fixture.skewsMs[0], 0), Math.max(fixture.skewsMs[0], 0));
+  }
+
   @Test
-  void countsAClockOnceIfTheLeaderSharesItWithABroker() {
-    skewsMs[1] = DAY_MS;
-    leader = new ClockAgreement(createScheduler(1), "h1", () -> state.getFleet().getBrokers());
-    startBrokers(2);
+  void servesButExpiresNothingIfOneOfSeveralHostsStartsAlone() {
+    fixture = new ClockFixture(1, 0, 1);
+    fixture.skewsMs[0] = 8 * DAY_MS;
+    fixture.fenceBroker(1);
+    fixture.scheduler.runFor(60_000);
 
-    scheduler.runFor(3000);
+    assertTrue(fixture.getBrokerClock(0).isSynchronized());
+    assertEquals(0, fixture.getBrokerClock(0).getAgreedTimeMs());
+    // A broker of the previous release would stamp commits with expiryTimeMs=0.
+    assertEquals(0, sendLegacyReport(0, fixture.scheduler.getWallTimeMs()).timeMs());
+  }
 
-    assertAgreedTime(scheduler.getWallTimeMs());
+  @Test
+  void followsTheClockOfTheOnlyHost() {
+    fixture = new ClockFixture(1, 0);
+    fixture.scheduler.runFor(3000);
+
+    assertErrorsFor(10_000, 0, 0);
   }
 
   @Test
   void stopsOnlyTheAgreedTimeWithoutALeader() {
-    startBrokers(1);
-    scheduler.runFor(0);
-    long startTimeMs = scheduler.getWallTimeMs();
-    leader = null;
-    skewsMs[1] = DAY_MS;
-    scheduler.runFor(600_000);
-    assertAgreedTime(startTimeMs + 5000);
-    assertEquals(startTimeMs + 600_000, clocks.getFirst().getTimeMs());
+    fixture = new ClockFixture(1, 1);
+    fixture.scheduler.runFor(0);
+    long startTimeMs = fixture.scheduler.getWallTimeMs();
+    fixture.endTerm();
+    fixture.skewsMs[1] = DAY_MS;
+    fixture.scheduler.runFor(600_000);
+    assertEquals(startTimeMs + 5000, fixture.getBrokerClock(0).getAgreedTimeMs());
+    assertEquals(startTimeMs + 600_000, fixture.getBrokerClock(0).getTimeMs());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, 0", "9000, 1", "70000, 0", "70000, 1", "70000, 2"})
+  void ignoresReportsThatWaitedForAnElection(long outageMs, int nextLeaderId) {
+    fixture = new ClockFixture(3, 3, 4, 5);
+    fixture.electLeader(1);
+    fixture.scheduler.runFor(3000);
+    fixture.endTerm();
+    fixture.scheduler.runFor(outageMs);
+    fixture.electLeader(nextLeaderId);
+
+    assertSafeBoundsFor(300, 0);
+    assertErrorsFor(15_000, 0, 0);
   }
 
   @Test
-  void followsAForwardStepOfAllClocksOnlyAfterMinutes() {
-    startBrokers(3);
-    Arrays.fill(skewsMs, DAY_MS);
-    scheduler.runFor(290_000);
-    assertAgreedTime(scheduler.getWallTimeMs());
-    scheduler.runFor(320_000);
-    assertAgreedTime(scheduler.getWallTimeMs() + DAY_MS);
+  void ignoresDelayedReportsOfThePreviousRelease() {
+    fixture = new ClockFixture(1);
+    IntStream.range(0, 4).forEach(brokerId -> fixture.registerBroker(brokerId, 1 + brokerId));
+    for (int brokerId = 0; brokerId < 4; brokerId++) {
+      assertEquals(
+          0, sendLegacyReport(brokerId, fixture.scheduler.getWallTimeMs() - 70_000).timeMs());
+    }
+    long timeMs = fixture.scheduler.getWallTimeMs();
+
+    List<Long> timesMs =
+        IntStream.range(0, 4).mapToObj(id -> sendLegacyReport(id, timeMs).expiryTimeMs()).toList();
+
+    assertEquals(List.of(0L, timeMs, timeMs, timeMs), timesMs);
   }
 
-  @Override
-  public CompletableFuture<CommandResult> submitCommand(Command command) {
-    throw new AssertionError("A clock submitted " + command);
+  @Test
+  void synchronizesABrokerBeforeItRegistersWhileTheOthersAreUnreachable() {
+    fixture = new ClockFixture(1, 1, 2, 3);
+    fixture.scheduler.runFor(3000);
+    IntStream.range(0, 3).forEach(fixture::stopNode);
+    fixture.scheduler.runFor(12_000);
+    fixture.skewsMs[4] = -DAY_MS;
+    fixture.startNode(3, 4);
+    assertFalse(fixture.getBrokerClock(3).getReadiness().isDone());
+
+    fixture.scheduler.runFor(0);
+
+    assertTrue(fixture.getBrokerClock(3).getReadiness().isDone());
+    assertEquals(fixture.scheduler.getWallTimeMs(), fixture.getBrokerClock(3).getTimeMs());
+    assertEquals(fixture.scheduler.getWallTimeMs(), fixture.getBrokerClock(3).getAgreedTimeMs());
   }
 
-  @Override
-  public <R> CompletableFuture<R> runQuery(Query<R> query) {
-    return leader == null
-        ? new CompletableFuture<>()
-        : CompletableFuture.completedFuture(leader.answerQuery((ClockQuery<R>) query));
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "election", "broker restart", "restart of all controllers"})
+  void followsAForwardStepOfAllClocksOnlyAfterMinutes(String event) {
+    fixture = new ClockFixture(3, 3, 4, 5);
+    fixture.scheduler.runFor(3000);
+    Arrays.fill(fixture.skewsMs, DAY_MS);
+    fixture.scheduler.runFor(6000);
+    switch (event) {
+      case "election" -> fixture.electLeader(1);
+      case "broker restart" -> fixture.startBroker(0, 3);
+      case "restart of all controllers" -> {
+        IntStream.range(0, 3).forEach(fixture::startController);
+        fixture.electLeader(1);
+      }
+      default -> {}
+    }
+    assertSafeBoundsFor(5000, 0);
+    assertErrorsFor(285_000, 0, DAY_MS);
+    fixture.scheduler.runFor(320_000);
+    assertErrorsFor(3000, DAY_MS, DAY_MS);
   }
 
-  private ClockAgreement createLeader() {
-    return new ClockAgreement(createScheduler(0), "h0", () -> state.getFleet().getBrokers());
+  static IntStream listSeeds() {
+    return IntStream.range(0, 100);
   }
 
-  private void startBrokers(int brokerCount) {
-    var address = new Address("127.0.0.1", 1);
-    for (int brokerId = 1; brokerId <= brokerCount; brokerId++) {
-      var _ =
-          state.applyCommand(
-              brokerId,
-              new BrokerCommand.RegisterBroker(
-                  brokerId, new UUID(0, brokerId), "h" + brokerId, address, address));
-      clocks.add(SynchronizedClock.startClock(brokerId, createScheduler(brokerId), this));
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void containsTheTrueTimeThroughDelaysElectionsAndRestarts(int seed) {
+    var random = new Random(seed * 7919L);
+    int controllerCount = random.nextBoolean() ? 1 : 3;
+    int firstHostIndex = random.nextBoolean() ? 0 : controllerCount;
+    int[] hostIndexes =
+        IntStream.range(firstHostIndex, firstHostIndex + random.nextInt(2, 4)).toArray();
+    fixture = new ClockFixture(controllerCount, hostIndexes);
+    int wrongIndex = random.nextInt(firstHostIndex + hostIndexes.length);
+    fixture.skewsMs[wrongIndex] = random.nextInt(-1, 2) * DAY_MS;
+    assertSafeBoundsFor(5000, 0);
+    fixture.messageDelayMs = () -> random.nextInt(random.nextInt(10) == 0 ? 8000 : 20);
+    for (int step = 0; step < 60; step++) {
+      int brokerId = random.nextInt(hostIndexes.length);
+      switch (random.nextInt(6)) {
+        case 0 -> fixture.skewsMs[wrongIndex] = random.nextInt(-1, 2) * DAY_MS;
+        case 1 -> fixture.endTerm();
+        case 2 -> fixture.fenceBroker(brokerId);
+        case 3 -> fixture.startBroker(brokerId, hostIndexes[brokerId]);
+        default -> fixture.electLeader(random.nextInt(controllerCount));
+      }
+      assertSafeBoundsFor(random.nextInt(15_000), 1000);
+    }
+    fixture.messageDelayMs = () -> 0;
+    fixture.skewsMs[wrongIndex] = 0;
+    fixture.startBroker(1, hostIndexes[1]);
+    fixture.electLeader(0);
+    fixture.scheduler.runFor(30_000);
+    for (ClusterClock clock : fixture.getClocks()) {
+      assertEquals(fixture.scheduler.getWallTimeMs(), clock.getTimeMs());
+      assertEquals((double) clock.getTimeMs(), (double) clock.getAgreedTimeMs(), 1000);
     }
   }
 
-  private void assertAgreedTime(long expectedTimeMs) {
-    clocks.forEach(clock -> assertEquals(expectedTimeMs, clock.getAgreedTimeMs()));
+  private ClockQuery.AgreedTime sendLegacyReport(int brokerId, long wallTimeMs) {
+    return fixture
+        .getLeader()
+        .answerQuery(new ClockQuery.ExchangeTime(brokerId, wallTimeMs, wallTimeMs, "", null, null));
+  }
+
+  /** Runs for {@code durationMs}, and checks each bound's difference from the true time. */
+  private void assertErrorsFor(long durationMs, long lowerErrorMs, long upperErrorMs) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
+      fixture.scheduler.runFor(STEP_MS);
+      long timeMs = fixture.scheduler.getWallTimeMs();
+      for (ClusterClock clock : fixture.getClocks()) {
+        assertEquals(lowerErrorMs, clock.getAgreedTimeMs() - timeMs, "lowerErrorMs");
+        assertEquals(upperErrorMs, clock.getTimeMs() - timeMs, "upperErrorMs");
+      }
+    }
+  }
+
+  /** Runs for {@code durationMs}, and checks that the bounds contain the true time. */
+  private void assertSafeBoundsFor(long durationMs, long toleranceMs) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
+      fixture.scheduler.runFor(STEP_MS);
+      long timeMs = fixture.scheduler.getWallTimeMs();
+      for (ClusterClock clock : fixture.getClocks()) {
+        long lowerErrorMs = clock.getAgreedTimeMs() - timeMs;
+        long upperErrorMs = clock.isSynchronized() ? clock.getTimeMs() - timeMs : 0;
+        assertTrue(
+            lowerErrorMs <= 0 && upperErrorMs >= -toleranceMs,
+            () -> "lowerErrorMs=%d, upperErrorMs=%d".formatted(lowerErrorMs, upperErrorMs));
+      }
+    }
   }
 
   private List<String> listProblems() {
-    return leader.answerQuery(new ClockQuery.ListClockProblems()).problems();
-  }
-
-  private Scheduler createScheduler(int nodeIndex) {
-    return new Scheduler() {
-      @Override
-      public long getTimeNs() {
-        return scheduler.getTimeNs();
-      }
-
-      @Override
-      public long getWallTimeMs() {
-        return scheduler.getWallTimeMs() + skewsMs[nodeIndex];
-      }
-
-      @Override
-      public Timer scheduleNs(long delayNs, Runnable task) {
-        return scheduler.scheduleNs(delayNs, task);
-      }
-
-      @Override
-      public void execute(Runnable task) {
-        scheduler.execute(task);
-      }
-    };
+    return fixture.getLeader().answerQuery(new ClockQuery.ListClockProblems()).problems();
   }
 }

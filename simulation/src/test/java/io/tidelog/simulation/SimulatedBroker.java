@@ -68,7 +68,7 @@ final class SimulatedBroker {
             this::measureLoad,
             this::applyUpdate);
     failures = new FailureInjector(process, cluster.getTrace());
-    ClusterClock clock = SynchronizedClock.startClock(brokerId, process, controller);
+    ClusterClock clock = SynchronizedClock.startClock(brokerId, hostId, process, controller);
     Executor worker = this::runWorkerTask;
     ObjectStore store = process.bindService(ObjectStore.class, cluster.getObjects());
     ObjectHistory history =

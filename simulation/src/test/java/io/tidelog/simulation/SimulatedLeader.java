@@ -20,6 +20,7 @@ import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.state.ClusterState;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -103,7 +104,9 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
             new BackupStore(process.bindService(ObjectStore.class, cluster.getObjects()), process),
             cluster.getSettings().getValue(ControllerSettings.BACKUP_INTERVAL_MS),
             _ -> {});
-    leadership = new Leadership(process, SimulatedController.NODE_NAME, state, supervisor, backups);
+    leadership =
+        new Leadership(
+            process, SimulatedController.NODE_NAME, List.of(), state, supervisor, backups);
   }
 
   @Override

@@ -3,40 +3,69 @@ package io.tidelog.broker.group;
 import io.tidelog.common.ClusterClock;
 import java.util.function.Supplier;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataValue;
+import org.apache.kafka.coordinator.group.generated.StreamsGroupTargetAssignmentMetadataValue;
 
 /**
  * The one time with which Kafka's coordinator stamps commits, expires offsets and spaces
- * assignments. It is the cluster's agreed time. Without a recent agreement it must still advance,
- * or groups could not rebalance, so it follows the monotonic clock but ignores that clock's jumps.
- * Thread-safe.
+ * assignments. It is the upper bound of the cluster's time, so expiry must add {@link
+ * #getRetentionMarginMs}. It never decreases, because groups would get no assignment and resolve no
+ * regular expression until it had caught up. After the bound decreases, it advances at half speed
+ * instead. Thread-safe.
  */
 final class CoordinatorTime implements Time {
-  /** An idle coordinator reads the time several times within this interval. */
-  private static final long MAX_STEP_MS = 1000;
-
   private final ClusterClock clock;
   private long timeMs;
-  private long lastExtrapolatedMs;
+  private long upperBoundMs;
+
+  // The values of timeMs and upperBoundMs just after the latter's last decrease.
+  private long baseTimeMs;
+  private long baseUpperBoundMs;
 
   CoordinatorTime(ClusterClock clock) {
     this.clock = clock;
   }
 
+  /**
+   * Clears the timestamp of a loaded record if it only delays the next assignment or resolution.
+   * The former owner's time may have been ahead of this one.
+   */
+  static void clearIntervalTimestamp(CoordinatorRecord record) {
+    switch (record.value() == null ? null : record.value().message()) {
+      case ConsumerGroupTargetAssignmentMetadataValue value -> value.setAssignmentTimestamp(0);
+      case StreamsGroupTargetAssignmentMetadataValue value -> value.setAssignmentTimestamp(0);
+      case ConsumerGroupRegularExpressionValue value -> value.setTimestamp(0);
+      case null, default -> {}
+    }
+  }
+
   /** No shard may load before this is true, because its timestamps would be meaningless. */
   boolean isInitialized() {
-    return clock.getAgreedTimeMs() > 0;
+    return clock.isSynchronized();
+  }
+
+  /**
+   * Returns by how much the latest reading exceeds the lower bound. A check of expiry reads the
+   * time before the retention, so its reading is not above the latest one.
+   */
+  synchronized long getRetentionMarginMs() {
+    return Math.max(0, timeMs - clock.getAgreedTimeMs());
   }
 
   @Override
   public synchronized long milliseconds() {
-    long agreedMs = clock.getAgreedTimeMs();
-    long extrapolatedMs = clock.getTimeMs();
-    timeMs =
-        extrapolatedMs - agreedMs <= MAX_STEP_MS
-            ? agreedMs
-            : Math.max(
-                agreedMs, timeMs + Math.clamp(extrapolatedMs - lastExtrapolatedMs, 0, MAX_STEP_MS));
-    lastExtrapolatedMs = extrapolatedMs;
+    if (!isInitialized()) {
+      return 0;
+    }
+    long newUpperBoundMs = clock.getTimeMs();
+    if (newUpperBoundMs < upperBoundMs) {
+      baseTimeMs = timeMs;
+      baseUpperBoundMs = newUpperBoundMs;
+    }
+    upperBoundMs = newUpperBoundMs;
+    timeMs = Math.max(upperBoundMs, baseTimeMs + (upperBoundMs - baseUpperBoundMs) / 2);
     return timeMs;
   }
 

@@ -110,7 +110,9 @@ public final class GroupService implements Log.Listener, AutoCloseable {
     log.getScheduler()
         .onCompletion(
             CompletableFuture.supplyAsync(
-                () -> threads.startCoordinator(settings, offsetsLog, time),
+                () ->
+                    threads.startCoordinator(
+                        settings.withRetentionMargin(time::getRetentionMarginMs), offsetsLog, time),
                 threads.getMetadataExecutor()),
             started -> completeStart(started, time),
             coordinator::completeExceptionally);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
@@ -19,6 +20,7 @@ import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
 /** The configuration of Kafka's group coordinator, derived from the node's settings. */
 public final class GroupSettings {
   private final Map<String, String> values = new TreeMap<>();
+  private final AbstractConfig parsed;
   private final GroupCoordinatorConfig coordinatorConfig;
   private final ShareGroupConfig shareGroupConfig = ShareGroupConfig.fromProps(Map.of());
 
@@ -55,7 +57,7 @@ public final class GroupSettings {
                 / 1000,
             1000L,
             GroupCoordinatorConfig.OFFSETS_RETENTION_CHECK_INTERVAL_MS_DEFAULT));
-    var parsed = new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, false);
+    parsed = new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, false);
     try {
       coordinatorConfig = new GroupCoordinatorConfig(parsed);
     } catch (IllegalArgumentException e) {
@@ -70,6 +72,24 @@ public final class GroupSettings {
                     key, ConfigDef.convertToString(parsed.values().get(key), definition.type));
               }
             });
+  }
+
+  private GroupSettings(GroupSettings original, LongSupplier retentionMarginMs) {
+    values.putAll(original.values);
+    maxStateBytes = original.maxStateBytes;
+    parsed = original.parsed;
+    coordinatorConfig =
+        new GroupCoordinatorConfig(parsed) {
+          @Override
+          public long offsetsRetentionMs() {
+            return super.offsetsRetentionMs() + retentionMarginMs.getAsLong();
+          }
+        };
+  }
+
+  /** Returns a copy that adds the supplied margin to the offsets' retention in each check. */
+  GroupSettings withRetentionMargin(LongSupplier retentionMarginMs) {
+    return new GroupSettings(this, retentionMarginMs);
   }
 
   /** Returns the effective settings under Kafka's broker config names. */

@@ -161,6 +161,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
         value.setTopicId(sharedTopicIds.computeIfAbsent(value.topicId(), topicId -> topicId));
         value.setMetadata(value.metadata().isEmpty() ? "" : value.metadata());
       }
+      CoordinatorTime.clearIntervalTimestamp(record);
       playback.replay(stored.offset(), stored.producerId(), stored.producerEpoch(), record);
     }
     if (skippedCount > 0) {

@@ -220,18 +220,21 @@ final class TransactionAdminHandlers {
               return failure != null
                   ? response.setErrorCode(Errors.forException(failure).code())
                   : response.setActiveProducers(
-                      producers.stream().map(TransactionAdminHandlers::describeProducer).toList());
+                      producers.stream().map(this::describeProducer).toList());
             },
             executor);
   }
 
-  private static DescribeProducersResponseData.ProducerState describeProducer(
+  private DescribeProducersResponseData.ProducerState describeProducer(
       ProducerDescription producer) {
+    // The log computes lastAppendTimeMs from this broker's own wall time.
+    long clockOffsetMs =
+        wallClockMs.getAsLong() - logAccess.getLog().getScheduler().getWallTimeMs();
     return new DescribeProducersResponseData.ProducerState()
         .setProducerId(producer.producerId())
         .setProducerEpoch(producer.producerEpoch())
         .setLastSequence(producer.lastSequence())
-        .setLastTimestamp(producer.lastAppendTimeMs())
+        .setLastTimestamp(producer.lastAppendTimeMs() + clockOffsetMs)
         .setCoordinatorEpoch(producer.coordinatorEpoch())
         .setCurrentTxnStartOffset(producer.transactionStartOffset());
   }

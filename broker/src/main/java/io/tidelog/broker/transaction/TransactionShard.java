@@ -94,7 +94,7 @@ final class TransactionShard implements ShardTable.Shard {
    */
   CompletableFuture<TransactionRecord> applyTransition(
       String transactionalId, Transition transition) {
-    if (context.clock().getAgreedTimeMs() == 0) {
+    if (!context.clock().isSynchronized()) {
       // An update time from this broker's clock alone could expire the id.
       return CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
     }
@@ -213,10 +213,10 @@ final class TransactionShard implements ShardTable.Shard {
     return durability;
   }
 
-  /** Only a loaded transaction's timeout depends on the cluster's time, which may jump. */
+  /** The start is an upper bound of the time, so the lower bound never ends the timeout early. */
   private long getRemainingMs(TransactionRecord loaded) {
     return Math.clamp(
-        loaded.startTimeMs() + loaded.timeoutMs() - context.clock().getTimeMs(),
+        loaded.startTimeMs() + loaded.timeoutMs() - context.clock().getAgreedTimeMs(),
         0,
         loaded.timeoutMs());
   }

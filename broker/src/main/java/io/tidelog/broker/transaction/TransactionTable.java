@@ -85,7 +85,12 @@ final class TransactionTable {
   boolean expireRecords(long cutoffTimeMs, long maxSizeBytes) {
     List<String> expiredIds = new ArrayList<>();
     long freedBytes = 0;
+    long timeMs = wallClockMs.getAsLong();
     for (Map.Entry<String, TransactionRecord> entry : recordsById.entrySet()) {
+      if (entry.getValue().updateTimeMs() > timeMs) {
+        // The clock has decreased since this update, so later updates may have earlier times.
+        continue;
+      }
       if (freedBytes >= MAX_TOMBSTONE_BATCH_BYTES
           || entry.getValue().updateTimeMs() >= cutoffTimeMs
           || sizeBytes - freedBytes <= maxSizeBytes) {

@@ -5,47 +5,80 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ClusterClock;
+import io.tidelog.common.settings.Settings;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.junit.jupiter.api.Test;
 
 class CoordinatorTimeTest implements ClusterClock {
   private static final long YEAR_MS = TimeUnit.DAYS.toMillis(365);
+  private static final long RETENTION_MS = TimeUnit.DAYS.toMillis(7);
 
   private final CoordinatorTime time = new CoordinatorTime(this);
-  private long localMs;
-  private long agreedMs;
+  private final GroupCoordinatorConfig config =
+      new GroupSettings(new Settings(Map.of()))
+          .withRetentionMargin(time::getRetentionMarginMs)
+          .getCoordinatorConfig();
+  private long upperBoundMs;
+  private long lowerBoundMs;
 
   @Test
-  void ignoresWrongLocalClockBeforeAndAfterAgreement() {
+  void ignoresWrongLocalClockBeforeAgreement() {
     assertTrue(readTime(0, 100 * YEAR_MS) < YEAR_MS);
     assertFalse(time.isInitialized());
     assertEquals(YEAR_MS, readTime(YEAR_MS, YEAR_MS));
     assertTrue(time.isInitialized());
-    assertEquals(YEAR_MS + 1000, readTime(YEAR_MS, 2 * YEAR_MS));
+    assertEquals(RETENTION_MS, config.offsetsRetentionMs());
   }
 
   @Test
-  void advancesWithoutAgreementAndReturnsToTheNextOne() {
-    for (long elapsedMs = 0; elapsedMs < 60_000; elapsedMs += 500) {
-      assertEquals(
-          (double) (YEAR_MS + elapsedMs), (double) readTime(YEAR_MS, YEAR_MS + elapsedMs), 1000);
-    }
-    assertEquals(YEAR_MS + 30_000, readTime(YEAR_MS + 30_000, YEAR_MS + 30_000));
+  void stampsWithTheUpperBoundAndExpiresByTheLowerOne() {
+    long timeMs = readTime(YEAR_MS, 2 * YEAR_MS);
+
+    assertEquals(2 * YEAR_MS, timeMs);
+    assertEquals(YEAR_MS - RETENTION_MS, timeMs - config.offsetsRetentionMs());
   }
 
-  private long readTime(long newAgreedMs, long newLocalMs) {
-    agreedMs = newAgreedMs;
-    localMs = newLocalMs;
+  @Test
+  void expiresByTheLowerBoundIfTheUpperOneChangesDuringACheck() {
+    long timeMs = readTime(YEAR_MS, 2 * YEAR_MS);
+    var _ = CompletableFuture.supplyAsync(() -> readTime(YEAR_MS, YEAR_MS)).join();
+
+    assertEquals(YEAR_MS - RETENTION_MS, timeMs - config.offsetsRetentionMs());
+  }
+
+  @Test
+  void advancesWithoutAgreement() {
+    for (long elapsedMs = 0; elapsedMs < 60_000; elapsedMs += 500) {
+      assertEquals(YEAR_MS + elapsedMs, readTime(YEAR_MS, YEAR_MS + elapsedMs));
+    }
+  }
+
+  @Test
+  void advancesAtHalfSpeedUntilADecreasedBoundHasCaughtUp() {
+    assertEquals(YEAR_MS + 1000, readTime(YEAR_MS, YEAR_MS + 1000));
+    for (long elapsedMs = 0; elapsedMs < 3000; elapsedMs++) {
+      assertEquals(
+          YEAR_MS + Math.max(1000 + elapsedMs / 2, elapsedMs),
+          readTime(YEAR_MS + elapsedMs, YEAR_MS + elapsedMs));
+    }
+  }
+
+  private long readTime(long newLowerBoundMs, long newUpperBoundMs) {
+    lowerBoundMs = newLowerBoundMs;
+    upperBoundMs = newUpperBoundMs;
     return time.milliseconds();
   }
 
   @Override
   public long getTimeMs() {
-    return localMs;
+    return upperBoundMs;
   }
 
   @Override
   public long getAgreedTimeMs() {
-    return agreedMs;
+    return lowerBoundMs;
   }
 }

@@ -94,6 +94,29 @@ class TransactionShardTest {
     assertAbortedAfter(expectedRemainingMs);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timesLoadedTransactionByTheLowerBound(boolean lowerBoundKnown) {
+    TransactionRecord ongoing = rules.addPartitions(empty, PRODUCER, PARTITION_IDS);
+    maxAgreedTimeMs = lowerBoundKnown ? clock.getTimeMs() + 400 : 0;
+    wallClockOffsetMs = 3_600_000;
+    loadShard(ongoing);
+
+    assertAbortedAfter(lowerBoundKnown ? TIMEOUT_MS - 400 : TIMEOUT_MS);
+  }
+
+  @Test
+  void expiresIdsBehindAnUpdateWithFutureTime() {
+    wallClockOffsetMs = 100 * EXPIRATION_MS;
+    loadShard(rules.initializeProducer(null, ProducerIdentity.NONE, TIMEOUT_MS));
+    wallClockOffsetMs = 0;
+    assertFalse(initializeId("a").isCompletedExceptionally());
+
+    tasks.runFor(3 * EXPIRATION_MS);
+
+    assertEquals(List.of(TRANSACTIONAL_ID), listIds());
+  }
+
   @Test
   void expiresIdsOnlyByTheAgreedTime() {
     loadShard(empty);

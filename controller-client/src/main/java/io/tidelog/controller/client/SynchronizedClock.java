@@ -4,78 +4,150 @@ import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.SteadyClock;
 import io.tidelog.metadata.protocol.ClockQuery;
+import io.tidelog.metadata.protocol.ClockQuery.AgreedTime;
+import io.tidelog.metadata.protocol.ClockQuery.LeaderTime;
+import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
 import io.tidelog.metadata.protocol.ControllerClient;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A broker's {@link ClusterClock}. It reports the local wall time to the controller leader, and
+ * A node's {@link ClusterClock}. It reports the local wall time to the controller leader, and
  * extrapolates the leader's answer with the monotonic clock. It stops with its scheduler.
  */
 public final class SynchronizedClock implements ClusterClock {
   private static final long EXCHANGE_INTERVAL_MS = 2000;
-  private static final long RETRY_DELAY_MS = 250;
+  private static final long RETRY_DELAY_MS = 100;
 
   /** Bounds the effect of a monotonic clock that jumps, as it may when a machine resumes. */
   private static final long MAX_EXTRAPOLATION_MS = 5000;
 
-  private record Agreement(long timeMs, long expiryTimeMs, long receiveTimeNs) {}
+  private record Sample<T>(T value, long receiveTimeNs) {}
 
-  private final int brokerId;
+  private final int reporterId;
+  private final String hostId;
   private final Scheduler scheduler;
-  private final SteadyClock steadyClock;
   private final ControllerClient controller;
-  private volatile @Nullable Agreement agreement;
+  private final CompletableFuture<Void> readiness = new CompletableFuture<>();
+  private volatile @Nullable Sample<Long> upperBound;
+  private volatile @Nullable Sample<Long> lowerBound;
 
-  private SynchronizedClock(int brokerId, Scheduler scheduler, ControllerClient controller) {
-    this.brokerId = brokerId;
+  // Confined to the scheduler.
+  private @Nullable SteadyClock steadyClock;
+  private @Nullable Sample<LeaderTime> leaderTime;
+  private @Nullable Sample<TimeBounds> reference;
+
+  private SynchronizedClock(
+      int reporterId, String hostId, Scheduler scheduler, ControllerClient controller) {
+    this.reporterId = reporterId;
+    this.hostId = hostId;
     this.scheduler = scheduler;
-    steadyClock = new SteadyClock(scheduler);
     this.controller = controller;
   }
 
-  public static ClusterClock startClock(
-      int brokerId, Scheduler scheduler, ControllerClient controller) {
-    var clock = new SynchronizedClock(brokerId, scheduler, controller);
+  /** See {@link ClockQuery.ExchangeTime} for {@code reporterId}. */
+  public static SynchronizedClock startClock(
+      int reporterId, String hostId, Scheduler scheduler, ControllerClient controller) {
+    var clock = new SynchronizedClock(reporterId, hostId, scheduler, controller);
     scheduler.execute(clock::exchangeTime);
     return clock;
   }
 
+  /**
+   * Completes once this clock is synchronized, or once it finds a leader of an earlier release,
+   * which counts the clocks of registered brokers only.
+   */
+  public CompletableFuture<Void> getReadiness() {
+    return readiness;
+  }
+
   @Override
   public long getTimeMs() {
-    Agreement latest = agreement;
-    return latest == null ? scheduler.getWallTimeMs() : latest.timeMs() + getAgeMs(latest);
+    Sample<Long> latest = upperBound;
+    return latest == null ? scheduler.getWallTimeMs() : latest.value() + getAgeMs(latest);
   }
 
   @Override
   public long getAgreedTimeMs() {
-    Agreement latest = agreement;
-    return latest == null
-        ? 0
-        : latest.expiryTimeMs() + Math.min(getAgeMs(latest), MAX_EXTRAPOLATION_MS);
+    Sample<Long> latest = lowerBound;
+    return latest == null ? 0 : latest.value() + Math.min(getAgeMs(latest), MAX_EXTRAPOLATION_MS);
   }
 
-  private long getAgeMs(Agreement latest) {
-    return TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs() - latest.receiveTimeNs());
+  @Override
+  public boolean isSynchronized() {
+    return upperBound != null;
+  }
+
+  private long getAgeMs(Sample<?> sample) {
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs() - sample.receiveTimeNs());
   }
 
   private void exchangeTime() {
     long sendTimeNs = scheduler.getTimeNs();
+    // Computed before the other readings, so that a pause among them counts as a delay.
+    LeaderTime sentLeaderTime =
+        leaderTime == null
+            ? null
+            : new LeaderTime(
+                leaderTime.value().termStartTimeNs(),
+                leaderTime.value().termAgeMs() + getAgeMs(leaderTime));
     scheduler.onCompletion(
         controller.runQuery(
             new ClockQuery.ExchangeTime(
-                brokerId, scheduler.getWallTimeMs(), steadyClock.readTimeMs())),
-        agreed -> {
-          long timeNs = scheduler.getTimeNs();
-          // After a slow exchange, such as one across a pause, the answer's age is unknown.
-          boolean usable =
-              agreed.timeMs() > 0
-                  && TimeUnit.NANOSECONDS.toMillis(timeNs - sendTimeNs) <= MAX_EXTRAPOLATION_MS;
-          if (usable) {
-            agreement = new Agreement(agreed.timeMs(), agreed.expiryTimeMs(), timeNs);
+                reporterId,
+                scheduler.getWallTimeMs(),
+                steadyClock == null ? 0 : steadyClock.readTimeMs(),
+                hostId,
+                sentLeaderTime,
+                reference == null ? null : reference.value().addElapsedTime(getAgeMs(reference)))),
+        answer -> {
+          long delayMs = applyAnswer(answer, sendTimeNs) ? EXCHANGE_INTERVAL_MS : RETRY_DELAY_MS;
+          LeaderTime answered = answer.leaderTime();
+          // A leader does not count a report without a time of its own term.
+          boolean termChanged =
+              answered != null
+                  && (sentLeaderTime == null
+                      || sentLeaderTime.termStartTimeNs() != answered.termStartTimeNs());
+          scheduler.scheduleMs(termChanged ? 0 : delayMs, this::exchangeTime);
+          if (answered == null || isSynchronized()) {
+            readiness.complete(null);
           }
-          scheduler.scheduleMs(usable ? EXCHANGE_INTERVAL_MS : RETRY_DELAY_MS, this::exchangeTime);
         },
         _ -> scheduler.scheduleMs(EXCHANGE_INTERVAL_MS, this::exchangeTime));
+  }
+
+  /** Returns false if the answer is unusable, or if this clock still has no lower bound. */
+  private boolean applyAnswer(AgreedTime answer, long sendTimeNs) {
+    long timeNs = scheduler.getTimeNs();
+    leaderTime = answer.leaderTime() == null ? null : new Sample<>(answer.leaderTime(), timeNs);
+    long maxDelayMs = TimeUnit.NANOSECONDS.toMillis(timeNs - sendTimeNs);
+    TimeBounds bounds = answer.bounds();
+    long upperMs = bounds == null ? answer.timeMs() : bounds.upperMs();
+    if (upperMs <= 0 || maxDelayMs > ClockQuery.MAX_DELAY_MS) {
+      return false;
+    }
+    Sample<Long> previous = upperBound;
+    upperMs =
+        ClockQuery.estimateUpperTimeMs(
+            upperMs,
+            maxDelayMs,
+            previous == null
+                ? 0
+                : previous.value()
+                    + TimeUnit.NANOSECONDS.toMillis(timeNs - previous.receiveTimeNs()));
+    upperBound = new Sample<>(upperMs, timeNs);
+    if (bounds != null && answer.confirmed()) {
+      reference = new Sample<>(new TimeBounds(bounds.lowerMs(), upperMs), timeNs);
+    }
+    if (answer.expiryTimeMs() > 0) {
+      lowerBound = new Sample<>(answer.expiryTimeMs(), timeNs);
+      if (steadyClock == null) {
+        // This process may have started after a forward step that the cluster does not follow yet.
+        long stepMs = (bounds == null ? answer.timeMs() : bounds.lowerMs()) - answer.expiryTimeMs();
+        steadyClock = new SteadyClock(scheduler, this::getTimeMs, upperMs - stepMs);
+      }
+    }
+    return lowerBound != null;
   }
 }
