@@ -17,6 +17,13 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-common</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
       <artifactId>tidelog-cloud-api</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

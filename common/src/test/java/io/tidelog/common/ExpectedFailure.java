@@ -17,6 +17,8 @@ public @interface ExpectedFailure {
   /** The bug's id, which names its file in the journal. */
   String bug();
 
-  /** Whether the bug shows in every run. If so, a pass fails the build until the mark is removed. */
+  /**
+   * Whether the bug shows in every run. If so, a pass fails the build until the mark is removed.
+   */
   boolean deterministic() default true;
 }

@@ -37,6 +37,7 @@ final class ExpectedFailureInterceptor implements InvocationInterceptor {
     }
     assertFalse(
         mark.deterministic(),
-        "The test of bug=%s passed; remove @ExpectedFailure and the known issue".formatted(mark.bug()));
+        "The test of bug=%s passed; remove @ExpectedFailure and the known issue"
+            .formatted(mark.bug()));
   }
 }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.history.api.ReadResult;
@@ -47,6 +48,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.junit.jupiter.api.Test;
@@ -88,7 +90,14 @@ class StoredClusterTest {
   @MethodSource("listFixtures")
   void theStoredCommandsLeadToTheStoredSnapshot(Path fixture) throws IOException {
     StoredCluster stored = StoredCluster.readFile(fixture.resolve(DATA_FILE_NAME));
+    ClusterState state = stored.loadCluster().getState();
     var replayed = new ClusterState();
+    if (!fixture.endsWith("0.1.0")) {
+      // Since format 2, a log entry that is no command assigns the cluster's id.
+      replayed.assignClusterId(
+          TopicLookup.fromKafkaId(Uuid.fromString(state.getFleet().getClusterId())));
+    }
+    Map<Long, byte[]> snapshotsByVersion = new TreeMap<>();
     stored
         .commandsByVersion()
         .forEach(
@@ -96,8 +105,13 @@ class StoredClusterTest {
               CommandResult result =
                   replayed.applyCommand(version, COMMAND_CODEC.decodeValue(command));
               assertEquals(CommandResult.Status.OK, result.status(), result::toString);
+              snapshotsByVersion.put(version, replayed.encodeSnapshot());
             });
-    assertArrayEquals(stored.loadCluster().getState().encodeSnapshot(), replayed.encodeSnapshot());
+    // The snapshot is a follower's, which applies a command only after a later entry confirms it.
+    assertArrayEquals(state.encodeSnapshot(), snapshotsByVersion.get(state.getVersion()));
+    assertTrue(
+        snapshotsByVersion.keySet().stream().filter(version -> version > state.getVersion()).count()
+            <= 1);
   }
 
   @ParameterizedTest
