@@ -16,8 +16,8 @@ clock since the start. It trusted the start, and a clock that started a day behi
 | The second earliest of all clocks | Safe unless all but one are ahead | Two of 120 set the time | Rejected: times are also stored, as in a tombstone's horizon, so a time that is too early deletes data once it is corrected |
 | The lower median, in the leader's memory | Safe | Safe from three clocks | Chosen |
 
-A new leader answers only once three hosts have reported, or all if there are fewer. Every delay makes a report or an
-answer look earlier, which is the safe direction.
+Every delay makes a report or an answer look earlier, which is safe for expiry but not for a stored time. The cluster
+therefore now has [two bounds](coordinators-3.md).
 
 ## What the first version missed
 
