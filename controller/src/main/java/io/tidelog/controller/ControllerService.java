@@ -143,7 +143,10 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   public void onServingStarted(
       Function<Command, CompletableFuture<CommandResult>> termSubmit, BackupSource backupSource) {
     LOG.info("This controller is the leader in term={}", electedTerm);
-    submit = new FeatureLevelCheck(log.getClusterState(), termSubmit)::submitCommand;
+    var levelCheck = new FeatureLevelCheck(log.getClusterState(), termSubmit);
+    submit =
+        new CommandAdmission(scheduler, log.getClusterState(), levelCheck::submitCommand)
+            ::submitCommand;
     leadership = leadershipFactory.createLeadership(log.getClusterState(), submit, backupSource);
     leaderTermPolls.setLeaderTerm(
         new LeaderTerm(electedTerm, log.getClusterState().getFleet().getClusterId()));

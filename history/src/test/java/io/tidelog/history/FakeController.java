@@ -7,6 +7,7 @@ import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.HistorySnapshot;
+import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
@@ -312,5 +313,10 @@ final class FakeController implements ControllerClient, HistoryHost {
         return partitionIds.size();
       }
     };
+  }
+
+  @Override
+  public RetentionPolicy getRetentionPolicy(int topicNumber) {
+    return RetentionPolicy.of(findTopic(topicNumber));
   }
 }

@@ -4,6 +4,7 @@ import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.controller.CommandAdmission;
 import io.tidelog.controller.ControllerSettings;
 import io.tidelog.controller.Leadership;
 import io.tidelog.controller.backup.BackupSource;
@@ -36,6 +37,7 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
   private final SimulatedCluster cluster;
   private final SimulatedController controller;
   private Leadership leadership;
+  private CommandAdmission admission;
   private Function<Command, CompletableFuture<CommandResult>> submit;
 
   /** The command of the entry that is being appended, or null if it has none. */
@@ -67,6 +69,10 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
   }
 
   CompletableFuture<CommandResult> submitCommand(Command command) {
+    return admission.submitCommand(command);
+  }
+
+  private CompletableFuture<CommandResult> appendCommand(Command command) {
     submittedCommand = command;
     try {
       return submit.apply(command);
@@ -86,6 +92,7 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
     ClusterState state = log.getClusterState();
     controller.checkServingLeader(this);
     submit = termSubmit;
+    admission = new CommandAdmission(process, state, this::appendCommand);
     var supervisor =
         new Supervisor(
             cluster.getSettings(),

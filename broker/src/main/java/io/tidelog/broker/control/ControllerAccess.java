@@ -94,7 +94,7 @@ public final class ControllerAccess {
       case ALREADY_EXISTS -> new ApiError(Errors.TOPIC_ALREADY_EXISTS, message);
       case INVALID -> new ApiError(Errors.INVALID_REQUEST, message);
       case INSUFFICIENT_CAPACITY -> new ApiError(Errors.POLICY_VIOLATION, message);
-      case STALE_EPOCH, UNAVAILABLE -> new ApiError(Errors.REQUEST_TIMED_OUT, message);
+      case STALE_EPOCH, UNAVAILABLE, CONFLICT -> new ApiError(Errors.REQUEST_TIMED_OUT, message);
     };
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,7 +153,7 @@ public final class Supervisor implements AutoCloseable {
         fleetChanged = true;
       }
       case SupervisorCommand.BeginHandoffs begin -> attempts.trackMoves(begin.moves());
-      case OperatorCommand.AbandonWal(long walEpoch) -> {
+      case OperatorCommand.AbandonWal(long walEpoch, _) -> {
         events.logAbandonment(walEpoch);
         fleetChanged = true;
       }
@@ -243,7 +244,10 @@ public final class Supervisor implements AutoCloseable {
         status.wals(),
         status.volumes(),
         events.getEvents(),
-        FleetWarnings.listWarnings(context, silentBrokers));
+        Stream.concat(
+                FleetWarnings.listWarnings(context, silentBrokers).stream(),
+                status.warnings().stream())
+            .toList());
   }
 
   private @Nullable Broker findRegistration(int brokerId, long brokerEpoch) {

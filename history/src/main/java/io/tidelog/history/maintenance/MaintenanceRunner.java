@@ -182,7 +182,8 @@ public final class MaintenanceRunner {
     scheduler.onCompletion(
         AsyncLoops.startOnExecutor(context.executor(), () -> runJob(job, jobContext))
             .thenCompose(
-                result -> jobContext.writer().commitCommand(createReport(attemptId, result, ""))),
+                result ->
+                    jobContext.writer().commitCommand(createReport(attemptId, job, result, ""))),
         _ -> {
           cycleSucceeded = true;
           endAttempt(key, "succeeded");
@@ -193,16 +194,26 @@ public final class MaintenanceRunner {
             LOG.warn("The job {} failed and will be planned again: {}", key, failure.toString());
           }
           scheduler.onCompletion(
-              context.controller().submitCommand(createReport(attemptId, null, failure.toString())),
+              context
+                  .controller()
+                  .submitCommand(createReport(attemptId, job, null, failure.toString())),
               _ -> endAttempt(key, "failed"),
               _ -> endAttempt(key, "failed"));
         });
   }
 
   private HistoryCommand createReport(
-      ObjectId attemptId, HistoryCommand.@Nullable JobResult result, String failure) {
+      ObjectId attemptId,
+      MaintenanceJob job,
+      HistoryCommand.@Nullable JobResult result,
+      String failure) {
     return new HistoryCommand.FinishJob(
-        attemptId, context.sequences().get(), clock.getAgreedTimeMs(), result, failure);
+        attemptId,
+        context.sequences().get(),
+        clock.getAgreedTimeMs(),
+        result,
+        failure,
+        AppliedPolicies.listPolicies(job, result));
   }
 
   private void endAttempt(JobKey key, String outcome) {

@@ -18,6 +18,9 @@ public interface HistoryHost {
 
   @Nullable Topic findTopic(int topicNumber);
 
+  /** Returns the policy under which maintenance may now remove a topic's records. */
+  RetentionPolicy getRetentionPolicy(int topicNumber);
+
   Collection<Broker> getBrokers();
 
   Collection<Wal> getWals();

@@ -32,9 +32,12 @@ public record RetentionPolicy(
     if (topic == null) {
       return UNLIMITED;
     }
-    Map<String, String> configs = topic.resolveConfigs();
-    String cleanupPolicy =
-        topic.isInternal() ? "compact" : configs.getOrDefault("cleanup.policy", "delete");
+    return parsePolicy(topic.resolveConfigs(), topic.isInternal());
+  }
+
+  /** As {@link #of}, for a topic's configs merged with the defaults. */
+  public static RetentionPolicy parsePolicy(Map<String, String> configs, boolean internal) {
+    String cleanupPolicy = internal ? "compact" : configs.getOrDefault("cleanup.policy", "delete");
     boolean deletes = cleanupPolicy.contains("delete");
     try {
       return new RetentionPolicy(
@@ -69,6 +72,30 @@ public record RetentionPolicy(
 
   public boolean isWithinMinCompactionLag(long timestamp, long timeMs) {
     return minCompactionLagMs > 0 && timeMs - timestamp < minCompactionLagMs;
+  }
+
+  /** Returns whether this policy may keep a record that {@code other} removes. */
+  public boolean keepsMoreThan(RetentionPolicy other) {
+    return retentionMs > other.retentionMs
+        || retentionBytes > other.retentionBytes
+        || (other.compacted
+            && (!compacted
+                || minCompactionLagMs > other.minCompactionLagMs
+                || deleteRetentionMs > other.deleteRetentionMs));
+  }
+
+  /** Returns a policy that keeps every record that this one or {@code other} keeps. */
+  public RetentionPolicy mergeLimits(RetentionPolicy other) {
+    return new RetentionPolicy(
+        Math.max(retentionMs, other.retentionMs),
+        Math.max(retentionBytes, other.retentionBytes),
+        compacted && other.compacted,
+        minDirtyRatio,
+        segmentBytes,
+        segmentMs,
+        Math.max(minCompactionLagMs, other.minCompactionLagMs),
+        maxCompactionLagMs,
+        Math.max(deleteRetentionMs, other.deleteRetentionMs));
   }
 
   private static long parseLimit(Map<String, String> configs, String key, long defaultValue) {

@@ -17,6 +17,10 @@ public final class TopicDefaultEntries {
 
   private TopicDefaultEntries() {}
 
+  public static boolean isDefaultKey(String entryKey) {
+    return entryKey.startsWith(PREFIX);
+  }
+
   public static String getKeyPrefix(int precedence) {
     return PREFIX + precedence + "/";
   }
@@ -29,6 +33,14 @@ public final class TopicDefaultEntries {
   /** Returns the defaults that apply by the name of the topic setting. */
   public static Map<String, String> resolveDefaults(Map<String, byte[]> entries) {
     return collectDefaults(entries, PREFIX);
+  }
+
+  /** As {@link #resolveDefaults}, without those of the brokers' settings. */
+  public static Map<String, String> resolveDynamicDefaults(Map<String, byte[]> entries) {
+    Map<String, byte[]> dynamicEntries = new TreeMap<>(entries);
+    String staticPrefix = getKeyPrefix(STATIC_PRECEDENCE);
+    dynamicEntries.keySet().removeIf(key -> key.startsWith(staticPrefix));
+    return resolveDefaults(dynamicEntries);
   }
 
   private static Map<String, String> collectDefaults(Map<String, byte[]> entries, String prefix) {

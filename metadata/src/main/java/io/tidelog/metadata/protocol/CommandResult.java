@@ -22,7 +22,9 @@ public record CommandResult(
     /** The cluster cannot do this now; the same command may succeed later. */
     UNAVAILABLE,
     /** The brokers do not have the memory for it. */
-    INSUFFICIENT_CAPACITY
+    INSUFFICIENT_CAPACITY,
+    /** The leader did not append the command, because it was computed from a replaced state. */
+    CONFLICT
   }
 
   /** The outcome of one item of a command. */

@@ -6,9 +6,11 @@ import io.tidelog.metadata.history.IndexRoot;
 import io.tidelog.metadata.history.JobInputs;
 import io.tidelog.metadata.history.MaintenanceJob.PartitionExtents;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.model.OpenTransaction;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +146,8 @@ public sealed interface HistoryCommand extends Command {
    * Ends an attempt, with either its result or the reason for its failure.
    *
    * @param nextSequence no later attempt of the worker has a lower sequence
+   * @param policiesByTopicNumber the planned policies under which the result removes records. The
+   *     leader refuses the command if a current policy keeps more
    */
   @Tag(209)
   record FinishJob(
@@ -151,8 +155,18 @@ public sealed interface HistoryCommand extends Command {
       long nextSequence,
       long timeMs,
       @Nullable JobResult result,
-      String failure)
-      implements HistoryCommand {}
+      String failure,
+      Map<Integer, RetentionPolicy> policiesByTopicNumber)
+      implements HistoryCommand {
+    public FinishJob(
+        ObjectId attemptId,
+        long nextSequence,
+        long timeMs,
+        @Nullable JobResult result,
+        String failure) {
+      this(attemptId, nextSequence, timeMs, result, failure, Map.of());
+    }
+  }
 
   /**
    * Forgets the crashes and failures of the jobs that are not running, so that they are due again.

@@ -10,16 +10,46 @@ public sealed interface OperatorCommand extends Command {
    * partitions.
    */
   @Tag(301)
-  record DrainBrokers(List<Integer> brokerIds) implements OperatorCommand {}
+  record DrainBrokers(List<Integer> brokerIds, Precondition precondition)
+      implements OperatorCommand, ConditionalCommand {
+    public DrainBrokers(List<Integer> brokerIds) {
+      this(brokerIds, Precondition.NONE);
+    }
+
+    @Override
+    public Command withPrecondition(Precondition newPrecondition) {
+      return new DrainBrokers(brokerIds, newPrecondition);
+    }
+  }
 
   /**
    * Declares the volume of a RETIRED or REVOKED WAL lost, which discards its tails. Any broker then
    * hands off its partitions. The controller never submits this by itself.
    */
   @Tag(302)
-  record AbandonWal(long walEpoch) implements OperatorCommand {}
+  record AbandonWal(long walEpoch, Precondition precondition)
+      implements OperatorCommand, ConditionalCommand {
+    public AbandonWal(long walEpoch) {
+      this(walEpoch, Precondition.NONE);
+    }
+
+    @Override
+    public Command withPrecondition(Precondition newPrecondition) {
+      return new AbandonWal(walEpoch, newPrecondition);
+    }
+  }
 
   /** Moves each DRAINING broker back to ACTIVE. Refused if one of them has stopped running. */
   @Tag(303)
-  record CancelDrains(List<Integer> brokerIds) implements OperatorCommand {}
+  record CancelDrains(List<Integer> brokerIds, Precondition precondition)
+      implements OperatorCommand, ConditionalCommand {
+    public CancelDrains(List<Integer> brokerIds) {
+      this(brokerIds, Precondition.NONE);
+    }
+
+    @Override
+    public Command withPrecondition(Precondition newPrecondition) {
+      return new CancelDrains(brokerIds, newPrecondition);
+    }
+  }
 }

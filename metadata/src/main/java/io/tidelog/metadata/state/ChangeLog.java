@@ -28,6 +28,11 @@ final class ChangeLog<K> {
     return knownVersion >= evictedVersion;
   }
 
+  /** Also returns true if a change after {@code knownVersion} has been evicted. */
+  boolean mayHaveChangedAfter(K key, long knownVersion) {
+    return versionByKey.getOrDefault(key, evictedVersion) > knownVersion;
+  }
+
   /** Returns the keys that changed after {@code knownVersion}, in O(result size). */
   List<K> getKeysAfter(long knownVersion) {
     List<K> keys = new ArrayList<>();

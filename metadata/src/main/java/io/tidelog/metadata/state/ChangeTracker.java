@@ -50,6 +50,16 @@ final class ChangeTracker {
     return version;
   }
 
+  /** Returns the version of the loaded snapshot, or 0. */
+  long getInitialVersion() {
+    return initialVersion;
+  }
+
+  /** Returns the version of the last change of a broker, a WAL, a topic or the entries. */
+  long getBroadcastVersion() {
+    return broadcastVersion;
+  }
+
   void beginVersion(long newVersion) {
     version = newVersion;
   }

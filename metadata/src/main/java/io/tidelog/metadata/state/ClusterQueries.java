@@ -77,7 +77,7 @@ final class ClusterQueries {
         wals,
         List.copyOf(tables.fleet.getVolumes()),
         List.of(),
-        List.of());
+        tables.staticDefaults.listWarnings());
   }
 
   private ClusterStatus.BrokerStatus describeBroker(Broker broker) {

@@ -54,6 +54,11 @@ public final class ClusterState {
     return new Placement(tables);
   }
 
+  /** Returns a view, valid until the next {@link #loadSnapshot}. */
+  public AdmissionRules getAdmissionRules() {
+    return new AdmissionRules(tables);
+  }
+
   /** Returns the topics whose deletion has begun. */
   public List<Topic> listDeletingTopics() {
     return tables.topics.getTopics().stream().filter(Topic::isDeleting).toList();
@@ -81,6 +86,12 @@ public final class ClusterState {
         version,
         getVersion());
     tables.changes.beginVersion(version);
+    CommandResult result = applyTransition(version, command);
+    tables.conflicts.recordCommand(command, result);
+    return result;
+  }
+
+  private CommandResult applyTransition(long version, Command command) {
     try {
       return switch (command) {
         case BrokerCommand brokerCommand -> tables.createResult(applyBrokerCommand(brokerCommand));
@@ -209,11 +220,11 @@ public final class ClusterState {
 
   private CommandResult applyOperatorCommand(OperatorCommand command) {
     switch (command) {
-      case OperatorCommand.DrainBrokers(List<Integer> brokerIds) ->
+      case OperatorCommand.DrainBrokers(List<Integer> brokerIds, _) ->
           new BrokerTransitions(tables).drainBrokers(brokerIds);
-      case OperatorCommand.CancelDrains(List<Integer> brokerIds) ->
+      case OperatorCommand.CancelDrains(List<Integer> brokerIds, _) ->
           new BrokerTransitions(tables).cancelDrains(brokerIds);
-      case OperatorCommand.AbandonWal(long walEpoch) ->
+      case OperatorCommand.AbandonWal(long walEpoch, _) ->
           new WalTransitions(tables).abandonWal(walEpoch);
     }
     return tables.createResult(0);

@@ -2,6 +2,7 @@ package io.tidelog.metadata.state;
 
 import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.HistorySnapshot;
+import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.OpenTransaction;
@@ -18,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** One generation of the controller's state. Loading a snapshot replaces it. */
 final class Tables implements HistoryHost {
   final ChangeTracker changes = new ChangeTracker();
+  final ConflictTracker conflicts = new ConflictTracker();
   final FleetTable fleet = new FleetTable(changes);
   final TopicTable topics = new TopicTable(changes);
   final PartitionTable partitions = new PartitionTable(changes, fleet);
+  final StaticTopicDefaults staticDefaults = new StaticTopicDefaults(changes, fleet, topics);
   HistoryState history = new HistoryState(this, HistorySnapshot.EMPTY);
 
   CommandResult createResult(long value) {
@@ -60,6 +63,11 @@ final class Tables implements HistoryHost {
   @Override
   public @Nullable Topic findTopic(int topicNumber) {
     return topics.findTopic(topicNumber);
+  }
+
+  @Override
+  public RetentionPolicy getRetentionPolicy(int topicNumber) {
+    return staticDefaults.getCandidates().resolvePolicy(findTopic(topicNumber));
   }
 
   @Override

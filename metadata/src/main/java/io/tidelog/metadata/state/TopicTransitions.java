@@ -58,19 +58,19 @@ final class TopicTransitions {
     }
     List<CommandResult.Item> items = new ArrayList<>();
     switch (command) {
-      case CreateTopics(List<NewTopic> newTopics) -> {
+      case CreateTopics(List<NewTopic> newTopics, _) -> {
         Map<String, String> defaults = TopicDefaultEntries.resolveDefaults(topics.getEntries());
         newTopics.forEach(newTopic -> items.add(tryCreateTopic(newTopic, defaults)));
       }
-      case TopicCommand.BeginTopicDeletions(List<UUID> topicIds) ->
+      case TopicCommand.BeginTopicDeletions(List<UUID> topicIds, _) ->
           topicIds.forEach(this::beginDeletion);
       case DeleteTopics(List<UUID> topicIds) -> topicIds.forEach(this::deleteTopic);
       case CreatePartitions create -> createPartitions(create);
       case AlterTopicConfigs alter -> alterConfigs(alter);
-      case ReassignPartitions(Map<Long, Integer> brokerIds) -> reassignPartitions(brokerIds);
+      case ReassignPartitions(Map<Long, Integer> brokerIds, _) -> reassignPartitions(brokerIds);
       case AdvanceLogStartOffsets(Map<Long, Long> offsets) ->
           new TreeMap<>(offsets).forEach(partitions::raiseLogStartOffset);
-      case TopicCommand.SetReplicationFactors(Map<Long, Integer> factors) ->
+      case TopicCommand.SetReplicationFactors(Map<Long, Integer> factors, _) ->
           setReplicationFactors(factors);
       case UpdateEntries update -> updateEntries(update);
     }

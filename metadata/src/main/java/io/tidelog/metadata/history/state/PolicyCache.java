@@ -18,7 +18,6 @@ final class PolicyCache {
 
   RetentionPolicy getPolicy(PartitionHistory history) {
     return policiesByTopicNumber.computeIfAbsent(
-        PartitionIds.getTopicNumber(history.partitionId()),
-        number -> RetentionPolicy.of(host.findTopic(number)));
+        PartitionIds.getTopicNumber(history.partitionId()), host::getRetentionPolicy);
   }
 }

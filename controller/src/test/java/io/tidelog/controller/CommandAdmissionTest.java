@@ -1,0 +1,310 @@
+package io.tidelog.controller;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.common.Address;
+import io.tidelog.common.ManualScheduler;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.RetentionPolicy;
+import io.tidelog.metadata.model.BrokerConfiguration;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Volume;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.CommandResult.Status;
+import io.tidelog.metadata.protocol.ConditionalCommand;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.Precondition;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.metadata.state.ClusterState;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class CommandAdmissionTest {
+  private record Proposal(Command command, CompletableFuture<CommandResult> result) {}
+
+  private static final UUID TOPIC_ID = new UUID(1, 1);
+  private static final Map<String, String> SHORT_RETENTION = Map.of("retention.ms", "1000");
+  private static final Map<String, String> LONG_RETENTION = Map.of("retention.ms", "9000");
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final ClusterState state = new ClusterState();
+  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+  private CommandAdmission admission;
+  private long brokerEpoch;
+
+  @BeforeEach
+  void createCluster() {
+    startTerm();
+    brokerEpoch = registerBroker(0, SHORT_RETENTION);
+    long volumeNumber = applyCommand(new SupervisorCommand.RequestVolume("host", 1 << 24, false));
+    applyCommand(new SupervisorCommand.RecordVolumeId(volumeNumber, "volume"));
+    applyCommand(
+        new SupervisorCommand.UpdateAttachment(
+            volumeNumber, "host", Volume.Attachment.ATTACHING, Volume.Attachment.ATTACHED));
+    applyCommand(
+        new BrokerCommand.OpenWal(
+            applyCommand(new SupervisorCommand.AssignWal(0, brokerEpoch, volumeNumber))));
+    applyCommand(createTopic(TOPIC_ID, "topic"));
+  }
+
+  static Stream<Arguments> listConflicts() {
+    long partitionId = PartitionIds.of(1, 0);
+    return Stream.of(
+        Arguments.of(alterTopic(SHORT_RETENTION), alterTopic(LONG_RETENTION)),
+        Arguments.of(alterTopic(SHORT_RETENTION), putEntry("topic-default.v1/0/retention.ms", "1")),
+        Arguments.of(
+            putEntry("acl/1", ""), new TopicCommand.UpdateEntries(Map.of(), List.of("acl/1"))),
+        Arguments.of(
+            putEntry("config.v1.group/a/x/y", "1"), putEntry("config.v1.group/b/x/y", "1")),
+        Arguments.of(createTopic(new UUID(1, 2), "a.b"), createTopic(new UUID(1, 3), "a_b")),
+        Arguments.of(
+            new TopicCommand.CreatePartitions(TOPIC_ID, 2, List.of()),
+            new TopicCommand.CreatePartitions(TOPIC_ID, 2, List.of())),
+        Arguments.of(
+            new TopicCommand.BeginTopicDeletions(List.of(TOPIC_ID)),
+            new TopicCommand.DeleteTopics(List.of(TOPIC_ID))),
+        Arguments.of(
+            new TopicCommand.ReassignPartitions(Map.of(partitionId, 0)),
+            new TopicCommand.ReassignPartitions(Map.of(partitionId, -1))),
+        Arguments.of(
+            new TopicCommand.SetReplicationFactors(Map.of(partitionId, 2)),
+            new TopicCommand.SetReplicationFactors(Map.of(partitionId, 3))),
+        Arguments.of(
+            new OperatorCommand.DrainBrokers(List.of(0)),
+            new OperatorCommand.CancelDrains(List.of(0))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listConflicts")
+  void refusesACommandThatIsDelayedAcrossALaterChangeAndAnElection(
+      ConditionalCommand command, Command later) {
+    Command delayed = addPrecondition(command);
+    applyCommand(later);
+    startTerm();
+    assertRefused(Status.CONFLICT, delayed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listConflicts")
+  void refusesACommandThatConflictsWithAnUnappliedOne(ConditionalCommand command, Command earlier) {
+    CompletableFuture<CommandResult> first = admission.submitCommand(earlier);
+    assertEquals(Status.CONFLICT, submitCommand(addPrecondition(command)).status());
+    assertEquals(first.resultNow().version(), state.getVersion());
+  }
+
+  @Test
+  void admitsConcurrentCommandsForDifferentResources() {
+    List<CompletableFuture<CommandResult>> results =
+        Stream.<ConditionalCommand>of(
+                alterTopic(LONG_RETENTION),
+                createTopic(new UUID(1, 2), "other"),
+                putEntry("config.v1.group/a/x", "1"),
+                putEntry("config.v1.group/a/y", "1"))
+            .map(command -> admission.submitCommand(addPrecondition(command)))
+            .toList();
+    assertEquals(results.size(), proposals.size());
+  }
+
+  @Test
+  void answersARepetitionAfterAnElectionWithoutApplyingIt() {
+    Command command = addPrecondition(alterTopic(SHORT_RETENTION));
+    CommandResult firstResult = submitCommand(command);
+    applyCommand(alterTopic(LONG_RETENTION));
+    startTerm();
+    assertEquals(firstResult, submitCommand(command));
+    assertEquals(LONG_RETENTION, getTopic().configs());
+  }
+
+  @Test
+  void refusesACommandThatIsDelayedAcrossAFence() {
+    Command delayed = addPrecondition(putEntry("acl/1", ""));
+    applyCommand(new SupervisorCommand.FenceBroker(0, brokerEpoch));
+    assertRefused(Status.CONFLICT, delayed);
+    registerBroker(0, SHORT_RETENTION);
+    registerBroker(1, SHORT_RETENTION);
+    assertRefused(
+        Status.CONFLICT,
+        new OperatorCommand.DrainBrokers(List.of(0), new Precondition(0, brokerEpoch)));
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeAfterASnapshotIsLoaded() throws IOException {
+    Command command = addPrecondition(alterTopic(SHORT_RETENTION));
+    applyCommand(command);
+    state.loadSnapshot(new ByteArrayInputStream(state.encodeSnapshot()));
+    assertRefused(Status.STALE_EPOCH, command);
+    applyCommand(addPrecondition(alterTopic(LONG_RETENTION)));
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeAfterTheResultIsEvicted() {
+    Command command = addPrecondition(alterTopic(SHORT_RETENTION));
+    applyCommand(command);
+    for (int count = 0; count < 20_000; count++) {
+      applyCommand(addPrecondition(putEntry("acl/1", "")));
+    }
+    assertRefused(Status.STALE_EPOCH, command);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "retention.ms,-1",
+    "retention.bytes,2000",
+    "cleanup.policy,delete",
+    "cleanup.policy,compact",
+    "min.compaction.lag.ms,1",
+    "delete.retention.ms,999999999"
+  })
+  void refusesAJobResultIfAnUnappliedChangeKeepsMoreRecords(String key, String value) {
+    applyCommand(alterTopic(Map.of("cleanup.policy", "compact,delete", "retention.bytes", "1000")));
+    Command report = createJobReport();
+    var _ = admission.submitCommand(alterTopic(Map.of(key, value)));
+    assertEquals(Status.UNAVAILABLE, submitCommand(report).status());
+  }
+
+  @Test
+  void checksAJobResultAgainstTheCurrentDefaults() {
+    Command report = createJobReport();
+    applyCommand(putEntry("topic-default.v1/0/retention.ms", "1001"));
+    assertRefused(Status.UNAVAILABLE, report);
+    applyCommand(putEntry("topic-default.v1/0/retention.ms", "999"));
+    applyCommand(report);
+    applyCommand(new TopicCommand.DeleteTopics(List.of(TOPIC_ID)));
+    applyCommand(report);
+  }
+
+  @Test
+  void keepsRecordsAndWarnsWhileABrokerHasALongerRetention() {
+    Command report = createJobReport();
+    registerBroker(1, LONG_RETENTION);
+    assertRefused(Status.UNAVAILABLE, report);
+    assertTrue(listWarnings().getFirst().contains("brokers [1] have {retention.ms=9000}"));
+    registerBroker(1, SHORT_RETENTION);
+    assertEquals(List.of(), listWarnings());
+    applyCommand(report);
+  }
+
+  @Test
+  void keepsTheLastFailedBrokerWithALongerRetention() {
+    Command firstRemoval = failBroker(1, registerBroker(1, LONG_RETENTION));
+    Command secondRemoval = failBroker(2, registerBroker(2, LONG_RETENTION));
+    CompletableFuture<CommandResult> first = admission.submitCommand(firstRemoval);
+    assertEquals(Status.UNAVAILABLE, submitCommand(secondRemoval).status());
+    assertEquals(Status.OK, first.resultNow().status());
+    applyCommand(putEntry("topic-default.v1/0/retention.ms", "1000"));
+    applyCommand(secondRemoval);
+  }
+
+  @Test
+  void removesABrokerWithAShorterRetentionButNotTheLastBroker() {
+    applyCommand(failBroker(1, registerBroker(1, Map.of("retention.ms", "1"))));
+    assertRefused(Status.UNAVAILABLE, failBroker(0, brokerEpoch));
+  }
+
+  private List<String> listWarnings() {
+    return state.runQuery(new ClusterQuery.DescribeCluster()).warnings();
+  }
+
+  private Topic getTopic() {
+    return state.getUpdate(0, 0).topics().getFirst();
+  }
+
+  private Command createJobReport() {
+    return new HistoryCommand.FinishJob(
+        new ObjectId(brokerEpoch, 1), 2, 1, null, "", Map.of(1, RetentionPolicy.of(getTopic())));
+  }
+
+  /** Returns the command that removes the registration. */
+  private Command failBroker(int brokerId, long epoch) {
+    applyCommand(new SupervisorCommand.FenceBroker(brokerId, epoch));
+    return new SupervisorCommand.RemoveBroker(brokerId, epoch);
+  }
+
+  private void startTerm() {
+    admission =
+        new CommandAdmission(
+            scheduler,
+            state,
+            command -> {
+              proposals.add(new Proposal(command, new CompletableFuture<>()));
+              return proposals.getLast().result();
+            });
+  }
+
+  @CanIgnoreReturnValue
+  private long registerBroker(int brokerId, Map<String, String> topicDefaults) {
+    var address = new Address("127.0.0.1", 1);
+    return applyCommand(
+        new BrokerCommand.RegisterBroker(
+            brokerId,
+            new UUID(1, state.getVersion()),
+            "host",
+            address,
+            address,
+            "",
+            100_000,
+            new BrokerConfiguration(Map.of(), topicDefaults)));
+  }
+
+  private Command addPrecondition(ConditionalCommand command) {
+    return command.withPrecondition(new Precondition(state.getVersion(), brokerEpoch));
+  }
+
+  private void assertRefused(Status expected, Command command) {
+    long version = state.getVersion();
+    assertEquals(expected, submitCommand(command).status());
+    assertEquals(version, state.getVersion());
+  }
+
+  @CanIgnoreReturnValue
+  private long applyCommand(Command command) {
+    CommandResult result = submitCommand(command);
+    assertEquals(Status.OK, result.status(), result::message);
+    return result.value();
+  }
+
+  private CommandResult submitCommand(Command command) {
+    CompletableFuture<CommandResult> result = admission.submitCommand(command);
+    while (!proposals.isEmpty()) {
+      Proposal proposal = proposals.remove();
+      proposal.result().complete(state.applyCommand(state.getVersion() + 1, proposal.command()));
+      scheduler.runFor(1);
+    }
+    return result.resultNow();
+  }
+
+  private static TopicCommand.CreateTopics createTopic(UUID topicId, String name) {
+    return new TopicCommand.CreateTopics(
+        List.of(new TopicCommand.NewTopic(topicId, name, 1, Map.of(), List.of())));
+  }
+
+  private static TopicCommand.AlterTopicConfigs alterTopic(Map<String, String> updates) {
+    return new TopicCommand.AlterTopicConfigs(TOPIC_ID, updates, List.of());
+  }
+
+  private static TopicCommand.UpdateEntries putEntry(String key, String value) {
+    return new TopicCommand.UpdateEntries(
+        Map.of(key, value.getBytes(StandardCharsets.UTF_8)), List.of());
+  }
+}

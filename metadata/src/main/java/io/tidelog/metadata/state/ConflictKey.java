@@ -1,0 +1,99 @@
+package io.tidelog.metadata.state;
+
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.TopicDefaultEntries;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A resource on which administrative commands can conflict. It has only a hash of the resource's
+ * name, which bounds its size: a collision costs one more computation of a command.
+ */
+public record ConflictKey(Kind kind, int hash) {
+  /** What the hash was computed from. */
+  public enum Kind {
+    TOPIC_NAME,
+    TOPIC_ID,
+    TOPIC_PLACEMENT,
+    TOPIC_DEFAULTS,
+    ENTRY,
+    BROKER,
+    WAL
+  }
+
+  public static final ConflictKey TOPIC_DEFAULTS = new ConflictKey(Kind.TOPIC_DEFAULTS, 0);
+
+  /** Matches TYPE/KEY/ of the entry TYPE/KEY/RESOURCE of a broker's or a group's config. */
+  private static final Pattern CONFIG_ENTRY = Pattern.compile("^(config\\.v1\\.[^/]+/)[^/]*/");
+
+  /** Returns the resources that {@code command} may change. */
+  public static Set<ConflictKey> listWrittenKeys(Command command) {
+    return switch (command) {
+      case TopicCommand.CreateTopics create ->
+          // Names that differ only in '.' and '_' exclude each other.
+          createKeys(
+              Kind.TOPIC_NAME,
+              create.topics().stream().map(topic -> topic.name().replace('.', '_')));
+      case TopicCommand.BeginTopicDeletions delete ->
+          createKeys(Kind.TOPIC_ID, delete.topicIds().stream());
+      case TopicCommand.DeleteTopics delete ->
+          createKeys(Kind.TOPIC_ID, delete.topicIds().stream());
+      case TopicCommand.CreatePartitions create ->
+          createKeys(Kind.TOPIC_ID, Stream.of(create.topicId()));
+      case TopicCommand.AlterTopicConfigs alter ->
+          createKeys(Kind.TOPIC_ID, Stream.of(alter.topicId()));
+      case TopicCommand.ReassignPartitions reassign ->
+          createPlacementKeys(reassign.brokerIdByPartitionId().keySet());
+      case TopicCommand.SetReplicationFactors set ->
+          createPlacementKeys(set.factorByPartitionId().keySet());
+      case TopicCommand.UpdateEntries update ->
+          Stream.concat(update.updates().keySet().stream(), update.removedKeys().stream())
+              .map(ConflictKey::createEntryKey)
+              .collect(Collectors.toSet());
+      case OperatorCommand.DrainBrokers drain ->
+          createKeys(Kind.BROKER, drain.brokerIds().stream());
+      case OperatorCommand.CancelDrains cancel ->
+          createKeys(Kind.BROKER, cancel.brokerIds().stream());
+      case OperatorCommand.AbandonWal abandon ->
+          createKeys(Kind.WAL, Stream.of(abandon.walEpoch()));
+      case BrokerCommand.CommitWalEnd commit -> createKeys(Kind.WAL, Stream.of(commit.walEpoch()));
+      case BrokerCommand.RegisterBroker register ->
+          Set.of(new ConflictKey(Kind.BROKER, register.brokerId()), TOPIC_DEFAULTS);
+      case SupervisorCommand.RemoveBroker _ -> Set.of(TOPIC_DEFAULTS);
+      default -> Set.of();
+    };
+  }
+
+  /** Returns the resources from which {@code command} may have been computed. */
+  static Set<ConflictKey> listReadKeys(Command command) {
+    Set<ConflictKey> keys = new HashSet<>(listWrittenKeys(command));
+    if (command instanceof TopicCommand.AlterTopicConfigs) {
+      keys.add(TOPIC_DEFAULTS); // APPEND and SUBTRACT start from the default.
+    }
+    return keys;
+  }
+
+  /** The configs of one resource are validated and replaced together, so they share a key. */
+  private static ConflictKey createEntryKey(String entryKey) {
+    return TopicDefaultEntries.isDefaultKey(entryKey)
+        ? TOPIC_DEFAULTS
+        : new ConflictKey(Kind.ENTRY, CONFIG_ENTRY.matcher(entryKey).replaceFirst("$1").hashCode());
+  }
+
+  private static Set<ConflictKey> createPlacementKeys(Set<Long> partitionIds) {
+    return createKeys(
+        Kind.TOPIC_PLACEMENT, partitionIds.stream().map(PartitionIds::getTopicNumber));
+  }
+
+  private static Set<ConflictKey> createKeys(Kind kind, Stream<?> names) {
+    return names.map(name -> new ConflictKey(kind, name.hashCode())).collect(Collectors.toSet());
+  }
+}
