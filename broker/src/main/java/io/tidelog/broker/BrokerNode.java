@@ -69,6 +69,7 @@ public final class BrokerNode implements Node {
   private final ExecutorService logWorker = createWorkers("log-worker", 2);
   private final ExecutorService searchWorker = createWorkers("log-search", 2);
   private final ExecutorService historyWorker = createWorkers("history-worker", 4);
+  private final CompletableFuture<String> clusterId = new CompletableFuture<>();
   private final int brokerId;
   private final NetworkLoops networkLoops;
   private final Scheduler scheduler;
@@ -109,9 +110,9 @@ public final class BrokerNode implements Node {
             brokerId, volumeHost.getHostId(), heartbeatScheduler, controller);
     stores =
         new HistoryStores(
-            backends.openObjectStore("upload", UPLOAD_CONNECTION_COUNT),
-            backends.openObjectStore("cold-read", READ_CONNECTION_COUNT),
-            backends.openObjectStore("maintenance", MAINTENANCE_CONNECTION_COUNT));
+            backends.openObjectStore("upload", UPLOAD_CONNECTION_COUNT, clusterId),
+            backends.openObjectStore("cold-read", READ_CONNECTION_COUNT, clusterId),
+            backends.openObjectStore("maintenance", MAINTENANCE_CONNECTION_COUNT, clusterId));
     history =
         ObjectHistory.startHistory(
             settings,
@@ -281,6 +282,10 @@ public final class BrokerNode implements Node {
 
   private void applyUpdate(long epoch, ClusterUpdate update) {
     log.applyUpdate(epoch, update);
+    if (!clusterId.isDone()) {
+      // Requests that wait for the id must not start on the log thread.
+      var _ = clusterId.completeAsync(log.getView()::clusterId, historyLoop);
+    }
     Broker broker = log.getView().brokers().get(brokerId);
     if (broker == null || broker.brokerEpoch() != epoch || broker.phase() == Broker.Phase.FENCED) {
       brokerEpoch = ControllerSession.NO_EPOCH;

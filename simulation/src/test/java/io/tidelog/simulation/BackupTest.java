@@ -105,8 +105,8 @@ class BackupTest {
                     cluster.getVolumes().createHost("restore")),
                 null)
             .inspectMirror();
-    // The first GET reads the generation's snapshot.
-    while (objects.getCounters().getCount() < getCount + 2 && !replay.isDone()) {
+    // The first two GETs read the generation's snapshot and the bucket's marker.
+    while (objects.getCounters().getCount() < getCount + 3 && !replay.isDone()) {
       scheduler.runFor(1);
     }
     scheduler.awaitResult(objects.putObject(key, new ByteArrayBody(content)));

@@ -2,6 +2,7 @@ package io.tidelog.broker.membership;
 
 import io.netty.channel.EventLoop;
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.VerifiedObjectStore;
 import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeHost;
@@ -11,6 +12,7 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.RpcControllerClient;
 import io.tidelog.controller.client.SessionClient;
 import io.tidelog.rpc.RpcServer;
+import java.util.concurrent.CompletableFuture;
 
 /** Opens the services outside a broker. The broker closes them. */
 public interface BrokerBackends {
@@ -21,7 +23,9 @@ public interface BrokerBackends {
 
   VolumeHost openVolumeHost(EventLoop eventLoop);
 
-  ObjectStore openObjectStore(String name, int connectionCount);
+  /** {@code clusterId} completes once the broker has joined a cluster. */
+  ObjectStore openObjectStore(
+      String name, int connectionCount, CompletableFuture<String> clusterId);
 
   /** The services that {@code settings} name. */
   record Configured(Settings settings) implements BrokerBackends {
@@ -42,8 +46,10 @@ public interface BrokerBackends {
     }
 
     @Override
-    public ObjectStore openObjectStore(String name, int connectionCount) {
-      return new S3ObjectStore(settings, name, connectionCount);
+    public ObjectStore openObjectStore(
+        String name, int connectionCount, CompletableFuture<String> clusterId) {
+      return new VerifiedObjectStore(
+          new S3ObjectStore(settings, name, connectionCount), clusterId, System::nanoTime);
     }
   }
 }

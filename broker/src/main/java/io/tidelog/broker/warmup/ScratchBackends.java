@@ -49,7 +49,8 @@ record ScratchBackends(ScratchController controller, String hostId) implements B
   }
 
   @Override
-  public ObjectStore openObjectStore(String name, int connectionCount) {
+  public ObjectStore openObjectStore(
+      String name, int connectionCount, CompletableFuture<String> clusterId) {
     return new RecentObjectStore();
   }
 

@@ -86,6 +86,10 @@ final class ServiceProbes implements AutoCloseable {
       throw new IllegalStateException(
           "it is elected, but cannot serve. " + status.mirror().problem());
     }
+    if (!status.mirror().bucketProblem().isEmpty()) {
+      throw new IllegalStateException(
+          "it leads, but stores no backup. " + status.mirror().bucketProblem());
+    }
     if (!status.caughtUp()) {
       throw new IllegalStateException("it has not caught up with a leader");
     }

@@ -5,6 +5,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.VerifiedObjectStore;
 import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
@@ -41,8 +42,11 @@ public final class HistoryCommands {
       Settings settings, BiFunction<HistoryContext, ObjectStore, CompletableFuture<T>> operation) {
     EventLoopGroup group = Transport.createGroup("history", 1);
     try (var admin = new ClusterAdmin(settings);
-        var store = new S3ObjectStore(settings, "history", REQUEST_CONCURRENCY)) {
+        var bucket = new S3ObjectStore(settings, "history", REQUEST_CONCURRENCY)) {
       ClusterView view = admin.fetchView();
+      var store =
+          new VerifiedObjectStore(
+              bucket, CompletableFuture.completedFuture(view.clusterId()), System::nanoTime);
       var context =
           new HistoryContext(
               settings,

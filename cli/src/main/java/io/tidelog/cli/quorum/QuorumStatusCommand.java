@@ -48,7 +48,11 @@ final class QuorumStatusCommand implements Runnable {
     return members.stream()
         .map(Member::status)
         .allMatch(
-            status -> status != null && status.caughtUp() && status.mirror().problem().isEmpty());
+            status ->
+                status != null
+                    && status.caughtUp()
+                    && !status.mirror().starting()
+                    && status.mirror().problem().isEmpty());
   }
 
   private static String formatState(Member member) {
@@ -62,10 +66,15 @@ final class QuorumStatusCommand implements Runnable {
     if (!status.mirror().problem().isEmpty()) {
       return "elected, but cannot serve. " + status.mirror().problem();
     }
-    return "%s, term %d, applied index %d"
+    if (status.mirror().starting()) {
+      return "elected, but does not serve yet";
+    }
+    String bucketProblem = status.mirror().bucketProblem();
+    return "%s, term %d, applied index %d%s"
         .formatted(
             status.leader() ? "leader" : status.caughtUp() ? "follower" : "not caught up",
             status.term(),
-            status.appliedIndex());
+            status.appliedIndex(),
+            bucketProblem.isEmpty() ? "" : ". It stores no backup: " + bucketProblem);
   }
 }

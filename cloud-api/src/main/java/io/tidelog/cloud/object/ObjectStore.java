@@ -59,6 +59,16 @@ public interface ObjectStore extends AutoCloseable {
 
   CompletableFuture<ObjectPage> listObjects(String prefix, @Nullable String continuationToken);
 
+  /** Returns the number of servers over which the keys are distributed. */
+  default int getEndpointCount() {
+    return 1;
+  }
+
+  /** Returns the index of the server that stores {@code key}. */
+  default int getEndpointIndex(String key) {
+    return 0;
+  }
+
   @Override
   void close();
 }

@@ -1,5 +1,6 @@
 package io.tidelog.cloud.object;
 
+import io.tidelog.common.Completions;
 import org.jspecify.annotations.Nullable;
 
 /** A failed object store request. The kind selects the caller's response. */
@@ -33,5 +34,12 @@ public final class ObjectStoreException extends RuntimeException {
 
   public Kind getKind() {
     return kind;
+  }
+
+  /** Returns the kind of a future's failure, or UNAVAILABLE if it has another type. */
+  public static Kind classifyFailure(Throwable failure) {
+    return Completions.unwrapFailure(failure) instanceof ObjectStoreException error
+        ? error.kind
+        : Kind.UNAVAILABLE;
   }
 }

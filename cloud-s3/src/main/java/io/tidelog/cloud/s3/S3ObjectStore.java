@@ -20,6 +20,7 @@ public final class S3ObjectStore implements ObjectStore {
   private static final int MAX_QUEUED_REQUEST_COUNT = 4096;
 
   private final ServerTraits server = new ServerTraits();
+  private final S3Clients clients;
   private final boolean deletesVersions;
   private final TransferClient transfers;
   private final SdkRequestClient sdkRequests;
@@ -31,7 +32,7 @@ public final class S3ObjectStore implements ObjectStore {
    * @param maxConcurrency the number of transfers in flight to each endpoint, and of other requests
    */
   public S3ObjectStore(Settings settings, String name, int maxConcurrency) {
-    var clients = new S3Clients(settings);
+    clients = new S3Clients(settings);
     String bucket = settings.getValue(ObjectStoreSettings.BUCKET);
     deletesVersions = settings.getValue(ObjectStoreSettings.DELETE_VERSIONS);
     transfers = new TransferClient(clients, bucket, name, maxConcurrency, MAX_QUEUED_REQUEST_COUNT);
@@ -94,6 +95,16 @@ public final class S3ObjectStore implements ObjectStore {
   public CompletableFuture<ObjectPage> listObjects(
       String prefix, @Nullable String continuationToken) {
     return sdkRequests.listObjects(prefix, continuationToken);
+  }
+
+  @Override
+  public int getEndpointCount() {
+    return clients.getEndpoints().size();
+  }
+
+  @Override
+  public int getEndpointIndex(String key) {
+    return clients.getEndpointIndex(key);
   }
 
   /** Fails queued requests and aborts those in flight. */

@@ -1,6 +1,7 @@
 package io.tidelog.controller.backup;
 
 import io.netty.buffer.ByteBufInputStream;
+import io.tidelog.cloud.object.BucketMarkers;
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
@@ -45,7 +46,7 @@ public final class BackupStore {
   /** The content of a backup. */
   public record Backup(long timeMs, byte[] snapshot) {}
 
-  private static final String PREFIX = "controller-backups/";
+  private static final String PREFIX = BucketMarkers.BACKUP_PREFIX;
   private static final Pattern KEY = Pattern.compile(PREFIX + "([\\w-]+)/([0-7][0-9a-f]{15})");
 
   private static final String GENERATION_PREFIX = "controller-generations/";
@@ -62,10 +63,26 @@ public final class BackupStore {
     this.executor = executor;
   }
 
-  /** Stores a backup, and then deletes the cluster's earlier backups, but no other key. */
+  ObjectStore getObjectStore() {
+    return store;
+  }
+
+  /**
+   * Stores a backup, and then deletes the cluster's earlier backups, but no other key. Fails unless
+   * every endpoint has the cluster's marker.
+   */
   CompletableFuture<Void> replaceBackup(String clusterId, long version, Backup backup) {
     String key = new Entry(clusterId, version, 0).getKey();
-    return CompletableFuture.supplyAsync(() -> compressBackup(backup), executor)
+    var markers = new BucketMarkers(store, clusterId);
+    return markers
+        .findMissingMarkers()
+        .thenAccept(
+            missing -> {
+              if (!missing.isEmpty()) {
+                throw markers.createMissingMarkerError(missing.getFirst());
+              }
+            })
+        .thenApplyAsync(_ -> compressBackup(backup), executor)
         .thenCompose(content -> store.putObject(key, new ByteArrayBody(content)))
         .thenCompose(_ -> store.listObjects(PREFIX + clusterId + "/", null))
         .thenCompose(

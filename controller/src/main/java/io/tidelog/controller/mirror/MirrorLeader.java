@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /// serves only after these steps, and never again in this term once one reports a conflict.
 ///
 /// 1. Without a generation: check the bucket, create a pair and start a generation.
-/// 2. If the last entry starts a generation: store that generation with a conditional put.
+/// 2. If the last entry starts a generation: store that generation with a conditional put, and mark
+///    the bucket.
 /// 3. Unless a majority has a verified log: run a [MirrorCheck].
 /// 4. Write the unconfirmed entries, and apply them once they are confirmed.
 public final class MirrorLeader implements AutoCloseable {
@@ -43,6 +44,7 @@ public final class MirrorLeader implements AutoCloseable {
   private final TaskScope scope;
   private final Proposer proposer;
   private final Generations generations;
+  private final BucketMonitor bucketMonitor;
   private List<MirrorWriter> writers = List.of();
 
   /** Not null while the controller serves. */
@@ -71,6 +73,7 @@ public final class MirrorLeader implements AutoCloseable {
     scope = new TaskScope(context.scheduler());
     proposer = new Proposer(context, state, consensus, leaderTerm);
     generations = new Generations(scope, context.backups());
+    bucketMonitor = new BucketMonitor(scope, context.backups());
   }
 
   void startTerm() {
@@ -129,7 +132,8 @@ public final class MirrorLeader implements AutoCloseable {
 
   MirrorStatus getStatus() {
     if (!conflict.isEmpty() || (rotation != null && !pair.isUnreachable())) {
-      return new MirrorStatus(pair.isReachable(), false, conflict);
+      return new MirrorStatus(
+          pair.isReachable(), false, conflict, bucketMonitor.getProblem(), false);
     }
     boolean otherLeaderActive = check != null && check.isOtherLeaderActive();
     boolean volumeMissing =
@@ -145,7 +149,8 @@ public final class MirrorLeader implements AutoCloseable {
     } else {
       problem = scope.getLastFailure().isEmpty() ? pair.describeFailures() : scope.getLastFailure();
     }
-    return new MirrorStatus(pair.isReachable(), volumeMissing, problem);
+    return new MirrorStatus(
+        pair.isReachable(), volumeMissing, problem, bucketMonitor.getProblem(), rotation == null);
   }
 
   @Override
@@ -199,7 +204,8 @@ public final class MirrorLeader implements AutoCloseable {
                         "Other controllers or a restore have started generation %d in the bucket."
                             .formatted(requireNonNull(state.getGeneration()).number()));
                   }
-                }),
+                })
+            .thenCompose(_ -> generations.markBucket(state.getClusterId())),
         this::verifyLog);
   }
 
@@ -257,6 +263,7 @@ public final class MirrorLeader implements AutoCloseable {
       // Any later entry tells the next leader that the generation is in the bucket.
       var _ = proposer.submitAction(new LogEntry.PublishConfirmedIndex());
     }
+    bucketMonitor.monitorBucket(state.getClusterId());
     rotation = new MirrorRotation(context, scope, state, pair, proposer);
     notifyServingStarted(rotation);
   }

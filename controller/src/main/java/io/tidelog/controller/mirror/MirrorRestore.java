@@ -10,11 +10,16 @@ import io.tidelog.metadata.state.ClusterState;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +56,9 @@ public final class MirrorRestore {
   private final TaskScope scope;
   private final Generations generations;
   private final Map<String, Integer> readCountsByDamage = new HashMap<>();
+
+  /** The numbers that another cluster has taken in this bucket, which a restore skips. */
+  private final Set<Long> foreignGenerationNumbers = new HashSet<>();
 
   /** {@code requestedClusterId} selects among backups of several clusters, and may be null. */
   public MirrorRestore(MirrorContext context, @Nullable String requestedClusterId) {
@@ -116,7 +124,11 @@ public final class MirrorRestore {
   }
 
   private CompletableFuture<Boolean> startGeneration(MirroredState state) {
-    long number = state.getNextGenerationNumber();
+    long number =
+        LongStream.iterate(state.getNextGenerationNumber(), candidate -> candidate + 1)
+            .filter(candidate -> !foreignGenerationNumbers.contains(candidate))
+            .findFirst()
+            .orElseThrow();
     return context
         .createPair(scope, state.getClusterId(), number, 0)
         .thenCompose(
@@ -170,12 +182,44 @@ public final class MirrorRestore {
             objects ->
                 objects.isEmpty()
                     ? CompletableFuture.completedFuture(Optional.<Source>empty())
-                    : readListedSource(objects.lastEntry().getValue()))
+                    : findLastGeneration(objects))
         .thenCompose(
             generationStart ->
                 generations
                     .listBackups()
                     .thenCompose(backups -> selectSource(generationStart.orElse(null), backups)));
+  }
+
+  /** Returns the first snapshot of the requested cluster's last generation in {@code objects}. */
+  private CompletableFuture<Optional<Source>> findLastGeneration(
+      NavigableMap<Long, ObjectStore.ObjectSummary> objects) {
+    return readGeneration(objects.lastEntry().getValue())
+        .thenCompose(
+            last -> {
+              String clusterId = last.state().getClusterId();
+              if (objects.size() == 1 || clusterId.equals(requestedClusterId)) {
+                return CompletableFuture.completedFuture(Optional.of(last));
+              }
+              if (requestedClusterId != null) {
+                foreignGenerationNumbers.add(objects.lastKey());
+                return findLastGeneration(objects.headMap(objects.lastKey(), false));
+              }
+              return readGeneration(objects.firstEntry().getValue())
+                  .thenApply(first -> Stream.of(first.state().getClusterId(), clusterId))
+                  .thenApply(clusterIds -> selectClusterId(clusterIds.distinct().toList()))
+                  .thenApply(_ -> Optional.of(last));
+            });
+  }
+
+  private CompletableFuture<Source> readGeneration(ObjectStore.ObjectSummary object) {
+    return readListedSource(object)
+        .thenApply(
+            source ->
+                source.orElseThrow(
+                    () ->
+                        new MirrorConflictException(
+                            "%s is on another endpoint than expected. Check the list in object.endpoints."
+                                .formatted(object.key()))));
   }
 
   private CompletableFuture<Source> selectSource(
@@ -185,6 +229,22 @@ public final class MirrorRestore {
             generationStart != null
                 ? List.of(generationStart.state().getClusterId())
                 : backups.stream().map(BackupStore.Entry::clusterId).distinct().toList());
+    if (generationStart != null) {
+      return generations
+          .verifyBucket(clusterId)
+          .thenCompose(_ -> readNewestSource(clusterId, generationStart, backups));
+    }
+    // Only a backup that names no generation can be in a bucket without one.
+    return readNewestSource(clusterId, null, backups)
+        .thenCompose(
+            source ->
+                source.state().getGeneration() == null
+                    ? CompletableFuture.completedFuture(source)
+                    : generations.verifyBucket(clusterId).thenApply(_ -> source));
+  }
+
+  private CompletableFuture<Source> readNewestSource(
+      String clusterId, @Nullable Source generationStart, List<BackupStore.Entry> backups) {
     Optional<BackupStore.Entry> newest =
         backups.stream()
             .filter(backup -> backup.clusterId().equals(clusterId))

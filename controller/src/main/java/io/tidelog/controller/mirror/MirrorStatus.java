@@ -6,7 +6,18 @@ package io.tidelog.controller.mirror;
  * @param reachable whether a volume of the current pair answers
  * @param volumeMissing whether this controller is the leader and a missing volume stops it
  * @param problem why this controller cannot serve although it is the leader, or empty
+ * @param bucketProblem why this leader's bucket is not the cluster's, or empty
+ * @param starting whether this controller is the leader and does not serve yet
  */
-public record MirrorStatus(boolean reachable, boolean volumeMissing, String problem) {
-  public static final MirrorStatus UNKNOWN = new MirrorStatus(false, false, "");
+public record MirrorStatus(
+    boolean reachable,
+    boolean volumeMissing,
+    String problem,
+    String bucketProblem,
+    boolean starting) {
+  public static final MirrorStatus UNKNOWN = createForFollower(false);
+
+  static MirrorStatus createForFollower(boolean reachable) {
+    return new MirrorStatus(reachable, false, "", "", false);
+  }
 }

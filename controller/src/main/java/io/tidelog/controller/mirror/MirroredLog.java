@@ -37,8 +37,7 @@ public final class MirroredLog implements AutoCloseable {
           if (leader != null) {
             leader.checkVolumes();
           }
-          status =
-              leader != null ? leader.getStatus() : new MirrorStatus(pair.isReachable(), false, "");
+          publishStatus();
           startMonitoring();
         });
   }
@@ -83,6 +82,7 @@ public final class MirroredLog implements AutoCloseable {
     endTerm();
     leader = new MirrorLeader(context, state, pair, consensus, leaderTerm, listener);
     leader.startTerm();
+    publishStatus();
   }
 
   public void endTerm() {
@@ -96,6 +96,7 @@ public final class MirroredLog implements AutoCloseable {
   public void replaceMissingMirror() {
     if (leader != null && leader.getStatus().volumeMissing()) {
       leader = leader.replaceMirror();
+      publishStatus();
     }
   }
 
@@ -104,6 +105,11 @@ public final class MirroredLog implements AutoCloseable {
     endTerm();
     scope.close();
     pair.close();
+  }
+
+  private void publishStatus() {
+    status =
+        leader != null ? leader.getStatus() : MirrorStatus.createForFollower(pair.isReachable());
   }
 
   private void onEntryApplied(MirroredState.AppliedEntry applied) {
