@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import java.util.stream.LongStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -53,7 +54,9 @@ class TakeoverTest {
 
   @Test
   void readsNoMoreRecordDataWithALargeBacklogThanWithASmallOne() {
-    long smallReadBytes = measureTakeoverReadBytes(3 * MIB);
+    // The size of the read depends on where in its 2 MiB segment the WAL ends.
+    long smallReadBytes =
+        LongStream.range(0, 8).map(step -> measureTakeoverReadBytes(3 * MIB + step * MIB / 4)).max().orElseThrow();
     long largeReadBytes = measureTakeoverReadBytes(80 * MIB);
     assertTrue(smallReadBytes > 0);
     assertTrue(largeReadBytes <= smallReadBytes, largeReadBytes + " > " + smallReadBytes);
