@@ -132,10 +132,12 @@ final class TailReplay {
     for (int index = 0;
         index < entries.writerIndex();
         index += Integer.BYTES + entries.getInt(index)) {
-      if (entries.getInt(index) < DataEntries.HEADER_SIZE_BYTES + RecordBatches.HEADER_SIZE_BYTES) {
-        throw new CorruptWalException("Batch descriptor of sizeBytes=%d", entries.getInt(index));
-      }
       int batchIndex = index + Integer.BYTES + DataEntries.HEADER_SIZE_BYTES;
+      if (!hasValidSizes(entries, index, batchIndex)) {
+        throw new CorruptWalException(
+            "The batch descriptor at index=%d of the record at position=%d has an invalid size",
+            index, record.position());
+      }
       replayBatch(
           DataEntries.getKey(entries, batchIndex),
           record.value().segmentNumber(),
@@ -143,6 +145,19 @@ final class TailReplay {
           batchIndex,
           view);
     }
+  }
+
+  /** A descriptor has either its batch's header or the whole batch. */
+  private static boolean hasValidSizes(ByteBuf entries, int index, int batchIndex) {
+    int remainingBytes = entries.writerIndex() - batchIndex;
+    if (remainingBytes < RecordBatches.HEADER_SIZE_BYTES) {
+      return false;
+    }
+    int storedBytes = entries.getInt(index) - DataEntries.HEADER_SIZE_BYTES;
+    int batchSizeBytes = RecordBatches.getSizeBytes(entries, batchIndex);
+    return batchSizeBytes >= RecordBatches.HEADER_SIZE_BYTES
+        && storedBytes <= remainingBytes
+        && (storedBytes == RecordBatches.HEADER_SIZE_BYTES || storedBytes == batchSizeBytes);
   }
 
   private @Nullable WalTail createFirstTail(TailKey key, ClusterView view) {

@@ -1,6 +1,5 @@
 package io.tidelog.simulation;
 
-import java.util.stream.LongStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -13,6 +12,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest {
@@ -56,7 +56,10 @@ class TakeoverTest {
   void readsNoMoreRecordDataWithALargeBacklogThanWithASmallOne() {
     // The size of the read depends on where in its 2 MiB segment the WAL ends.
     long smallReadBytes =
-        LongStream.range(0, 8).map(step -> measureTakeoverReadBytes(3 * MIB + step * MIB / 4)).max().orElseThrow();
+        LongStream.range(0, 8)
+            .map(step -> measureTakeoverReadBytes(3 * MIB + step * MIB / 4))
+            .max()
+            .orElseThrow();
     long largeReadBytes = measureTakeoverReadBytes(80 * MIB);
     assertTrue(smallReadBytes > 0);
     assertTrue(largeReadBytes <= smallReadBytes, largeReadBytes + " > " + smallReadBytes);
