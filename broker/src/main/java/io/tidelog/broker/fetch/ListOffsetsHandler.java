@@ -118,7 +118,7 @@ public final class ListOffsetsHandler implements ApiHandler {
     if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
       value =
           new TimestampedOffset(
-              endOffset, -1, endOffset == leader.getHighWatermark() ? leader.getLeaderEpoch() : 0);
+              endOffset, -1, endOffset == leader.getHighWatermark() ? leader.getLeaderEpoch() : getEarliestLeaderEpoch(leader, endOffset));
     } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
         || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
       long offset = findEarliestOffset(leader, client);
@@ -138,13 +138,14 @@ public final class ListOffsetsHandler implements ApiHandler {
 
   /**
    * Clients order positions by epoch first, so the result does not exceed the epoch of the record
-   * at {@code offset}. With the epoch of an earlier lost range, they would detect a truncation.
+   * at {@code offset}. With the epoch of an earlier lost range or of a deleted topic, they would detect a truncation.
    */
-  private static int getEarliestLeaderEpoch(ReadablePartition leader, long offset) {
+  private int getEarliestLeaderEpoch(ReadablePartition leader, long offset) {
+    Topic topic = directory.getLog().getView().findTopic(leader.getPartitionId());
     return leader.getLostRanges().stream()
         .filter(range -> range.endOffset() <= offset)
         .mapToInt(range -> range.leaderEpoch() + 1)
         .max()
-        .orElse(0);
+        .orElse(topic == null ? leader.getLeaderEpoch() : topic.firstLeaderEpoch());
   }
 }
