@@ -4,7 +4,6 @@ import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
@@ -21,7 +20,7 @@ final class ClientConnections {
   }
 
   ClientConnections(SimulatedCluster cluster, RetryingProducer.Library library) {
-    softwareName = library.name().toLowerCase(Locale.ROOT);
+    softwareName = library == RetryingProducer.Library.JAVA ? "apache-kafka-java" : "librdkafka";
     this.cluster = cluster;
   }
 

@@ -1,5 +1,6 @@
 package io.tidelog.broker.network;
 
+import org.jspecify.annotations.Nullable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -31,6 +32,7 @@ public final class ClientState {
   private final AtomicBoolean refreshPending = new AtomicBoolean();
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private volatile ClientInformation information = ClientInformation.EMPTY;
+  private volatile boolean hasLibrdkafkaClientId;
   private volatile boolean consumer;
   private volatile boolean nonIdempotentProducer;
   private volatile boolean bootstrapConnection;
@@ -99,12 +101,21 @@ public final class ClientState {
     this.information = information;
   }
 
+  public void recordClientId(@Nullable String clientId) {
+    hasLibrdkafkaClientId = clientId != null && clientId.equals("rdkafka");
+  }
+
   public boolean isJavaClient() {
     return information.softwareName().equals(JAVA_CLIENT_NAME);
   }
 
+  public boolean isFranzGoClient() {
+    return information.softwareName().equals("kgo");
+  }
+
+  /** Also recognizes a wrapper that keeps only the library's default {@code client.id}. */
   public boolean isLibrdkafkaClient() {
-    return isLibrdkafkaClient(information);
+    return hasLibrdkafkaClientId || isLibrdkafkaClient(information);
   }
 
   /**

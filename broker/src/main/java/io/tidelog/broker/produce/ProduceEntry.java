@@ -1,5 +1,6 @@
 package io.tidelog.broker.produce;
 
+import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.log.state.RetryTracker;
@@ -39,6 +40,8 @@ final class ProduceEntry {
   /** {@code AppendResult.isResumed}, if the batch has no error. */
   boolean resumed;
 
+  DuplicateEvidence duplicateEvidence = DuplicateEvidence.NONE;
+
   boolean transactional;
 
   /** The leader epoch for which the transaction is being verified or has been. */
@@ -69,6 +72,7 @@ final class ProduceEntry {
     producerId = -1;
     leaderEpoch = RetryTracker.NO_LEADER_EPOCH;
     oldest = false;
+    duplicateEvidence = DuplicateEvidence.NONE;
     transactional = false;
     verifiedLeaderEpoch = RetryTracker.NO_LEADER_EPOCH;
     error = Errors.NONE;
@@ -82,6 +86,7 @@ final class ProduceEntry {
   void setError(Errors error) {
     this.error = error;
     decided = true;
+    duplicateEvidence = DuplicateEvidence.NONE;
     baseOffset = -1;
     logAppendTimeMs = -1;
   }

@@ -1,5 +1,7 @@
 package io.tidelog.broker.produce;
 
+import io.tidelog.log.state.SequenceRestartDetector;
+import io.tidelog.broker.network.ClientState;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
@@ -42,6 +44,7 @@ final class ProduceProcessor implements RequestProcessor {
   private final DataRequestAuthorizer guard;
   private final TrafficCounters principalCounters;
   private final RetryTracker retries = new RetryTracker();
+  private final SequenceRestartDetector restarts = new SequenceRestartDetector();
 
   private boolean hasStartedRequest;
   private boolean hasValidatedRequest;
@@ -130,6 +133,9 @@ final class ProduceProcessor implements RequestProcessor {
               entry.baseSequence,
               entry.oldest,
               entry.error);
+      if (entry.baseSequence == 0 || restarts.isTracking()) {
+        detectSequenceRestart(entry);
+      }
       if (entry.error == Errors.NONE) {
         entry.topic.getCounters().recordProduce(entry.batchSizeBytes, entry.recordCount);
         sizeBytes += entry.batchSizeBytes;
@@ -151,6 +157,26 @@ final class ProduceProcessor implements RequestProcessor {
     if (request.acks != 0) {
       request.writeResponse(
           output, service.getLoop(connection).hints, connection.getClient().getListenerName());
+    }
+  }
+
+  /** Java and librdkafka restart their sequences only with a new epoch or producer id. */
+  private void detectSequenceRestart(ProduceEntry entry) {
+    ClientState client = connection.getClient();
+    if (client.isJavaClient() || client.isLibrdkafkaClient()) {
+      return;
+    }
+    Errors error =
+        restarts.recordOutcome(
+            entry.partitionId,
+            entry.producerId,
+            entry.producerEpoch,
+            entry.baseSequence,
+            entry.duplicateEvidence,
+            client.isFranzGoClient(),
+            entry.error);
+    if (error != entry.error) {
+      entry.setError(error);
     }
   }
 

@@ -176,6 +176,7 @@ final class RequestAppender {
     } else {
       entry.setError(result.getStatus().getError());
     }
+    entry.duplicateEvidence = result.getDuplicateEvidence();
     entry.commitSequence = result.getCommitSequence();
     entry.logStartOffset = partition.getLogStartOffset();
     operation.lastCommitSequence = entry.commitSequence;

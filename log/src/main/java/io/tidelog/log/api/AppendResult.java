@@ -41,7 +41,22 @@ public final class AppendResult {
     }
   }
 
+  /** Why a batch counts as stored earlier. Only sequence 0 can have a known checksum. */
+  public enum DuplicateEvidence {
+    /** The batch is no duplicate. */
+    NONE,
+    /** The stored batch of that sequence has the same checksum. */
+    SAME_CHECKSUM,
+    /** One of the producer's last five batches has the same sequences. */
+    RECENT_SEQUENCE,
+    /** As RECENT_SEQUENCE, but that batch is known to have another checksum. */
+    DIFFERENT_CHECKSUM,
+    /** Its sequences precede the producer's last five batches. */
+    OLD_SEQUENCE
+  }
+
   private Status status = Status.WAL_FULL;
+  private DuplicateEvidence duplicateEvidence = DuplicateEvidence.NONE;
   private long baseOffset;
   private long commitSequence;
   private boolean resumed;
@@ -50,6 +65,14 @@ public final class AppendResult {
     this.status = status;
     this.baseOffset = baseOffset;
     this.commitSequence = commitSequence;
+  }
+
+  public void setDuplicateEvidence(DuplicateEvidence duplicateEvidence) {
+    this.duplicateEvidence = duplicateEvidence;
+  }
+
+  public DuplicateEvidence getDuplicateEvidence() {
+    return duplicateEvidence;
   }
 
   public void setResumed(boolean resumed) {

@@ -31,6 +31,13 @@ final class BatchTimestamps {
 
   /** Sets the maximum timestamp and the checksum. Needs only the batch's header. */
   static void replaceMaxTimestamp(ByteBuf buffer, int index, long timestamp) {
+    buffer
+        .setInt(index + RecordBatches.CHECKSUM_OFFSET, computeChecksum(buffer, index, timestamp))
+        .setLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET, timestamp);
+  }
+
+  /** Returns the checksum that the batch would have with the maximum timestamp {@code timestamp}. */
+  static int computeChecksum(ByteBuf buffer, int index, long timestamp) {
     long changedBits = Long.reverseBytes(RecordBatches.getMaxTimestamp(buffer, index) ^ timestamp);
     int remainder =
         appendZeroBytes((int) changedBits, Integer.BYTES) ^ (int) (changedBits >>> Integer.SIZE);
@@ -38,12 +45,8 @@ final class BatchTimestamps {
         RecordBatches.getSizeBytes(buffer, index)
             - RecordBatches.MAX_TIMESTAMP_OFFSET
             - Integer.BYTES;
-    int checksumIndex = index + RecordBatches.CHECKSUM_OFFSET;
-    buffer
-        .setLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET, timestamp)
-        .setInt(
-            checksumIndex,
-            buffer.getInt(checksumIndex) ^ appendZeroBytes(remainder, remainingBytes));
+    return buffer.getInt(index + RecordBatches.CHECKSUM_OFFSET)
+        ^ appendZeroBytes(remainder, remainingBytes);
   }
 
   private static int appendZeroBytes(int remainder, int byteCount) {

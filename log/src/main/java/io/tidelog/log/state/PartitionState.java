@@ -1,5 +1,6 @@
 package io.tidelog.log.state;
 
+import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Stored;
@@ -33,8 +34,8 @@ public final class PartitionState {
       int lastLeaderEpoch,
       HandoffBatches handoffBatches) {}
 
-  /** What undoes a marker in the producer table. */
-  private record UnconfirmedMarker(long offset, long producerId, byte[] previousEntry) {}
+  /** A producer's entry before a marker, or before a batch that displaced an unconfirmed one. */
+  private record UndoRecord(long offset, long producerId, byte[] previousEntry) {}
 
   private static final RecordCodec<Snapshot> CODEC = RecordCodec.of(Snapshot.class);
   private static final int FIXED_SIZE_BYTES = 64;
@@ -48,7 +49,7 @@ public final class PartitionState {
   private @Nullable KeyedRecords keyedRecords;
 
   /** In offset order, and null instead of empty. */
-  private @Nullable ArrayDeque<UnconfirmedMarker> unconfirmedMarkers;
+  private @Nullable ArrayDeque<UndoRecord> undoRecords;
 
   private long endOffset;
   private long highWatermark;
@@ -177,6 +178,7 @@ public final class PartitionState {
       ByteBuf buffer, int index, boolean oldest, ProducerBudget budget, AppendResult result) {
     result.setOutcome(Status.APPENDED, -1, 0);
     result.setResumed(false);
+    result.setDuplicateEvidence(DuplicateEvidence.NONE);
     if (RecordBatches.getProducerId(buffer, index) >= 0) {
       checkProducer(buffer, index, oldest, budget, result);
     }
@@ -209,12 +211,22 @@ public final class PartitionState {
       applyMarker(RecordBatches.wrapBatch(buffer, index), baseOffset);
       return;
     }
+    if (baseOffset - highWatermark >= ProducerTable.BATCHES_PER_ENTRY) {
+      int entry = producers.findEntry(producerId);
+      if (producers.isFullFrom(entry, highWatermark)) {
+        addUndoRecord(new UndoRecord(baseOffset, producerId, producers.copyEntry(entry)));
+      }
+    }
+    int baseSequence = RecordBatches.getBaseSequence(buffer, index);
     producers.recordBatch(
         producerId,
         RecordBatches.getProducerEpoch(buffer, index),
-        RecordBatches.getBaseSequence(buffer, index),
+        baseSequence,
         baseOffset,
         offsetCount);
+    if (baseSequence == 0) {
+      producers.recordFirstChecksum(producerId, computeContentChecksum(buffer, index));
+    }
     if (RecordBatches.isTransactional(buffer, index)) {
       if (transactions == null) {
         transactions = new TransactionIndex();
@@ -229,10 +241,10 @@ public final class PartitionState {
     if (transactions != null) {
       transactions.confirmOffsets(confirmedOffset);
     }
-    while (unconfirmedMarkers != null && unconfirmedMarkers.getFirst().offset() < confirmedOffset) {
-      unconfirmedMarkers.removeFirst();
-      if (unconfirmedMarkers.isEmpty()) {
-        unconfirmedMarkers = null;
+    while (undoRecords != null && undoRecords.getFirst().offset() < confirmedOffset) {
+      undoRecords.removeFirst();
+      if (undoRecords.isEmpty()) {
+        undoRecords = null;
       }
     }
     if (keyedRecords != null) {
@@ -245,11 +257,11 @@ public final class PartitionState {
     if (endOffset > highWatermark) {
       endOffset = highWatermark;
       // A marker's epochs would make the next owner ignore its repetition.
-      if (unconfirmedMarkers != null) {
-        unconfirmedMarkers
+      if (undoRecords != null) {
+        undoRecords
             .reversed()
-            .forEach(marker -> producers.undoMarker(marker.producerId(), marker.previousEntry()));
-        unconfirmedMarkers = null;
+            .forEach(undo -> producers.restoreEntry(undo.producerId(), undo.previousEntry()));
+        undoRecords = null;
       }
       producers.truncateBatches(highWatermark);
       if (transactions != null) {
@@ -391,9 +403,16 @@ public final class PartitionState {
       result.setOutcome(Status.UNKNOWN_SEQUENCE, -1, 0);
     } else if (status == Status.OLD_DUPLICATE || status == Status.OUT_OF_ORDER_SEQUENCE) {
       long baseOffset = handoffBatches.findBaseOffset(producerId, epoch, baseSequence, offsetCount);
-      if (baseOffset >= 0) {
+      // After more offsets, the producer may be about to reach the same sequence again.
+      if (baseOffset >= 0 && endOffset - baseOffset < ProducerTable.MAX_SEQUENCE_DISTANCE) {
         result.setOutcome(Status.DUPLICATE, baseOffset, 0);
+        result.setDuplicateEvidence(DuplicateEvidence.OLD_SEQUENCE);
       }
+    }
+    if (baseSequence == 0 && result.getDuplicateEvidence() != DuplicateEvidence.NONE) {
+      result.setDuplicateEvidence(
+          producers.compareFirstChecksum(
+              entry, computeContentChecksum(buffer, index), result.getDuplicateEvidence()));
     }
   }
 
@@ -417,13 +436,22 @@ public final class PartitionState {
     byte[] previousEntry =
         producers.recordMarker(
             marker.producerId(), marker.producerEpoch(), getCoordinatorEpoch(marker));
-    if (unconfirmedMarkers == null) {
-      unconfirmedMarkers = new ArrayDeque<>(1);
-    }
-    unconfirmedMarkers.add(new UnconfirmedMarker(offset, marker.producerId(), previousEntry));
+    addUndoRecord(new UndoRecord(offset, marker.producerId(), previousEntry));
     if (transactions != null) {
       transactions.recordMarker(marker.producerId(), offset, RecordBatches.isAbortMarker(marker));
     }
+  }
+
+  private void addUndoRecord(UndoRecord undoRecord) {
+    if (undoRecords == null) {
+      undoRecords = new ArrayDeque<>(1);
+    }
+    undoRecords.add(undoRecord);
+  }
+
+  /** Returns a checksum that does not depend on the batch's LogAppendTime. */
+  private static int computeContentChecksum(ByteBuf buffer, int index) {
+    return BatchTimestamps.computeChecksum(buffer, index, 0);
   }
 
   /** Returns the first offset of the producer's open transaction, or -1. */

@@ -1,5 +1,6 @@
 package io.tidelog.log.state;
 
+import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
 import static io.tidelog.log.state.ProducerEntries.NO_ENTRY;
 
@@ -22,11 +23,15 @@ import java.util.function.LongUnaryOperator;
 ///          0     8  producerId        complemented
 ///          8     4  nextSequence      31 bits; the sign bit is RESUMED_FLAG
 ///         12     4  updateTimeSeconds
-///         16     4  coordinatorEpoch
+///         16     4  coordinatorEpoch  negative before the first marker
 ///         20     2  producerEpoch
 ///         22     2  offsetHighBits    bits 36 to 51 of the newest batch's base offset
 ///         24  5 x 8 batches           newest first, 0 if absent: the offset count (28 bits)
 ///                                     above the low 36 bits of the base offset
+///
+/// Before the first marker, `coordinatorEpoch` is -1 or describes the epoch's start in its low 31
+/// bits. With RESUMED_FLAG that is the first stored sequence. Without it, that is the checksum of
+/// the batch at sequence 0, until WRAPPED replaces it.
 ///
 /// Time is the seconds for which the partition has had an owner, so a wrong clock expires nothing.
 final class ProducerTable {
@@ -41,11 +46,19 @@ final class ProducerTable {
   private static final int BATCHES = 24;
   private static final int LAST_BATCH = ENTRY_SIZE_BYTES - Long.BYTES;
 
+  static final int BATCHES_PER_ENTRY = (ENTRY_SIZE_BYTES - BATCHES) / Long.BYTES;
+
   private static final int OFFSET_BIT_COUNT = 36;
   private static final long OFFSET_MASK = (1L << OFFSET_BIT_COUNT) - 1;
 
   /** Set unless the partition has seen this epoch from sequence 0. */
   private static final int RESUMED_FLAG = Integer.MIN_VALUE;
+
+  /** Sequences wrap at 2^31, so one that is lower by more than this is a later one. */
+  static final int MAX_SEQUENCE_DISTANCE = 1 << 30;
+
+  /** The partition has stored every sequence of this epoch at least once. */
+  private static final int WRAPPED = -2;
 
   private final ProducerEntries entries;
   private int timeSeconds;
@@ -101,7 +114,7 @@ final class ProducerTable {
   }
 
   int getCoordinatorEpoch(int entry) {
-    return entry == NO_ENTRY ? -1 : entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
+    return entry == NO_ENTRY ? -1 : Math.max(-1, entries.getBuffer().getInt(entry + COORDINATOR_EPOCH));
   }
 
   /** Compares a batch of the entry's epoch, or of a later one, with the expected sequence. */
@@ -130,7 +143,7 @@ final class ProducerTable {
             : Status.OUT_OF_ORDER_SEQUENCE,
         -1,
         0);
-    if (!sameEpoch || buffer.getLong(entry + BATCHES) == 0) {
+    if (!sameEpoch || (sequence == 0 && buffer.getLong(entry + BATCHES) == 0)) {
       return;
     }
     // A producer that retries is not idle.
@@ -145,14 +158,52 @@ final class ProducerTable {
       sequence = addToSequence(sequence, -getOffsetCount(batch));
       if (sequence == baseSequence && getOffsetCount(batch) == offsetCount) {
         result.setOutcome(Status.DUPLICATE, offset, 0);
+        result.setDuplicateEvidence(DuplicateEvidence.RECENT_SEQUENCE);
         return;
       }
     }
-    // Sequences wrap, so the batch counts as earlier only if the partition has the offsets for it.
-    int distance = sequence - baseSequence;
-    if (sequenceField >= 0 && baseSequence >= 0 && distance >= offsetCount && distance <= offset) {
+    int distance = addToSequence(sequence, -baseSequence);
+    if (baseSequence >= 0
+        && distance >= offsetCount
+        && distance <= Math.min(countStoredSequences(entry, sequence), MAX_SEQUENCE_DISTANCE)) {
       result.setOutcome(Status.OLD_DUPLICATE, -1, 0);
+      result.setDuplicateEvidence(DuplicateEvidence.OLD_SEQUENCE);
     }
+  }
+
+  /** Refines the {@code evidence} for a duplicate at sequence 0 by its {@code checksum}. */
+  DuplicateEvidence compareFirstChecksum(int entry, int checksum, DuplicateEvidence evidence) {
+    int field = entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
+    if (field >= WRAPPED || entries.getBuffer().getInt(entry + NEXT_SEQUENCE) < 0) {
+      return evidence;
+    }
+    if (field == encodeChecksum(checksum)) {
+      return DuplicateEvidence.SAME_CHECKSUM;
+    }
+    return evidence == DuplicateEvidence.RECENT_SEQUENCE
+        ? DuplicateEvidence.DIFFERENT_CHECKSUM
+        : evidence;
+  }
+
+  /** Follows {@link #recordBatch} for sequence 0. */
+  void recordFirstChecksum(long producerId, int checksum) {
+    int entry = findEntry(producerId);
+    int field = entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
+    if (field < 0 && field != WRAPPED) {
+      entries.getBuffer().putInt(entry + COORDINATOR_EPOCH, encodeChecksum(checksum));
+    }
+  }
+
+  /** Returns whether the entry has five batches, all at {@code minOffset} or above. */
+  boolean isFullFrom(int entry, long minOffset) {
+    long oldestBatch = entry == NO_ENTRY ? 0 : entries.getBuffer().getLong(entry + LAST_BATCH);
+    return oldestBatch != 0 && getBaseOffset(oldestBatch, getNewestOffset(entry)) >= minOffset;
+  }
+
+  byte[] copyEntry(int entry) {
+    var copy = new byte[ENTRY_SIZE_BYTES];
+    entries.getBuffer().get(entry, copy);
+    return copy;
   }
 
   void recordBatch(
@@ -166,6 +217,9 @@ final class ProducerTable {
       buffer.putLong(field, keepBatches ? buffer.getLong(field - Long.BYTES) : 0);
     }
     int flag = baseSequence == 0 || (contiguous && sequenceField >= 0) ? 0 : RESUMED_FLAG;
+    if ((flag == 0 ? baseSequence + offsetCount < 0 : !contiguous) && getCoordinatorEpoch(entry) < 0) {
+      buffer.putInt(entry + COORDINATOR_EPOCH, flag == 0 ? WRAPPED : baseSequence | Integer.MIN_VALUE);
+    }
     buffer
         .putLong(
             entry + BATCHES, ((long) offsetCount << OFFSET_BIT_COUNT) | (baseOffset & OFFSET_MASK))
@@ -173,27 +227,26 @@ final class ProducerTable {
         .putInt(entry + NEXT_SEQUENCE, addToSequence(baseSequence, offsetCount) | flag);
   }
 
-  /** Returns the producer's previous entry, with which {@link #undoMarker} reverts the change. */
+  /** Returns the producer's previous entry, with which {@link #restoreEntry} reverts the change. */
   byte[] recordMarker(long producerId, short epoch, int coordinatorEpoch) {
     int existing = findEntry(producerId);
     int entry = existing == NO_ENTRY ? updateEntry(producerId, epoch) : existing;
-    var previous = new byte[ENTRY_SIZE_BYTES];
-    entries.getBuffer().get(entry, previous);
+    byte[] previous = copyEntry(entry);
     entries
         .getBuffer()
         .putInt(updateEntry(producerId, epoch) + COORDINATOR_EPOCH, coordinatorEpoch);
     return previous;
   }
 
-  /** Also removes the producer's batches after the marker. */
-  void undoMarker(long producerId, byte[] previousEntry) {
+  /** Reverts all of the producer's batches and markers since {@code previousEntry} was copied. */
+  void restoreEntry(long producerId, byte[] previousEntry) {
     int entry = findEntry(producerId);
     if (entry != NO_ENTRY) {
       entries.getBuffer().put(entry, previousEntry).putInt(entry + UPDATE_TIME, timeSeconds);
     }
   }
 
-  /** Removes the batches from {@code endOffset}, so that their retries are appended. */
+  /** Removes the entries' batches from {@code endOffset}, so that their retries are appended. */
   void truncateBatches(long endOffset) {
     ByteBuffer buffer = entries.getBuffer();
     entries.forEachEntry(
@@ -295,6 +348,19 @@ final class ProducerTable {
     entries.close();
   }
 
+  /** Returns how many consecutive sequences before {@code sequence} are known to be stored. */
+  private int countStoredSequences(int entry, int sequence) {
+    int field = entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
+    if (entries.getBuffer().getInt(entry + NEXT_SEQUENCE) < 0) {
+      return field >= -1 ? 0 : addToSequence(sequence, -field);
+    }
+    return field == WRAPPED ? Integer.MAX_VALUE : sequence;
+  }
+
+  private static int encodeChecksum(int checksum) {
+    return Math.min(checksum | Integer.MIN_VALUE, WRAPPED - 1);
+  }
+
   /** Returns the sequence field of an epoch that the partition has not seen. */
   private int getInitialSequenceField(int entry, long producerId) {
     return entry == NO_ENTRY && producerId <= maxExpiredProducerId ? RESUMED_FLAG : 0;
@@ -304,7 +370,7 @@ final class ProducerTable {
     int existing = findEntry(producerId);
     int entry = existing == NO_ENTRY ? entries.addEntry(producerId) : existing;
     ByteBuffer buffer = entries.getBuffer();
-    if (existing == NO_ENTRY) {
+    if (existing == NO_ENTRY || (epoch > getEpoch(entry) && getCoordinatorEpoch(entry) < 0)) {
       buffer.putInt(entry + COORDINATOR_EPOCH, -1);
     }
     if (existing == NO_ENTRY || epoch > getEpoch(entry)) {

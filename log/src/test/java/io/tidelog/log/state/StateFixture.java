@@ -18,6 +18,7 @@ final class StateFixture {
 
   final AppendResult result = new AppendResult();
   PartitionState state;
+  boolean confirmsAppends = true;
   private final ProducerBudget budget;
   private int leaderEpoch;
 
@@ -35,10 +36,11 @@ final class StateFixture {
   }
 
   AppendResult.Status appendIdempotent(long producerId, int sequence, boolean oldest) {
-    return appendBatch(
-        MemoryRecords.withIdempotentRecords(
-            Compression.NONE, producerId, (short) 0, sequence, RECORD),
-        oldest);
+    return appendBatch(createIdempotentBatch(producerId, sequence), oldest);
+  }
+
+  static MemoryRecords createIdempotentBatch(long producerId, int sequence) {
+    return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 0, sequence, RECORD);
   }
 
   AppendResult.Status appendTransactional(long producerId, int sequence) {
@@ -61,7 +63,7 @@ final class StateFixture {
     if (result.getStatus() == AppendResult.Status.APPENDED) {
       RecordBatches.assignOffset(batch, 0, state.getEndOffset(), leaderEpoch);
       state.applyBatch(batch, 0);
-      state.confirmOffsets(state.getEndOffset());
+if (confirmsAppends) { state.confirmOffsets(state.getEndOffset()); }
     }
     return result.getStatus();
   }

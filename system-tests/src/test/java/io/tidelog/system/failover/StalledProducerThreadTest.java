@@ -61,13 +61,22 @@ class StalledProducerThreadTest {
 
   @Test
   void acknowledgesNoBatchThatWasOvertaken() throws ReflectiveOperationException {
+    assertOvertakenBatchFails("librdkafka", "application");
+  }
+
+  @Test
+  void recognizesWrapperByTheDefaultClientId() throws ReflectiveOperationException {
+    assertOvertakenBatchFails("wrapper", "rdkafka");
+  }
+
+  private void assertOvertakenBatchFails(String softwareName, String clientId) throws ReflectiveOperationException {
     try (var fixture = new FailoverFixture(2, Map.of());
         var producer =
             new RecordingProducer(
                 Library.LIBRDKAFKA,
                 fixture.cluster.getBootstrap(),
                 Map.of(
-                    "debug",
+"client.software.name", softwareName, "client.software.version", "1.0", "client.id", clientId, "debug",
                     "msg,metadata,protocol",
                     "topic.metadata.refresh.interval.ms",
                     600_000))) {

@@ -131,16 +131,18 @@ class ProduceProtocolTest {
 
   @Test
   void answersRetriesOfTheLastFiveBatchesWithTheirOffsetsAlsoAfterMove() {
+    MemoryRecords firstBatch = createIdempotentBatch(1, 0, 0, "value");
     try (WireClient first = FIXTURE.createTopic("retried", 1)) {
-      for (int sequence = 0; sequence < 6; sequence++) {
+      assertAppended(0, produceBatch(first, "retried", firstBatch));
+      for (int sequence = 1; sequence < 6; sequence++) {
         assertAppended(
             sequence,
             produceBatch(first, "retried", createIdempotentBatch(1, 0, sequence, "value")));
       }
-      assertRetriesAreDeduplicated(first);
+      assertRetriesAreDeduplicated(first, firstBatch);
     }
     try (WireClient second = FIXTURE.moveTopic("retried", 1)) {
-      assertRetriesAreDeduplicated(second);
+      assertRetriesAreDeduplicated(second, firstBatch);
       assertAppended(6, produceBatch(second, "retried", createIdempotentBatch(1, 0, 6, "value")));
     }
   }
@@ -314,7 +316,7 @@ class ProduceProtocolTest {
     }
   }
 
-  private static void assertRetriesAreDeduplicated(WireClient client) {
+  private static void assertRetriesAreDeduplicated(WireClient client, MemoryRecords firstBatch) {
     for (int sequence = 1; sequence < 6; sequence++) {
       assertAppended(
           sequence,
@@ -322,7 +324,7 @@ class ProduceProtocolTest {
     }
     assertError(
         Errors.DUPLICATE_SEQUENCE_NUMBER,
-        produceBatch(client, "retried", createIdempotentBatch(1, 0, 0, "value")).errorCode());
+        produceBatch(client, "retried", firstBatch).errorCode());
     assertEquals(6, listOffset(client, "retried", ListOffsetsRequest.LATEST_TIMESTAMP).offset());
   }
 
