@@ -1,5 +1,7 @@
 package io.tidelog.broker;
 
+import io.tidelog.broker.partition.FenceCheck;
+import io.tidelog.controller.client.ViewFreshness;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -150,6 +152,7 @@ public final class BrokerNode implements Node {
             pacer,
             clock,
             log,
+            new FenceCheck(this::getViewFreshness, log::confirmOwnership),
             apis,
             security,
             metrics,
@@ -278,6 +281,10 @@ public final class BrokerNode implements Node {
         statistics.walUsedBytes(),
         warmUp.isRunning() ? BrokerHealth.WARMING_UP : monitor.getHealth(),
         controlPlane.getCoordinatorState());
+  }
+
+  private ViewFreshness getViewFreshness() {
+    return session.getViewFreshness();
   }
 
   private void applyUpdate(long epoch, ClusterUpdate update) {

@@ -1,5 +1,7 @@
 package io.tidelog.broker;
 
+import io.tidelog.broker.partition.FenceCheck;
+import io.tidelog.broker.discovery.StaleViewGuard;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -57,6 +59,7 @@ public final class KafkaListener implements AutoCloseable {
   private final MetadataHandler metadataHandler;
   private final ApiAuthorizer authorizer;
   private final SocketServer server;
+  private final FenceCheck fenceCheck;
 
   /** Binds the port, and so must not run on an event loop. {@code apis} must be complete. */
   public KafkaListener(
@@ -65,11 +68,12 @@ public final class KafkaListener implements AutoCloseable {
       Pacer pacer,
       ClusterClock clock,
       Log log,
+ FenceCheck fenceCheck,
       ApiRegistry apis,
       BrokerSecurity security,
       PrometheusRegistry metrics,
       LongConsumer produceLatencyListener) {
-
+    this.fenceCheck = fenceCheck;
     executors = new RequestExecutors(security.getRequestQuota(), metrics);
     int brokerId = settings.getValue(NodeSettings.NODE_ID);
     var apiVersions =
@@ -101,7 +105,7 @@ public final class KafkaListener implements AutoCloseable {
     endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
     endpoints.put(
         ApiKeys.FETCH,
-        new FetchService(settings, directory, loops.getLoops(), traffic, pacer)
+        new FetchService(settings, directory, fenceCheck, loops.getLoops(), traffic, pacer)
             .getEndpoint(security));
 
     log.addListener(directory);
@@ -183,13 +187,14 @@ public final class KafkaListener implements AutoCloseable {
 
   private void addEndpoint(
       ApiKeys apiKey, int minVersion, int maxVersion, EncodingHandler handler) {
+    EncodingHandler guarded = StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
     ApiEndpoint previous =
         endpoints.put(
             apiKey,
             new ApiEndpoint(
                 (short) minVersion,
                 (short) maxVersion,
-                connection -> new HandlerProcessor(connection, handler, executors)));
+                connection -> new HandlerProcessor(connection, guarded, executors)));
     checkState(previous == null, "%s has two handlers", apiKey);
   }
 

@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import io.tidelog.controller.client.ViewFreshness;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
@@ -126,6 +127,10 @@ final class SimulatedBroker {
 
   FailureInjector getFailures() {
     return failures;
+  }
+
+  ViewFreshness getViewFreshness() {
+    return session.getViewFreshness();
   }
 
   BrokerLog getLog() {

@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import io.tidelog.broker.partition.FenceCheck;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchService;
@@ -89,7 +90,7 @@ final class SimulatedListener {
             traffic,
             pacer,
             clock::getTimeMs);
-    var fetch = new FetchService(settings, directory, List.of(loop), traffic, pacer);
+    var fetch = new FetchService(settings, directory, new FenceCheck(broker::getViewFreshness, log::confirmOwnership), List.of(loop), traffic, pacer);
     log.addListener(directory);
     endpoints =
         Map.of(

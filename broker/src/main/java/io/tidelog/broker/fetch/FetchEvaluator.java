@@ -61,6 +61,10 @@ final class FetchEvaluator {
         return false;
       }
     }
+    if (request.mayBeFenced) {
+      setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+      return false;
+    }
     // The check is read first, so that the offsets and the status are not older than its result.
     boolean ownershipConfirmed = entry.ownershipCheck != null && entry.ownershipCheck.getNow(false);
     entry.logStartOffset = partition.getLogStartOffset();

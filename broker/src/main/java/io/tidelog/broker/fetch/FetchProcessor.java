@@ -1,5 +1,6 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
@@ -51,6 +52,8 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private Errors sessionError = Errors.NONE;
   private long startNs;
   private long deadlineNs;
+  private boolean awaitingFenceCheck;
+  private long fenceDeadlineNs;
   private long lastResponseNs;
   private boolean lastResponseTruncated = true;
   private boolean lastResponseFailed;
@@ -111,6 +114,20 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     }
     FetchLoop loop = service.getLoop(connection);
     long nowNs = connection.getTimeNs();
+    request.mayBeFenced = !service.fenceCheck.checkOwnership(startNs, nowNs);
+    if (request.mayBeFenced) {
+      if (!awaitingFenceCheck) {
+        awaitingFenceCheck = true;
+        fenceDeadlineNs = nowNs + FenceCheck.TIMEOUT_NS;
+      }
+      if (nowNs - fenceDeadlineNs < 0) {
+        phase = Phase.WAITING;
+        connection.wakeUpAt(nowNs + FenceCheck.RETRY_INTERVAL_NS);
+        return false;
+      }
+      session.forEachEntry(session::onEntryChanged);
+    }
+    awaitingFenceCheck = false;
     int throttleMs = guard.checkThrottleTimeMs();
     List<FetchEntry> entries = sessionError == Errors.NONE ? session.getCandidates() : List.of();
     plan.evaluateEntries(

@@ -28,6 +28,9 @@ final class FetchRequest {
   int minBytes;
   int maxBytes;
   boolean readCommitted;
+
+  /** Whether the broker lacks evidence that it still owns its partitions. */
+  boolean mayBeFenced;
   int sessionId;
   int sessionEpoch;
 

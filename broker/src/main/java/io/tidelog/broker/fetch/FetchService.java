@@ -1,5 +1,6 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.Connection;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
  */
 public final class FetchService implements Log.Listener {
   final PartitionDirectory directory;
+  final FenceCheck fenceCheck;
   final TrafficMetrics metrics;
   final int maxResponseBytes;
   final FetchEntryBudget entryBudget = new FetchEntryBudget(HeapShare.getBytes(6));
@@ -32,10 +34,12 @@ public final class FetchService implements Log.Listener {
   public FetchService(
       Settings settings,
       PartitionDirectory directory,
+ FenceCheck fenceCheck,
       List<NetworkLoop> networkLoops,
       TrafficMetrics metrics,
       Pacer pacer) {
     this.directory = directory;
+    this.fenceCheck = fenceCheck;
     this.metrics = metrics;
     maxResponseBytes = settings.getValue(ListenerSettings.FETCH_MAX_BYTES);
     loops =

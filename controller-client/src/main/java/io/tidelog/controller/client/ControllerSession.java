@@ -82,6 +82,7 @@ public final class ControllerSession implements AutoCloseable {
   private final SessionClient client;
   private final Supplier<BrokerLoad> measureLoad;
   private final Listener listener;
+  private final ViewFreshness viewFreshness = new ViewFreshness();
   private volatile long brokerEpoch = NO_EPOCH;
 
   /** Confined to heartbeatScheduler. */
@@ -134,6 +135,11 @@ public final class ControllerSession implements AutoCloseable {
     return isProgressing.getAsBoolean() ? brokerEpoch : NO_EPOCH;
   }
 
+  /** May be called from any thread. */
+  public ViewFreshness getViewFreshness() {
+    return viewFreshness;
+  }
+
   /** Stops heartbeats and updates. May be called from any thread. */
   @Override
   public void close() {
@@ -171,6 +177,7 @@ public final class ControllerSession implements AutoCloseable {
       return;
     }
     brokerEpoch = result.value();
+    viewFreshness.recordRegistration(scheduler.getTimeNs());
     LOG.info("Registered brokerId={} with brokerEpoch={}", identity.brokerId(), brokerEpoch);
     heartbeatScheduler.execute(
         () -> {
@@ -195,13 +202,15 @@ public final class ControllerSession implements AutoCloseable {
       nextLoadReportTimeNs = scheduler.getTimeNs() + LOAD_REPORT_INTERVAL_NS;
       load = measureLoad.get();
     }
+    long sendTimeNs = scheduler.getTimeNs();
     heartbeatScheduler.onCompletion(
         client.sendHeartbeat(new Heartbeat(identity.brokerId(), epoch, load)),
-        _ -> scheduleNext.run(),
+        _ -> { viewFreshness.recordHeartbeat(sendTimeNs, scheduler.getTimeNs()); scheduleNext.run(); },
         ControllerSession::logClosedClient);
   }
 
   private void pollUpdate(long knownVersion, long minVersion) {
+    long sendTimeNs = scheduler.getTimeNs();
     awaitResponse(
         client.pollUpdate(new UpdatePoll(identity.brokerId(), knownVersion, minVersion)),
         update -> {
@@ -211,6 +220,7 @@ public final class ControllerSession implements AutoCloseable {
               update.version(),
               minVersion);
           listener.onUpdate(brokerEpoch, update);
+          viewFreshness.recordUpdate(sendTimeNs);
           if (verifyRegistration(update)) {
             pollUpdate(update.version(), update.version());
           }

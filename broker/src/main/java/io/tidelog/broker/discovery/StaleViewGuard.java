@@ -1,0 +1,67 @@
+package io.tidelog.broker.discovery;
+
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.EncodingHandler;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.ResponseBody;
+import io.tidelog.broker.partition.FenceCheck;
+import io.tidelog.broker.protocol.MalformedRequestException;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Closes a connection instead of answering from the view of a broker that may have been taken over.
+ * After an error, a client would ask the same broker again.
+ */
+public final class StaleViewGuard implements EncodingHandler {
+  private static final Set<ApiKeys> VIEW_APIS =
+      Set.of(
+          ApiKeys.METADATA,
+          ApiKeys.FIND_COORDINATOR,
+          ApiKeys.DESCRIBE_CLUSTER,
+          ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
+          ApiKeys.DESCRIBE_CONFIGS,
+          ApiKeys.LIST_CONFIG_RESOURCES,
+          ApiKeys.DESCRIBE_ACLS,
+          ApiKeys.DESCRIBE_CLIENT_QUOTAS,
+          ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,
+          ApiKeys.LIST_PARTITION_REASSIGNMENTS);
+
+  private final EncodingHandler handler;
+  private final FenceCheck fenceCheck;
+
+  private StaleViewGuard(EncodingHandler handler, FenceCheck fenceCheck) {
+    this.handler = handler;
+    this.fenceCheck = fenceCheck;
+  }
+
+  /** Returns {@code handler} itself unless {@code apiKey} is answered from the view alone. */
+  public static EncodingHandler guardHandler(
+      ApiKeys apiKey, EncodingHandler handler, FenceCheck fenceCheck) {
+    return VIEW_APIS.contains(apiKey) ? new StaleViewGuard(handler, fenceCheck) : handler;
+  }
+
+  @Override
+  public CompletableFuture<ResponseBody> handleRequest(KafkaRequest request, ClientState client) {
+    return checkRequest(request, client, System.nanoTime());
+  }
+
+  private CompletableFuture<ResponseBody> checkRequest(
+      KafkaRequest request, ClientState client, long startNs) {
+    long nowNs = System.nanoTime();
+    if (fenceCheck.checkView(startNs, nowNs)) {
+      return handler.handleRequest(request, client);
+    }
+    if (nowNs - startNs >= FenceCheck.TIMEOUT_NS) {
+      return CompletableFuture.failedFuture(
+          new MalformedRequestException(
+              request.body().apiKey()
+                  + " is unavailable: this broker has neither a controller nor a confirmed WAL"));
+    }
+    return new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, FenceCheck.RETRY_INTERVAL_NS, TimeUnit.NANOSECONDS)
+        .thenComposeAsync(_ -> checkRequest(request, client, startNs), request.executor());
+  }
+}

@@ -1,0 +1,69 @@
+package io.tidelog.broker.partition;
+
+import io.tidelog.controller.client.ViewFreshness;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/**
+ * Decides whether this broker may answer from its local state. That needs evidence that it has not
+ * been taken over: contact with the controller, or else a recent read of its WAL's fence block.
+ * Either suffices, so an outage of the controllers or of the volume stops no read. Thread-safe.
+ */
+public final class FenceCheck {
+  /** How long a request waits for evidence before it is refused. */
+  public static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How often a waiting request repeats its check. */
+  public static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final long MAX_READ_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final Supplier<ViewFreshness> viewFreshness;
+  private final Supplier<CompletableFuture<Boolean>> confirmOwnership;
+  private final AtomicBoolean readPending = new AtomicBoolean();
+
+  /** The start of the latest read that found no fence. */
+  private volatile long readTimeNs;
+
+  private volatile boolean hasRead;
+
+  public FenceCheck(
+      Supplier<ViewFreshness> viewFreshness, Supplier<CompletableFuture<Boolean>> confirmOwnership) {
+    this.viewFreshness = viewFreshness;
+    this.confirmOwnership = confirmOwnership;
+  }
+
+  /** Returns whether a request from {@code startNs} may get the offsets of owned partitions. */
+  public boolean checkOwnership(long startNs, long nowNs) {
+    return viewFreshness.get().isCurrent(nowNs) || checkFence(startNs, nowNs);
+  }
+
+  /** Returns whether a request from {@code startNs} may be answered from the view. */
+  public boolean checkView(long startNs, long nowNs) {
+    return viewFreshness.get().isRecent(nowNs) || checkFence(startNs, nowNs);
+  }
+
+  /** Starts the next read before the last one is too old, so that steady traffic never waits. */
+  private boolean checkFence(long startNs, long nowNs) {
+    if (!hasReadSince(nowNs - MAX_READ_AGE_NS / 2) && readPending.compareAndSet(false, true)) {
+      var _ =
+          confirmOwnership
+              .get()
+              .thenAccept(
+                  confirmed -> {
+                    if (confirmed) {
+                      readTimeNs = nowNs;
+                    }
+                    hasRead = confirmed;
+                    readPending.set(false);
+                  });
+    }
+    return hasReadSince(startNs - MAX_READ_AGE_NS);
+  }
+
+  private boolean hasReadSince(long timeNs) {
+    return hasRead && readTimeNs - timeNs >= 0;
+  }
+}

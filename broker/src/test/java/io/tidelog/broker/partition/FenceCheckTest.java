@@ -1,0 +1,61 @@
+package io.tidelog.broker.partition;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.controller.client.ViewFreshness;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FenceCheckTest {
+  private final ViewFreshness freshness = new ViewFreshness();
+  private CompletableFuture<Boolean> fenceRead;
+  private final FenceCheck check =
+      new FenceCheck(() -> freshness, () -> fenceRead = new CompletableFuture<>());
+
+  @BeforeEach
+  void registerBroker() {
+    freshness.recordRegistration(0);
+    freshness.recordUpdate(0);
+  }
+
+  @Test
+  void acceptsHeartbeatsAfterPauseOnlyWithLaterPoll() {
+    assertTrue(checkOwnership(100));
+    assertFalse(checkOwnership(1500));
+    freshness.recordUpdate(toNs(1));
+    freshness.recordHeartbeat(toNs(1500), toNs(1501));
+    assertFalse(checkOwnership(1502));
+    freshness.recordUpdate(toNs(1502));
+    assertTrue(checkOwnership(1503));
+  }
+
+  @Test
+  void acceptsNoHeartbeatsWithoutPolls() {
+    for (long timeMs = 0; timeMs <= 4000; timeMs += 200) {
+      freshness.recordHeartbeat(toNs(timeMs), toNs(timeMs));
+    }
+    assertFalse(checkOwnership(4000));
+    assertFalse(check.checkView(toNs(4000), toNs(4000)));
+  }
+
+  @Test
+  void acceptsSlowFenceReadOnlyForRequestsNearItsStart() {
+    assertFalse(checkOwnership(5000));
+    fenceRead.complete(true);
+    assertTrue(check.checkOwnership(toNs(5000), toNs(6500)));
+    assertFalse(checkOwnership(6500));
+    fenceRead.complete(false);
+    assertFalse(checkOwnership(6500));
+  }
+
+  private boolean checkOwnership(long timeMs) {
+    return check.checkOwnership(toNs(timeMs), toNs(timeMs));
+  }
+
+  private static long toNs(long timeMs) {
+    return TimeUnit.MILLISECONDS.toNanos(timeMs);
+  }
+}

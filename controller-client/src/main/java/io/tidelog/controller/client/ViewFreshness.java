@@ -1,0 +1,54 @@
+package io.tidelog.controller.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Whether a broker's view still follows the controller's state. Times are those at which requests
+ * were sent, so that a response which waited during a pause of the process proves nothing.
+ * Thread-safe.
+ */
+public final class ViewFreshness {
+  /** The controller holds a poll for up to a second, so the normal age is up to two. */
+  private static final long MAX_POLL_AGE_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long MAX_HEARTBEAT_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private volatile boolean hasPolled;
+  private volatile long pollTimeNs;
+  private volatile long heartbeatTimeNs;
+
+  /** When the heartbeats last resumed. The controller may have fenced the broker before that. */
+  private volatile long resumeTimeNs;
+
+  /** Records a new registration, whose first poll follows. */
+  public void recordRegistration(long nowNs) {
+    resumeTimeNs = nowNs;
+    heartbeatTimeNs = nowNs;
+  }
+
+  /** Records the response to a heartbeat. The controller also answers those of a fenced broker. */
+  public void recordHeartbeat(long sendTimeNs, long nowNs) {
+    if (nowNs - heartbeatTimeNs >= MAX_HEARTBEAT_AGE_NS) {
+      resumeTimeNs = nowNs;
+    }
+    heartbeatTimeNs = sendTimeNs;
+  }
+
+  /** Records that the update from a poll has been applied. */
+  public void recordUpdate(long sendTimeNs) {
+    pollTimeNs = sendTimeNs;
+    hasPolled = true;
+  }
+
+  /** Returns whether the view is at most 3 s old. */
+  public boolean isRecent(long nowNs) {
+    return hasPolled && nowNs - pollTimeNs < MAX_POLL_AGE_NS;
+  }
+
+  /** Returns whether the view is recent, and no heartbeat has been late since its poll. */
+  public boolean isCurrent(long nowNs) {
+    return nowNs - heartbeatTimeNs < MAX_HEARTBEAT_AGE_NS
+        && isRecent(nowNs)
+        && pollTimeNs - resumeTimeNs >= 0;
+  }
+}
