@@ -1,5 +1,6 @@
 package io.tidelog.log.state;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -20,15 +21,29 @@ record HandoffBatches(int timeSeconds, byte[] batches) {
 
   private static final int BATCHES_PER_OWNER = 64;
   private static final int MAX_BATCH_COUNT = 3 * BATCHES_PER_OWNER;
+
+  /** An owner's batches of its last seconds are kept beyond BATCHES_PER_OWNER, up to this count. */
+  private static final int MAX_RECENT_BATCH_COUNT = 4096;
+
+  private static final int RECENT_SECONDS = 2;
   private static final int BATCH_SIZE_BYTES = 2 * Long.BYTES + Short.BYTES + 2 * Integer.BYTES;
 
   /** Returns a copy with the newest batches of {@code producers}, at a change of owner. */
   HandoffBatches addNewestBatches(ProducerTable producers) {
     int batchCount = getBatchCount();
-    List<Batch> added =
-        producers.findNewestBatches(
-            batchCount == 0 ? 0 : getBatch(batchCount - 1).baseOffset() + 1, BATCHES_PER_OWNER);
-    int keptBytes = Math.min(batchCount, MAX_BATCH_COUNT - added.size()) * BATCH_SIZE_BYTES;
+    long minOffset = batchCount == 0 ? 0 : getBatch(batchCount - 1).baseOffset() + 1;
+    List<Batch> added = producers.findNewestBatches(minOffset, BATCHES_PER_OWNER);
+    if (added.size() == BATCHES_PER_OWNER) {
+      long recentOffset = Math.max(minOffset, producers.findRecentStartOffset(RECENT_SECONDS));
+      if (recentOffset < added.getFirst().baseOffset()) {
+        added = producers.findNewestBatches(recentOffset, MAX_RECENT_BATCH_COUNT);
+      }
+    }
+    int maxCount =
+        added.size() > BATCHES_PER_OWNER || batchCount > MAX_BATCH_COUNT
+            ? 3 * MAX_RECENT_BATCH_COUNT
+            : MAX_BATCH_COUNT;
+    int keptBytes = Math.min(batchCount, maxCount - added.size()) * BATCH_SIZE_BYTES;
     ByteBuffer output =
         ByteBuffer.allocate(keptBytes + added.size() * BATCH_SIZE_BYTES)
             .put(batches, batches.length - keptBytes, keptBytes);
@@ -45,7 +60,11 @@ record HandoffBatches(int timeSeconds, byte[] batches) {
 
   /** Returns the base offset of a batch, or -1. */
   long findBaseOffset(long producerId, short epoch, int baseSequence, int offsetCount) {
-    for (int index = 0; index < getBatchCount(); index++) {
+    var input = ByteBuffer.wrap(batches);
+    for (int index = getBatchCount() - 1; index >= 0; index--) {
+      if (input.getLong(index * BATCH_SIZE_BYTES) != producerId) {
+        continue;
+      }
       Batch batch = getBatch(index);
       if (batch.equals(
           new Batch(producerId, epoch, baseSequence, offsetCount, batch.baseOffset()))) {
@@ -53,6 +72,16 @@ record HandoffBatches(int timeSeconds, byte[] batches) {
       }
     }
     return -1;
+  }
+
+  /** Returns the size that {@link #removeExcessBatches} frees. */
+  int getExcessBytes() {
+    return Math.max(0, getBatchCount() - MAX_BATCH_COUNT) * BATCH_SIZE_BYTES;
+  }
+
+  /** Returns a copy with only the newest MAX_BATCH_COUNT batches. */
+  HandoffBatches removeExcessBatches() {
+    return new HandoffBatches(timeSeconds, Arrays.copyOfRange(batches, getExcessBytes(), batches.length));
   }
 
   private int getBatchCount() {

@@ -355,6 +355,14 @@ public final class PartitionState {
     }
   }
 
+  /** Removes the former owners' excess batches if they exceed {@code maxBytes}. Returns their remaining size. */
+  int limitHandoffBatches(long maxBytes) {
+    if (handoffBatches.getExcessBytes() > maxBytes) {
+      handoffBatches = handoffBatches.removeExcessBatches();
+    }
+    return handoffBatches.getExcessBytes();
+  }
+
   /** Returns an upper bound for the idle time of the producers without an open transaction. */
   int getMaxProducerIdleSeconds() {
     return producers.getMaxIdleSeconds();

@@ -21,6 +21,8 @@ public final class ProducerBudget {
   /** Limits the scans of one second to a few milliseconds. The rest waits for the next second. */
   private static final long MAX_SCAN_BYTES = 16 << 20;
 
+  private static final long MAX_HANDOFF_BYTES = 16 << 20;
+
   private static final int MAX_EXPIRY_DELAY_SECONDS = 600;
 
   private final long limitBytes;
@@ -56,6 +58,11 @@ public final class ProducerBudget {
     long previousBytes = usedBytes;
     if (isNearLimit(usedBytes, limitBytes)) {
       evictAcrossPartitions(states);
+    }
+    // These are on the heap, and never displace a producer.
+    long handoffBytes = Math.min(MAX_HANDOFF_BYTES, limitBytes / 8);
+    for (PartitionState state : states) {
+      handoffBytes -= state.limitHandoffBatches(handoffBytes);
     }
     return evicted || usedBytes < previousBytes;
   }

@@ -1,5 +1,7 @@
 package io.tidelog.log.state;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
 import static io.tidelog.log.state.ProducerEntries.NO_ENTRY;
@@ -286,6 +288,32 @@ final class ProducerTable {
           }
         });
     return newest.stream().sorted(HandoffBatches.OFFSET_ORDER).toList();
+  }
+
+  /**
+   * Returns an offset above all batches of the producers that had been idle for over {@code
+   * idleSeconds} when the newest batch's producer was last active.
+   */
+  long findRecentStartOffset(int idleSeconds) {
+    ByteBuffer buffer = entries.getBuffer();
+    var newestEntry = new AtomicInteger(NO_ENTRY);
+    entries.forEachEntry(
+        entry -> {
+          if (buffer.getLong(entry + BATCHES) != 0
+              && (newestEntry.getPlain() == NO_ENTRY
+                  || getNewestOffset(entry) > getNewestOffset(newestEntry.getPlain()))) {
+            newestEntry.setPlain(entry);
+          }
+        });
+    var startOffset = new AtomicLong();
+    entries.forEachEntry(
+        entry -> {
+          if (buffer.getLong(entry + BATCHES) != 0
+              && getUpdateTimeSeconds(newestEntry.getPlain()) - getUpdateTimeSeconds(entry) > idleSeconds) {
+            startOffset.setPlain(Math.max(startOffset.getPlain(), getNewestOffset(entry) + 1));
+          }
+        });
+    return startOffset.getPlain();
   }
 
   int getTimeSeconds() {

@@ -1,5 +1,8 @@
 package io.tidelog.log.state;
 
+import io.tidelog.common.ExpectedFailure;
+import java.util.List;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static io.tidelog.log.api.AppendResult.Status.APPENDED;
 import static io.tidelog.log.api.AppendResult.Status.DUPLICATE;
 import static io.tidelog.log.api.AppendResult.Status.OLD_DUPLICATE;
@@ -80,6 +83,45 @@ class DuplicateEvidenceTest {
         assertEquals(batchCount, partition.state.getEndOffset());
       }
     }
+  }
+
+  @Test
+  void keepsOffsetsOfAllRecentProducersAcrossMovesWithinTheBudget() {
+    assertEquals(APPENDED, partition.appendIdempotent(1000, 0));
+    partition.state.advanceTime(10, 900);
+    for (int sequence = 0; sequence < 12; sequence++) {
+      if (sequence == 5 || sequence == 6) {
+        partition.changeOwner();
+      }
+      for (long producerId = 0; producerId < 200; producerId++) {
+        assertEquals(APPENDED, partition.appendIdempotent(producerId, sequence));
+      }
+    }
+    StateFixture.createLargeBudget().advanceSecond(List.of(partition.state));
+
+    for (long producerId = 0; producerId < 200; producerId++) {
+      assertEquals(DUPLICATE, partition.appendIdempotent(producerId, 0));
+      assertEquals(1 + producerId, partition.result.getBaseOffset());
+    }
+    new ProducerBudget(64 << 10, 900_000, 900_000).advanceSecond(List.of(partition.state));
+    assertEquals(OLD_DUPLICATE, partition.appendIdempotent(0, 0));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J31")
+  void returnsOffsetOfRetryBeforeTheLastFiveBatches() {
+    appendSequences(0, 7, 1);
+
+    assertEquals(DUPLICATE, partition.appendIdempotent(PRODUCER_ID, 1));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J30")
+  void appendsNoRetryAfterTheProducersExpiry() {
+    appendSequences(0, 2, 1);
+    partition.state.expireProducers(0);
+
+    assertNotEquals(APPENDED, partition.appendIdempotent(PRODUCER_ID, 1, true));
   }
 
   private void appendSequences(int startSequence, int endSequence, int maxOffsetCount) {
