@@ -1,7 +1,5 @@
 package io.tidelog.broker;
 
-import io.tidelog.broker.partition.FenceCheck;
-import io.tidelog.controller.client.ViewFreshness;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -14,6 +12,7 @@ import io.tidelog.broker.membership.BrokerRetirement;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.NetworkLoops;
 import io.tidelog.broker.network.Pacer;
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.warmup.WarmUp;
 import io.tidelog.cloud.object.ObjectStore;
@@ -26,6 +25,7 @@ import io.tidelog.controller.client.BrokerProbes;
 import io.tidelog.controller.client.ControllerSession;
 import io.tidelog.controller.client.SessionClient;
 import io.tidelog.controller.client.SynchronizedClock;
+import io.tidelog.controller.client.ViewFreshness;
 import io.tidelog.history.HistoryStores;
 import io.tidelog.history.ObjectHistory;
 import io.tidelog.log.BrokerLog;

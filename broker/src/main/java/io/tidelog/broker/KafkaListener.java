@@ -1,12 +1,11 @@
 package io.tidelog.broker;
 
-import io.tidelog.broker.partition.FenceCheck;
-import io.tidelog.broker.discovery.StaleViewGuard;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.discovery.ApiVersionsHandler;
 import io.tidelog.broker.discovery.MetadataHandler;
+import io.tidelog.broker.discovery.StaleViewGuard;
 import io.tidelog.broker.discovery.UnresponsiveBrokerDetector;
 import io.tidelog.broker.fetch.FetchService;
 import io.tidelog.broker.fetch.ListOffsetsHandler;
@@ -23,6 +22,7 @@ import io.tidelog.broker.network.NetworkLoops;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.RequestExecutors;
 import io.tidelog.broker.network.SocketServer;
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.produce.ProduceService;
@@ -68,7 +68,7 @@ public final class KafkaListener implements AutoCloseable {
       Pacer pacer,
       ClusterClock clock,
       Log log,
- FenceCheck fenceCheck,
+      FenceCheck fenceCheck,
       ApiRegistry apis,
       BrokerSecurity security,
       PrometheusRegistry metrics,

@@ -1,6 +1,5 @@
 package io.tidelog.simulation;
 
-import io.tidelog.controller.client.ViewFreshness;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
@@ -11,6 +10,7 @@ import io.tidelog.common.ClusterClock;
 import io.tidelog.controller.client.BrokerProbes;
 import io.tidelog.controller.client.ControllerSession;
 import io.tidelog.controller.client.SynchronizedClock;
+import io.tidelog.controller.client.ViewFreshness;
 import io.tidelog.history.HistoryStores;
 import io.tidelog.history.ObjectHistory;
 import io.tidelog.log.BrokerLog;

@@ -1,6 +1,5 @@
 package io.tidelog.simulation;
 
-import io.tidelog.broker.partition.FenceCheck;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchService;
@@ -11,6 +10,7 @@ import io.tidelog.broker.network.ListenerResources;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.network.NetworkLoop;
 import io.tidelog.broker.network.Pacer;
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.produce.ProduceService;
@@ -90,7 +90,14 @@ final class SimulatedListener {
             traffic,
             pacer,
             clock::getTimeMs);
-    var fetch = new FetchService(settings, directory, new FenceCheck(broker::getViewFreshness, log::confirmOwnership), List.of(loop), traffic, pacer);
+    var fetch =
+        new FetchService(
+            settings,
+            directory,
+            new FenceCheck(broker::getViewFreshness, log::confirmOwnership),
+            List.of(loop),
+            traffic,
+            pacer);
     log.addListener(directory);
     endpoints =
         Map.of(

@@ -1,10 +1,10 @@
 package io.tidelog.broker.fetch;
 
-import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.partition.TrafficCounters;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;

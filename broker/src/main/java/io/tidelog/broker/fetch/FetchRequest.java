@@ -31,6 +31,7 @@ final class FetchRequest {
 
   /** Whether the broker lacks evidence that it still owns its partitions. */
   boolean mayBeFenced;
+
   int sessionId;
   int sessionEpoch;
 

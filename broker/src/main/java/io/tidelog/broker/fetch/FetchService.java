@@ -1,12 +1,12 @@
 package io.tidelog.broker.fetch;
 
-import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.network.NetworkLoop;
 import io.tidelog.broker.network.Pacer;
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.security.BrokerSecurity;
@@ -34,7 +34,7 @@ public final class FetchService implements Log.Listener {
   public FetchService(
       Settings settings,
       PartitionDirectory directory,
- FenceCheck fenceCheck,
+      FenceCheck fenceCheck,
       List<NetworkLoop> networkLoops,
       TrafficMetrics metrics,
       Pacer pacer) {

@@ -118,7 +118,11 @@ public final class ListOffsetsHandler implements ApiHandler {
     if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
       value =
           new TimestampedOffset(
-              endOffset, -1, endOffset == leader.getHighWatermark() ? leader.getLeaderEpoch() : getEarliestLeaderEpoch(leader, endOffset));
+              endOffset,
+              -1,
+              endOffset == leader.getHighWatermark()
+                  ? leader.getLeaderEpoch()
+                  : getEarliestLeaderEpoch(leader, endOffset));
     } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
         || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
       long offset = findEarliestOffset(leader, client);
@@ -138,7 +142,8 @@ public final class ListOffsetsHandler implements ApiHandler {
 
   /**
    * Clients order positions by epoch first, so the result does not exceed the epoch of the record
-   * at {@code offset}. With the epoch of an earlier lost range or of a deleted topic, they would detect a truncation.
+   * at {@code offset}. With the epoch of an earlier lost range or of a deleted topic, they would
+   * detect a truncation.
    */
   private int getEarliestLeaderEpoch(ReadablePartition leader, long offset) {
     Topic topic = directory.getLog().getView().findTopic(leader.getPartitionId());

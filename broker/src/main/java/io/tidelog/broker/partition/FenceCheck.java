@@ -30,7 +30,8 @@ public final class FenceCheck {
   private volatile boolean hasRead;
 
   public FenceCheck(
-      Supplier<ViewFreshness> viewFreshness, Supplier<CompletableFuture<Boolean>> confirmOwnership) {
+      Supplier<ViewFreshness> viewFreshness,
+      Supplier<CompletableFuture<Boolean>> confirmOwnership) {
     this.viewFreshness = viewFreshness;
     this.confirmOwnership = confirmOwnership;
   }

@@ -1,8 +1,8 @@
 package io.tidelog.broker.produce;
 
-import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.partition.WireTopic;
+import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.tidelog.log.state.RetryTracker;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;

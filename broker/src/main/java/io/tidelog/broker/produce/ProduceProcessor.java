@@ -1,8 +1,7 @@
 package io.tidelog.broker.produce;
 
-import io.tidelog.log.state.SequenceRestartDetector;
-import io.tidelog.broker.network.ClientState;
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
@@ -12,6 +11,7 @@ import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.log.state.RetryTracker;
+import io.tidelog.log.state.SequenceRestartDetector;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;

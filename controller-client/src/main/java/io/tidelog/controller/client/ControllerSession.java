@@ -205,7 +205,10 @@ public final class ControllerSession implements AutoCloseable {
     long sendTimeNs = scheduler.getTimeNs();
     heartbeatScheduler.onCompletion(
         client.sendHeartbeat(new Heartbeat(identity.brokerId(), epoch, load)),
-        _ -> { viewFreshness.recordHeartbeat(sendTimeNs, scheduler.getTimeNs()); scheduleNext.run(); },
+        _ -> {
+          viewFreshness.recordHeartbeat(sendTimeNs, scheduler.getTimeNs());
+          scheduleNext.run();
+        },
         ControllerSession::logClosedClient);
   }
 

@@ -36,7 +36,9 @@ final class BatchTimestamps {
         .setLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET, timestamp);
   }
 
-  /** Returns the checksum that the batch would have with the maximum timestamp {@code timestamp}. */
+  /**
+   * Returns the checksum that the batch would have with the maximum timestamp {@code timestamp}.
+   */
   static int computeChecksum(ByteBuf buffer, int index, long timestamp) {
     long changedBits = Long.reverseBytes(RecordBatches.getMaxTimestamp(buffer, index) ^ timestamp);
     int remainder =

@@ -1,7 +1,7 @@
 package io.tidelog.log.state;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -81,7 +81,8 @@ record HandoffBatches(int timeSeconds, byte[] batches) {
 
   /** Returns a copy with only the newest MAX_BATCH_COUNT batches. */
   HandoffBatches removeExcessBatches() {
-    return new HandoffBatches(timeSeconds, Arrays.copyOfRange(batches, getExcessBytes(), batches.length));
+    return new HandoffBatches(
+        timeSeconds, Arrays.copyOfRange(batches, getExcessBytes(), batches.length));
   }
 
   private int getBatchCount() {

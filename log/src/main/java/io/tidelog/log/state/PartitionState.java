@@ -1,11 +1,11 @@
 package io.tidelog.log.state;
 
-import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Stored;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.ProducerDescription;
@@ -355,7 +355,10 @@ public final class PartitionState {
     }
   }
 
-  /** Removes the former owners' excess batches if they exceed {@code maxBytes}. Returns their remaining size. */
+  /**
+   * Removes the former owners' excess batches if they exceed {@code maxBytes}. Returns their
+   * remaining size.
+   */
   int limitHandoffBatches(long maxBytes) {
     if (handoffBatches.getExcessBytes() > maxBytes) {
       handoffBatches = handoffBatches.removeExcessBatches();

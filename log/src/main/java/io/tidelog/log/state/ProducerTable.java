@@ -1,12 +1,10 @@
 package io.tidelog.log.state;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
 import static io.tidelog.log.state.ProducerEntries.NO_ENTRY;
 
 import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.ProducerDescription;
 import java.nio.ByteBuffer;
@@ -15,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 
@@ -116,7 +116,9 @@ final class ProducerTable {
   }
 
   int getCoordinatorEpoch(int entry) {
-    return entry == NO_ENTRY ? -1 : Math.max(-1, entries.getBuffer().getInt(entry + COORDINATOR_EPOCH));
+    return entry == NO_ENTRY
+        ? -1
+        : Math.max(-1, entries.getBuffer().getInt(entry + COORDINATOR_EPOCH));
   }
 
   /** Compares a batch of the entry's epoch, or of a later one, with the expected sequence. */
@@ -219,8 +221,10 @@ final class ProducerTable {
       buffer.putLong(field, keepBatches ? buffer.getLong(field - Long.BYTES) : 0);
     }
     int flag = baseSequence == 0 || (contiguous && sequenceField >= 0) ? 0 : RESUMED_FLAG;
-    if ((flag == 0 ? baseSequence + offsetCount < 0 : !contiguous) && getCoordinatorEpoch(entry) < 0) {
-      buffer.putInt(entry + COORDINATOR_EPOCH, flag == 0 ? WRAPPED : baseSequence | Integer.MIN_VALUE);
+    if ((flag == 0 ? baseSequence + offsetCount < 0 : !contiguous)
+        && getCoordinatorEpoch(entry) < 0) {
+      buffer.putInt(
+          entry + COORDINATOR_EPOCH, flag == 0 ? WRAPPED : baseSequence | Integer.MIN_VALUE);
     }
     buffer
         .putLong(
@@ -309,7 +313,8 @@ final class ProducerTable {
     entries.forEachEntry(
         entry -> {
           if (buffer.getLong(entry + BATCHES) != 0
-              && getUpdateTimeSeconds(newestEntry.getPlain()) - getUpdateTimeSeconds(entry) > idleSeconds) {
+              && getUpdateTimeSeconds(newestEntry.getPlain()) - getUpdateTimeSeconds(entry)
+                  > idleSeconds) {
             startOffset.setPlain(Math.max(startOffset.getPlain(), getNewestOffset(entry) + 1));
           }
         });

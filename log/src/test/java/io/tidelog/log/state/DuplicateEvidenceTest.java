@@ -1,15 +1,15 @@
 package io.tidelog.log.state;
 
-import io.tidelog.common.ExpectedFailure;
-import java.util.List;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static io.tidelog.log.api.AppendResult.Status.APPENDED;
 import static io.tidelog.log.api.AppendResult.Status.DUPLICATE;
 import static io.tidelog.log.api.AppendResult.Status.OLD_DUPLICATE;
 import static io.tidelog.log.api.AppendResult.Status.OUT_OF_ORDER_SEQUENCE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.log.api.AppendResult;
+import java.util.List;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;

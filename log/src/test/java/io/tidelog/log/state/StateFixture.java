@@ -40,7 +40,8 @@ final class StateFixture {
   }
 
   static MemoryRecords createIdempotentBatch(long producerId, int sequence) {
-    return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 0, sequence, RECORD);
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE, producerId, (short) 0, sequence, RECORD);
   }
 
   AppendResult.Status appendTransactional(long producerId, int sequence) {
@@ -63,7 +64,9 @@ final class StateFixture {
     if (result.getStatus() == AppendResult.Status.APPENDED) {
       RecordBatches.assignOffset(batch, 0, state.getEndOffset(), leaderEpoch);
       state.applyBatch(batch, 0);
-if (confirmsAppends) { state.confirmOffsets(state.getEndOffset()); }
+      if (confirmsAppends) {
+        state.confirmOffsets(state.getEndOffset());
+      }
     }
     return result.getStatus();
   }

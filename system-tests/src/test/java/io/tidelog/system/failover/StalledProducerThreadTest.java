@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
@@ -69,14 +70,27 @@ class StalledProducerThreadTest {
     assertOvertakenBatchFails("wrapper", "rdkafka");
   }
 
-  private void assertOvertakenBatchFails(String softwareName, String clientId) throws ReflectiveOperationException {
+  @Test
+  @ExpectedFailure(bug = "J14", deterministic = false)
+  void recognizesWrapperThatReplacesEveryName() throws ReflectiveOperationException {
+    assertOvertakenBatchFails("wrapper", "application");
+  }
+
+  private void assertOvertakenBatchFails(String softwareName, String clientId)
+      throws ReflectiveOperationException {
     try (var fixture = new FailoverFixture(2, Map.of());
         var producer =
             new RecordingProducer(
                 Library.LIBRDKAFKA,
                 fixture.cluster.getBootstrap(),
                 Map.of(
-"client.software.name", softwareName, "client.software.version", "1.0", "client.id", clientId, "debug",
+                    "client.software.name",
+                    softwareName,
+                    "client.software.version",
+                    "1.0",
+                    "client.id",
+                    clientId,
+                    "debug",
                     "msg,metadata,protocol",
                     "topic.metadata.refresh.interval.ms",
                     600_000))) {

@@ -323,8 +323,7 @@ class ProduceProtocolTest {
           produceBatch(client, "retried", createIdempotentBatch(1, 0, sequence, "value")));
     }
     assertError(
-        Errors.DUPLICATE_SEQUENCE_NUMBER,
-        produceBatch(client, "retried", firstBatch).errorCode());
+        Errors.DUPLICATE_SEQUENCE_NUMBER, produceBatch(client, "retried", firstBatch).errorCode());
     assertEquals(6, listOffset(client, "retried", ListOffsetsRequest.LATEST_TIMESTAMP).offset());
   }
 

@@ -26,7 +26,10 @@ class RecreatedTopicEpochTest {
       getResult(fixture.admin.deleteTopics(List.of(TOPIC)).all());
       Map<String, Object> config =
           Map.of(
-              "bootstrap.servers", fixture.failover.cluster.getBootstrap(), "transactional.id", TOPIC);
+              "bootstrap.servers",
+              fixture.failover.cluster.getBootstrap(),
+              "transactional.id",
+              TOPIC);
       try (WireClient client = fixture.createTopic(TOPIC, 1);
           var producer =
               new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {

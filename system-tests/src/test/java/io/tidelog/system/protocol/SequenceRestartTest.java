@@ -5,6 +5,7 @@ import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.compatibility.WireClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,12 @@ class SequenceRestartTest {
     storeBatches(softwareName, batchCount, "CreateTime");
 
     assertAppended(0, produceBatch(client, topic, createIdempotentBatch(1, 0, 0, "old")));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "clients-1")
+  void refusesRestartOfUnknownClientWithinTheLastFiveBatches() {
+    acknowledgesNoNewBatchAfterRestart("other", 3);
   }
 
   /** The partition moves after the first batch, so that its new owner knows that batch's offset. */

@@ -1,0 +1,13 @@
+# record-3: a fenced broker without a controller kept naming itself as the leader
+
+**Found by** the independent check of recorded requests. 4 of 12 Java producers had not resumed 135 s after a takeover, because they
+kept asking the former owner for Metadata.
+
+**Cause.** Metadata came from the last view, whatever its age. So did FindCoordinator and the descriptions of settings and ACLs.
+
+**Fix.** `StaleViewGuard` closes the connection if the view is over 3 s old and no fence read succeeds within 2 s. After an error
+response, the client would ask the same broker again. The evidence is that of [record-7](record-7.md).
+
+**Cost.** During a controller outage, a broker without a working WAL answers none of these requests.
+
+**Tests.** `IsolatedBrokerTest`, `FenceCheckTest`.

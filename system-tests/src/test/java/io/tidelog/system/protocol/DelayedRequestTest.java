@@ -1,0 +1,118 @@
+package io.tidelog.system.protocol;
+
+import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
+import static io.tidelog.system.protocol.ProtocolFixture.assertError;
+import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.common.ExpectedFailure;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.compatibility.WireClient;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Repeated requests whose bytes equal those of a legitimate new request. */
+class DelayedRequestTest {
+  private static final String NAME = "delayed";
+  private static final int VERSION = 3;
+
+  @AutoClose private static final ProtocolFixture FIXTURE = new ProtocolFixture(1, Map.of());
+
+  @Test
+  @ExpectedFailure(bug = "J32")
+  void ignoresDelayedCommitOfThePreviousTransaction() {
+    try (WireClient client = FIXTURE.createTopic(NAME, 1);
+        WireClient timedOutClient = FIXTURE.connectTo(0)) {
+      callWithRetries(
+          client,
+          new FindCoordinatorRequestData()
+              .setKeyType(CoordinatorType.TRANSACTION.id())
+              .setKey(NAME),
+          FindCoordinatorResponseData::errorCode);
+      InitProducerIdResponseData producer =
+          callWithRetries(
+              client,
+              new InitProducerIdRequestData()
+                  .setTransactionalId(NAME)
+                  .setTransactionTimeoutMs(60_000),
+              InitProducerIdResponseData::errorCode);
+      var commit =
+          new EndTxnRequestData()
+              .setTransactionalId(NAME)
+              .setProducerId(producer.producerId())
+              .setProducerEpoch(producer.producerEpoch())
+              .setCommitted(true);
+      beginTransaction(client, producer);
+      callWithRetries(client, commit, EndTxnResponseData::errorCode);
+      beginTransaction(client, producer);
+      callWithRetries(timedOutClient, commit, EndTxnResponseData::errorCode);
+
+      EndTxnRequestData abort = commit.duplicate().setCommitted(false);
+      assertError(
+          Errors.NONE, callWithRetries(client, abort, EndTxnResponseData::errorCode).errorCode());
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J32")
+  void recognizesRetryInNewEpoch() {
+    try (WireClient client = FIXTURE.createTopic("epochs", 1)) {
+      for (int epoch = 0; epoch < 2; epoch++) {
+        assertAppended(
+            0, produceBatch(client, "epochs", Batches.createIdempotentBatch(1, epoch, 0, "value")));
+      }
+    }
+  }
+
+  private static void beginTransaction(WireClient client, InitProducerIdResponseData producer) {
+    var request =
+        new AddPartitionsToTxnRequestData()
+            .setV3AndBelowTransactionalId(NAME)
+            .setV3AndBelowProducerId(producer.producerId())
+            .setV3AndBelowProducerEpoch(producer.producerEpoch());
+    request
+        .v3AndBelowTopics()
+        .add(new AddPartitionsToTxnTopic().setName(NAME).setPartitions(List.of(0)));
+    callWithRetries(
+        client,
+        request,
+        (AddPartitionsToTxnResponseData response) ->
+            response
+                .resultsByTopicV3AndBelow()
+                .find(NAME)
+                .resultsByPartition()
+                .find(0)
+                .partitionErrorCode());
+  }
+
+  @CanIgnoreReturnValue
+  private static <T extends ApiMessage> T callWithRetries(
+      WireClient client, ApiMessage request, Function<T, Short> getErrorCode) {
+    var response = new AtomicReference<T>();
+    TestCluster.waitUntil(
+        "no retriable error for " + request,
+        () -> {
+          response.set(client.callBroker(request, VERSION));
+          Errors error = Errors.forCode(getErrorCode.apply(response.get()));
+          return !(error.exception() instanceof RetriableException);
+        });
+    return response.get();
+  }
+}
