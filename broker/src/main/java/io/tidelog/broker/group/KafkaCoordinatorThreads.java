@@ -18,16 +18,21 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorBackgroundThreadPoolExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRuntime;
+import org.apache.kafka.coordinator.common.runtime.MultiThreadedEventProcessor;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
+import org.apache.kafka.coordinator.group.CoordinatorFactory;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
-import org.apache.kafka.coordinator.group.GroupCoordinatorService;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorRuntimeMetrics;
 import org.apache.kafka.server.authorizer.Authorizer;
-import org.apache.kafka.server.share.persister.NoOpStatePersister;
 import org.apache.kafka.server.util.PartitionMetadataClient;
 import org.apache.kafka.server.util.timer.SystemTimer;
 import org.apache.kafka.server.util.timer.SystemTimerReaper;
@@ -88,22 +93,36 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
       CoordinatorLoader<CoordinatorRecord> loader,
       Time time) {
     var metrics = new Metrics();
-    GroupCoordinator coordinator =
-        new GroupCoordinatorService.Builder(brokerId, settings.getCoordinatorConfig())
-            .withWriter(writer)
+    GroupCoordinatorConfig config = settings.getCoordinatorConfig();
+    String logPrefix = "GroupCoordinator id=" + brokerId;
+    var logContext = new LogContext("[" + logPrefix + "] ");
+    var monitor = new EventMonitor(metrics, stallDetector);
+    var runtime =
+        new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
+            .withPartitionWriter(writer)
             .withLoader(loader)
-            .withTime(time)
-            .withTimer(new SystemTimerReaper("group-timer", new SystemTimer("group-timer")))
-            .withCoordinatorRuntimeMetrics(new EventMonitor(metrics, stallDetector))
-            .withGroupCoordinatorMetrics(
-                new GroupCoordinatorMetrics(new MetricsRegistry(), metrics))
-            .withGroupConfigManager(
-                new GroupConfigManager(
-                    settings.getCoordinatorConfig(), settings.getShareGroupConfig()))
-            .withPersister(new NoOpStatePersister())
-            .withAuthorizerPlugin(authorizer)
-            .withPartitionMetadataClient(new UnsupportedPartitionMetadataClient())
-            .build();
+            .withLogPrefix(logPrefix)
+            .withCoordinatorRuntimeMetrics(monitor)
+            .withEventProcessor(
+                new MultiThreadedEventProcessor(
+                    logContext,
+                    "group-coordinator-event-processor-",
+                    config.numThreads(),
+                    time,
+                    monitor))
+            .withExecutorService(
+                new CoordinatorBackgroundThreadPoolExecutor(
+                    "group-coordinator-background-", config.numBackgroundThreads(), time, monitor));
+    GroupCoordinator coordinator =
+        new CoordinatorFactory(
+                logContext,
+                config,
+                new GroupConfigManager(config, settings.getShareGroupConfig()),
+                authorizer,
+                new GroupCoordinatorMetrics(new MetricsRegistry(), metrics),
+                new SystemTimerReaper("group-timer", new SystemTimer("group-timer")),
+                time)
+            .createCoordinator(runtime, new UnsupportedPartitionMetadataClient());
     coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
     return coordinator;
   }

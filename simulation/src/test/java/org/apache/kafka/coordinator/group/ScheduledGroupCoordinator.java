@@ -3,7 +3,6 @@ package org.apache.kafka.coordinator.group;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.tidelog.common.Scheduler;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -61,24 +60,15 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
     var metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), registry);
     var timer = new ScheduledTimer(scheduler);
     var runtime =
-        new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
-            .withTime(time)
-            .withTimer(timer)
-            .withEventProcessor(new ScheduledEvents(scheduler, new ArrayDeque<>()))
-            .withPartitionWriter(log)
-            .withLoader(log)
-            .withCoordinatorShardBuilderSupplier(
-                () ->
-                    new GroupCoordinatorShard.Builder(config, groupConfigs)
-                        .withAuthorizerPlugin(Optional.empty()))
-            .withWriteTimeout(Duration.ofMillis(config.offsetCommitTimeoutMs()))
-            .withCoordinatorRuntimeMetrics(new GroupCoordinatorRuntimeMetrics(registry))
-            .withCoordinatorMetrics(metrics)
-            .withSerializer(new GroupCoordinatorRecordSerde())
-            .withAppendLingerMs(config.appendLingerMs())
-            .withExecutorService(ImmediateEventExecutor.INSTANCE)
-            .withCachedBufferMaxBytesSupplier(config::cachedBufferMaxBytes)
-            .build();
+        new CoordinatorFactory(
+                new LogContext(), config, groupConfigs, Optional.empty(), metrics, timer, time)
+            .createRuntime(
+                new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
+                    .withEventProcessor(new ScheduledEvents(scheduler, new ArrayDeque<>()))
+                    .withPartitionWriter(log)
+                    .withLoader(log)
+                    .withCoordinatorRuntimeMetrics(new GroupCoordinatorRuntimeMetrics(registry))
+                    .withExecutorService(ImmediateEventExecutor.INSTANCE));
     return new ScheduledGroupCoordinator(config, runtime, metrics, groupConfigs, timer, time);
   }
 

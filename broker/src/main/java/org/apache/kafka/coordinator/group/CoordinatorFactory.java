@@ -1,0 +1,57 @@
+package org.apache.kafka.coordinator.group;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.apache.kafka.common.internals.Plugin;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRuntime;
+import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
+import org.apache.kafka.server.authorizer.Authorizer;
+import org.apache.kafka.server.share.persister.NoOpStatePersister;
+import org.apache.kafka.server.util.PartitionMetadataClient;
+import org.apache.kafka.server.util.timer.Timer;
+
+/** Assembles Kafka's group coordinator with {@link CorrectedShard}s, which its builder cannot. */
+public record CoordinatorFactory(
+    LogContext logContext,
+    GroupCoordinatorConfig config,
+    GroupConfigManager groupConfigs,
+    Optional<Plugin<Authorizer>> authorizer,
+    GroupCoordinatorMetrics metrics,
+    Timer timer,
+    Time time) {
+  /** {@code builder} must have the log, the threads and their metrics. */
+  public GroupCoordinator createCoordinator(
+      CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder,
+      PartitionMetadataClient partitionMetadataClient) {
+    return new GroupCoordinatorService(
+        logContext,
+        config,
+        createRuntime(builder),
+        metrics,
+        groupConfigs,
+        new NoOpStatePersister(),
+        timer,
+        partitionMetadataClient,
+        Optional.empty(),
+        time);
+  }
+
+  CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> createRuntime(
+      CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder) {
+    return builder
+        .withCoordinatorShardBuilderSupplier(
+            () -> new CorrectedShardBuilder(config, groupConfigs, authorizer))
+        .withLogContext(logContext)
+        .withTime(time)
+        .withTimer(timer)
+        .withCoordinatorMetrics(metrics)
+        .withSerializer(new GroupCoordinatorRecordSerde())
+        .withWriteTimeout(Duration.ofMillis(config.offsetCommitTimeoutMs()))
+        .withAppendLingerMs(config.appendLingerMs())
+        .withCachedBufferMaxBytesSupplier(config::cachedBufferMaxBytes)
+        .build();
+  }
+}

@@ -1,0 +1,119 @@
+package org.apache.kafka.coordinator.group;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetricsShard;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+import org.apache.kafka.timeline.SnapshotRegistry;
+
+/** The offsets of a {@link CorrectedShard}. Omits the deletions that Kafka makes too early. */
+final class RetainingOffsetManager extends OffsetMetadataManager {
+  private static final long MAX_REQUESTED_RETENTION_MS = TimeUnit.DAYS.toMillis(1000 * 365);
+
+  private final Time time;
+  private final GroupMetadataManager groups;
+  private final GroupCoordinatorConfig config;
+  private final EmptyGroupTimes emptyGroupTimes;
+
+  RetainingOffsetManager(
+      SnapshotRegistry snapshots,
+      LogContext logContext,
+      Time time,
+      GroupMetadataManager groups,
+      GroupCoordinatorConfig config,
+      GroupCoordinatorMetricsShard metrics) {
+    super(snapshots, logContext, time, groups, config, metrics);
+    this.time = time;
+    this.groups = groups;
+    this.config = config;
+    emptyGroupTimes = new EmptyGroupTimes(snapshots);
+  }
+
+  EmptyGroupTimes getEmptyGroupTimes() {
+    return emptyGroupTimes;
+  }
+
+  /**
+   * Kafka stores a commit that has its own retention time without the topic id, so that it would
+   * match a re-created topic. A longer retention than the cluster's postpones the commit's
+   * timestamp instead.
+   */
+  @Override
+  public CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> commitOffset(
+      AuthorizableRequestContext context, OffsetCommitRequestData request) {
+    if (request.retentionTimeMs() == OffsetCommitRequest.DEFAULT_RETENTION_TIME) {
+      return super.commitOffset(context, request);
+    }
+    long retentionMs = Math.clamp(request.retentionTimeMs(), 0, MAX_REQUESTED_RETENTION_MS);
+    long extensionMs = Math.max(0, retentionMs - config.offsetsRetentionMs());
+    var result =
+        super.commitOffset(
+            context,
+            request.duplicate().setRetentionTimeMs(OffsetCommitRequest.DEFAULT_RETENTION_TIME));
+    for (CoordinatorRecord record : result.records()) {
+      var value = (OffsetCommitValue) record.value().message();
+      value.setCommitTimestamp(value.commitTimestamp() + extensionMs);
+    }
+    return result;
+  }
+
+  /**
+   * Keeps an offset for the retention after its commit, and also after its group became empty.
+   * Kafka checks only the former for consumer and streams groups, and only the latter for classic
+   * groups.
+   */
+  @Override
+  public boolean cleanupExpiredOffsets(String groupId, List<CoordinatorRecord> records) {
+    long nowMs = time.milliseconds();
+    long expiredUntilMs = nowMs - config.offsetsRetentionMs();
+    List<CoordinatorRecord> tombstones = new ArrayList<>();
+    boolean allExpired = super.cleanupExpiredOffsets(groupId, tombstones);
+    if (allExpired && tombstones.isEmpty()) {
+      return true;
+    }
+    Group group = groups.group(groupId);
+    if (group.type() != Group.GroupType.CLASSIC && group.isEmpty()) {
+      Long emptyTimeMs = emptyGroupTimes.findTimeMs(groupId);
+      if (emptyTimeMs == null) {
+        records.add(EmptyGroupTimes.createRecord(group, nowMs));
+      }
+      if (emptyTimeMs == null || emptyTimeMs > expiredUntilMs) {
+        return false;
+      }
+    }
+    boolean anyRetained =
+        tombstones.removeIf(
+            tombstone ->
+                tombstone.key() instanceof OffsetCommitKey key
+                    && offset(groupId, key.topic(), key.partition()).commitTimestampMs
+                        > expiredUntilMs);
+    records.addAll(tombstones);
+    return allExpired && !anyRetained;
+  }
+
+  /**
+   * A tombstone has no topic id, and removes both the committed offset and the pending ones, of
+   * which some may belong to a re-created topic. Such a key therefore gets none. If an offset of
+   * the deleted topic remains, OffsetFetch hides it, and its expiry or the next load deletes it.
+   */
+  @Override
+  public List<CoordinatorRecord> onTopicsDeleted(List<DeletedTopic> deletedTopics) {
+    return super.onTopicsDeleted(deletedTopics).stream()
+        .filter(
+            tombstone ->
+                tombstone.key() instanceof OffsetCommitKey key
+                    && !hasPendingTransactionalOffsets(key.group(), key.topic(), key.partition()))
+        .toList();
+  }
+}

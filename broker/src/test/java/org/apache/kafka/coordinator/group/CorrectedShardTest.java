@@ -1,0 +1,123 @@
+package org.apache.kafka.coordinator.group;
+
+import static org.apache.kafka.coordinator.group.ShardFixture.RETENTION_MS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.TransactionResult;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.Group.GroupType;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CorrectedShardTest {
+  private static final Uuid NEW_TOPIC_ID = new Uuid(3, 4);
+
+  private final ShardFixture fixture = new ShardFixture();
+  private final DeletedTopic oldTopic = new DeletedTopic(fixture.topicId, ShardFixture.TOPIC);
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONSUMER", "STREAMS"})
+  void keepsOffsetsVisibleAfterAnExpiredClassicMemberRejoins(GroupType type) {
+    fixture.commitOffset(7, -1);
+    fixture.sendHeartbeat(type, 0);
+    fixture.sendHeartbeat(type, -1);
+
+    assertEquals(Errors.UNKNOWN_MEMBER_ID, fixture.rejoinAsClassicMember());
+
+    assertEquals(7, fixture.fetchOffset());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONSUMER", "STREAMS"})
+  void countsTheRetentionFromTheLatestDepartureOfTheLastMember(GroupType type) {
+    fixture.commitOffset(7, -1);
+    for (int round = 0; round < 2; round++) {
+      fixture.sendHeartbeat(type, 0);
+      fixture.timeMs += 2 * RETENTION_MS;
+      fixture.sendHeartbeat(type, -1);
+      fixture.expireOffsets(0);
+      fixture.expireOffsets(RETENTION_MS - 1);
+      assertEquals(7, fixture.fetchOffset());
+    }
+
+    fixture.expireOffsets(1);
+
+    assertEquals(-1, fixture.fetchOffset());
+    assertEquals(List.of(), fixture.shard.listGroups(List.of(), List.of(), Long.MAX_VALUE));
+  }
+
+  @Test
+  void keepsANewCommitOfAClassicGroupThatHasLongBeenEmpty() {
+    var value =
+        new GroupMetadataValue()
+            .setProtocolType("consumer")
+            .setCurrentStateTimestamp(fixture.timeMs);
+    fixture.storeRecords(
+        new CoordinatorResult<>(
+            List.of(
+                CoordinatorRecord.record(
+                    new GroupMetadataKey().setGroup(ShardFixture.GROUP),
+                    new ApiMessageAndVersion(value, (short) 3)))));
+    fixture.timeMs += RETENTION_MS - 1;
+    fixture.commitOffset(7, -1);
+
+    assertExpiresAfter(RETENTION_MS);
+  }
+
+  @Test
+  void keepsAnOffsetForItsRequestedRetention() {
+    fixture.commitOffset(7, 3 * RETENTION_MS);
+
+    assertExpiresAfter(3 * RETENTION_MS);
+  }
+
+  @Test
+  void hidesAnOffsetWithARequestedRetentionFromARecreatedTopic() {
+    fixture.commitOffset(1000, 3 * RETENTION_MS);
+    fixture.expireOffsets(0);
+
+    fixture.topicId = NEW_TOPIC_ID;
+
+    assertEquals(-1, fixture.fetchOffset());
+  }
+
+  @Test
+  void keepsAPendingOffsetOfARecreatedTopic() {
+    fixture.commitOffset(1000, -1);
+    fixture.topicId = NEW_TOPIC_ID;
+    fixture.sendTransactionalOffset(7);
+
+    fixture.storeRecords(fixture.shard.onTopicsDeleted(List.of(oldTopic)));
+    fixture.endTransaction(TransactionResult.COMMIT);
+
+    assertEquals(7, fixture.fetchOffset());
+  }
+
+  @Test
+  void keepsACommittedOffsetBesideAPendingOneOfTheDeletedTopic() {
+    fixture.sendTransactionalOffset(1000);
+    fixture.topicId = NEW_TOPIC_ID;
+    fixture.commitOffset(7, -1);
+
+    fixture.storeRecords(fixture.shard.onTopicsDeleted(List.of(oldTopic)));
+    fixture.endTransaction(TransactionResult.COMMIT);
+
+    assertEquals(7, fixture.fetchOffset());
+  }
+
+  private void assertExpiresAfter(long durationMs) {
+    fixture.expireOffsets(durationMs - 1);
+    assertEquals(7, fixture.fetchOffset());
+    fixture.expireOffsets(1);
+    assertEquals(-1, fixture.fetchOffset());
+  }
+}

@@ -1,0 +1,219 @@
+package org.apache.kafka.coordinator.group;
+
+import com.yammer.metrics.core.MetricsRegistry;
+import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.common.settings.Settings;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.TransactionResult;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
+import org.apache.kafka.timeline.SnapshotRegistry;
+
+/** A shard without threads or timers, with one group, one partition and a retention of a minute. */
+public final class ShardFixture {
+  public static final String GROUP = "group";
+  static final String TOPIC = "events";
+  static final long RETENTION_MS = 60_000;
+  private static final long PRODUCER_ID = 7;
+
+  public final List<CoordinatorRecord> records = new ArrayList<>();
+  public GroupCoordinatorShard shard = createShard();
+  Uuid topicId = new Uuid(1, 2);
+  long timeMs = 1_000_000;
+
+  public void commitOffset(long offset, long retentionMs) {
+    var partition = new OffsetCommitRequestPartition().setCommittedOffset(offset);
+    var topic =
+        new OffsetCommitRequestTopic()
+            .setName(TOPIC)
+            .setTopicId(topicId)
+            .setPartitions(List.of(partition));
+    storeRecords(
+        shard.commitOffset(
+            createContext(ApiKeys.OFFSET_COMMIT),
+            new OffsetCommitRequestData()
+                .setGroupId(GROUP)
+                .setRetentionTimeMs(retentionMs)
+                .setTopics(List.of(topic))));
+  }
+
+  public long fetchOffset() {
+    var topic =
+        new OffsetFetchRequestTopics()
+            .setName(TOPIC)
+            .setTopicId(topicId)
+            .setPartitionIndexes(List.of(0));
+    return shard
+        .fetchOffsets(
+            new OffsetFetchRequestGroup().setGroupId(GROUP).setTopics(List.of(topic)),
+            Long.MAX_VALUE)
+        .topics()
+        .getFirst()
+        .partitions()
+        .getFirst()
+        .committedOffset();
+  }
+
+  /** Joins with {@code memberEpoch} 0, and leaves with -1. */
+  public void sendHeartbeat(Group.GroupType type, int memberEpoch) {
+    if (type == Group.GroupType.CONSUMER) {
+      storeRecords(
+          shard.consumerGroupHeartbeat(
+              createContext(ApiKeys.CONSUMER_GROUP_HEARTBEAT),
+              new ConsumerGroupHeartbeatRequestData()
+                  .setGroupId(GROUP)
+                  .setMemberId("member")
+                  .setMemberEpoch(memberEpoch)
+                  .setRebalanceTimeoutMs(1000)
+                  .setSubscribedTopicNames(List.of(TOPIC))
+                  .setTopicPartitions(List.of())));
+    } else {
+      var subtopology =
+          new StreamsGroupHeartbeatRequestData.Subtopology()
+              .setSubtopologyId("0")
+              .setSourceTopics(List.of(TOPIC));
+      storeRecords(
+          shard.streamsGroupHeartbeat(
+              createContext(ApiKeys.STREAMS_GROUP_HEARTBEAT),
+              new StreamsGroupHeartbeatRequestData()
+                  .setGroupId(GROUP)
+                  .setMemberId("member")
+                  .setMemberEpoch(memberEpoch)
+                  .setRebalanceTimeoutMs(1000)
+                  .setProcessId("process")
+                  .setActiveTasks(List.of())
+                  .setStandbyTasks(List.of())
+                  .setWarmupTasks(List.of())
+                  .setTopology(
+                      new StreamsGroupHeartbeatRequestData.Topology()
+                          .setSubtopologies(List.of(subtopology)))));
+    }
+  }
+
+  Errors rejoinAsClassicMember() {
+    var response = new CompletableFuture<JoinGroupResponseData>();
+    storeRecords(
+        shard.classicGroupJoin(
+            createContext(ApiKeys.JOIN_GROUP),
+            new JoinGroupRequestData().setGroupId(GROUP).setMemberId("expired"),
+            response,
+            true));
+    return Errors.forCode(response.resultNow().errorCode());
+  }
+
+  void sendTransactionalOffset(long offset) {
+    var partition = new TxnOffsetCommitRequestPartition().setCommittedOffset(offset);
+    var topic =
+        new TxnOffsetCommitRequestTopic()
+            .setName(TOPIC)
+            .setTopicId(topicId)
+            .setPartitions(List.of(partition));
+    shard
+        .commitTransactionalOffset(
+            createContext(ApiKeys.TXN_OFFSET_COMMIT),
+            new TxnOffsetCommitRequestData().setGroupId(GROUP).setTopics(List.of(topic)))
+        .records()
+        .forEach(record -> shard.replay(records.size(), PRODUCER_ID, (short) 0, record));
+  }
+
+  void endTransaction(TransactionResult result) {
+    shard.replayEndTransactionMarker(PRODUCER_ID, (short) 0, result);
+  }
+
+  /** Advances the time, replaces the shard as a move does, and runs its periodic expiry. */
+  void expireOffsets(long elapsedMs) {
+    timeMs += elapsedMs;
+    shard = createShard();
+    for (int index = 0; index < records.size(); index++) {
+      shard.replay(index, -1, (short) -1, records.get(index));
+    }
+    storeRecords(shard.cleanupGroupMetadata());
+  }
+
+  void storeRecords(CoordinatorResult<?, CoordinatorRecord> result) {
+    var serde = new GroupCoordinatorRecordSerde();
+    for (CoordinatorRecord record : result.records()) {
+      shard.replay(records.size(), -1, (short) -1, record);
+      records.add(
+          serde.deserialize(
+              ByteBuffer.wrap(serde.serializeKey(record)),
+              record.value() == null ? null : ByteBuffer.wrap(serde.serializeValue(record))));
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private GroupCoordinatorShard createShard() {
+    var settings = new GroupSettings(new Settings(Map.of("offsets.retention.minutes", "1")));
+    GroupCoordinatorConfig config = settings.getCoordinatorConfig();
+    return new CorrectedShardBuilder(
+            config,
+            new GroupConfigManager(config, settings.getShareGroupConfig()),
+            Optional.empty())
+        .withLogContext(new LogContext())
+        .withSnapshotRegistry(new SnapshotRegistry(new LogContext()))
+        .withTime(createFake(Time.class))
+        .withTimer((CoordinatorTimer<CoordinatorRecord>) createFake(CoordinatorTimer.class))
+        .withExecutor(
+            (CoordinatorExecutor<CoordinatorRecord>) createFake(CoordinatorExecutor.class))
+        .withCoordinatorMetrics(new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics()))
+        .withTopicPartition(new TopicPartition("offsets", 0))
+        .build();
+  }
+
+  /** The result schedules nothing, and each of its clocks returns {@link #timeMs}. */
+  private <T> T createFake(Class<T> type) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, _) ->
+                Map.of(long.class, timeMs, boolean.class, false).get(method.getReturnType())));
+  }
+
+  private static RequestContext createContext(ApiKeys apiKey) {
+    return new RequestContext(
+        new RequestHeader(apiKey, apiKey.latestVersion(), "", 0),
+        "",
+        InetAddress.getLoopbackAddress(),
+        KafkaPrincipal.ANONYMOUS,
+        new ListenerName("PLAINTEXT"),
+        SecurityProtocol.PLAINTEXT,
+        ClientInformation.EMPTY,
+        false);
+  }
+}
