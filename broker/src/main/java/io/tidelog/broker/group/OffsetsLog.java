@@ -140,6 +140,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
     var serde = new GroupCoordinatorRecordSerde();
     Map<Uuid, String> topicNamesById = new HashMap<>();
     Map<Uuid, Uuid> sharedTopicIds = new HashMap<>();
+    var groupReplay = new GroupRecordReplay(topicPartition, playback);
     int skippedCount = 0;
     for (KeyedRecord stored : records) {
       byte[] bytes = stored.value();
@@ -162,7 +163,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
         value.setMetadata(value.metadata().isEmpty() ? "" : value.metadata());
       }
       CoordinatorTime.clearIntervalTimestamp(record);
-      playback.replay(stored.offset(), stored.producerId(), stored.producerEpoch(), record);
+      groupReplay.replayRecord(stored, record);
     }
     if (skippedCount > 0) {
       LOG.warn(
