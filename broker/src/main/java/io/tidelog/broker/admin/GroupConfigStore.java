@@ -3,6 +3,7 @@ package io.tidelog.broker.admin;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.broker.network.StoredStrings;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
 import java.util.List;
@@ -28,7 +29,9 @@ final class GroupConfigStore implements ReplicatedConfigStore {
 
   @Override
   public List<String> listResources(ClusterView view) {
-    return List.copyOf(configEntries.getOverridesByResource(view).keySet());
+    return configEntries.getOverridesByResource(view).keySet().stream()
+        .filter(StoredStrings::isEncodable)
+        .toList();
   }
 
   @Override

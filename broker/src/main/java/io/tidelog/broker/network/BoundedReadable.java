@@ -1,5 +1,6 @@
 package io.tidelog.broker.network;
 
+import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -27,6 +28,7 @@ final class BoundedReadable extends ByteBufferAccessor {
   private final int maxFieldCount;
   private int hashCollisionCount;
   private int fieldCount;
+  private int maxStringBytes;
   private long startCpuTimeNs;
 
   BoundedReadable(ByteBuffer buffer, int maxFieldCount) {
@@ -72,12 +74,19 @@ final class BoundedReadable extends ByteBufferAccessor {
 
   @Override
   public String readString(int length) {
-    return length == 0 ? "" : internKey(super.readString(length), String.class);
+    String text = length == 0 ? "" : internKey(super.readString(length), String.class);
+    maxStringBytes = Math.max(maxStringBytes, ByteBufUtil.utf8Bytes(text));
+    return text;
   }
 
   @Override
   public Uuid readUuid() {
     return internKey(super.readUuid(), Uuid.class);
+  }
+
+  /** Returns the size of the largest string that was read, if it is encoded again. */
+  int getMaxStringBytes() {
+    return maxStringBytes;
   }
 
   int getFieldCount() {

@@ -139,7 +139,11 @@ final class DispatchedRequest {
             client);
     var _ =
         CompletableFuture.completedFuture(request)
-            .thenCompose(_ -> handler.handleRequest(request, client))
+            .thenCompose(
+                _ -> {
+                  StoredStrings.verifyRequest(parsed);
+                  return handler.handleRequest(request, client);
+                })
             .exceptionallyAsync(
                 error -> createErrorBody(request, Errors.maybeUnwrapException(error)),
                 request.executor())

@@ -21,7 +21,8 @@ public final class RequestCodec {
   private static final int HEAP_BYTES_PER_FIELD = 128;
 
   /** A request, and an estimate of the heap memory that it needs until it is answered. */
-  public record ParsedRequest(RequestContext context, AbstractRequest body, long heapBytes) {}
+  public record ParsedRequest(
+      RequestContext context, AbstractRequest body, long heapBytes, int maxStringBytes) {}
 
   private RequestCodec() {}
 
@@ -41,7 +42,8 @@ public final class RequestCodec {
       return new ParsedRequest(
           context,
           body,
-          bytes.length + (long) HEAP_BYTES_PER_FIELD * (readable.getFieldCount() + 8));
+          bytes.length + (long) HEAP_BYTES_PER_FIELD * (readable.getFieldCount() + 8),
+          readable.getMaxStringBytes());
     } catch (RuntimeException e) {
       throw new MalformedRequestException(
           "Request cannot be parsed: " + Objects.requireNonNullElse(e.getCause(), e));

@@ -7,6 +7,7 @@ import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.StoredStrings;
 import io.tidelog.broker.transaction.TransactionRecord.State;
 import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.metadata.model.PartitionIds;
@@ -92,6 +93,7 @@ final class TransactionAdminHandlers {
                     && (producerIds.isEmpty() || producerIds.contains(record.producer().id()))
                     && (data.durationFilter() < 0
                         || wallClockMs.getAsLong() - record.startTimeMs() > data.durationFilter())
+                    && StoredStrings.isEncodable(entry.getKey())
                     && idFilter.test(entry.getKey())) {
                   response
                       .transactionStates()
