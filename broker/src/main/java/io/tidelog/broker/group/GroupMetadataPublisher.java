@@ -2,6 +2,7 @@ package io.tidelog.broker.group;
 
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
@@ -26,6 +27,7 @@ import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.MetadataProvenance;
 import org.apache.kafka.image.TopicImage;
+import org.slf4j.LoggerFactory;
 
 /**
  * Feeds topics and group configs to Kafka's coordinator. Its image has only the names, ids and
@@ -34,6 +36,8 @@ import org.apache.kafka.image.TopicImage;
  * Thread-safe.
  */
 final class GroupMetadataPublisher {
+  private static final RateLimitedLogger LOG =
+      new RateLimitedLogger(LoggerFactory.getLogger(GroupMetadataPublisher.class));
   private static final long DELETION_RETRY_INTERVAL_MS = 2000;
 
   private final CompletableFuture<GroupCoordinator> coordinator;
@@ -206,8 +210,17 @@ final class GroupMetadataPublisher {
     for (String groupId : groupIds) {
       if (!Objects.equals(configsByGroup.get(groupId), current.get(groupId))) {
         var properties = new Properties();
-        properties.putAll(current.getOrDefault(groupId, Map.of()));
-        coordinator.join().updateGroupConfig(groupId, properties);
+        // Validation trims each value, but the coordinator does not.
+        current
+            .getOrDefault(groupId, Map.of())
+            .forEach((key, value) -> properties.setProperty(key, value.trim()));
+        try {
+          coordinator.join().updateGroupConfig(groupId, properties);
+        } catch (RuntimeException e) {
+          LOG.logEvent(
+              groupId,
+              () -> "The stored settings of group=%s have no effect: %s".formatted(groupId, e));
+        }
       }
     }
     configsByGroup = current;

@@ -141,7 +141,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
 
   /**
    * Runs {@code operation} once the shard of {@code groupId} is loaded and not paused. Fails with
-   * NOT_COORDINATOR if this broker does not own it.
+   * NOT_COORDINATOR if this broker does not own it, or if the result may be a former owner's.
    */
   <T> CompletableFuture<T> callCoordinator(
       KafkaRequest request,
@@ -234,19 +234,15 @@ public final class GroupService implements Log.Listener, AutoCloseable {
                   getGroupId.apply(shardItems.getFirst()),
                   shard ->
                       Futures.mapInBatches(
-                              Math.ceilDiv(
-                                  MAX_CONCURRENT_OPERATION_COUNT, indexesByPartition.size()),
-                              request.executor(),
-                              shardItems,
-                              item ->
-                                  operation
-                                      .apply(coordinator.join(), item)
-                                      .exceptionally(
-                                          failure ->
-                                              describeError.apply(
-                                                  item, Errors.forException(failure))))
-                          .thenCompose(
-                              answers -> logAccess.confirmAnswer(shard.getPartition(), answers)))
+                          Math.ceilDiv(MAX_CONCURRENT_OPERATION_COUNT, indexesByPartition.size()),
+                          request.executor(),
+                          shardItems,
+                          item ->
+                              operation
+                                  .apply(coordinator.join(), item)
+                                  .exceptionally(
+                                      failure ->
+                                          describeError.apply(item, Errors.forException(failure)))))
               .whenCompleteAsync(
                   (answers, failure) -> {
                     for (int position = 0; position < indexes.size(); position++) {
@@ -375,17 +371,26 @@ public final class GroupService implements Log.Listener, AutoCloseable {
 
   private <T> CompletableFuture<T> callShard(
       KafkaRequest request, String groupId, Function<GroupShard, CompletableFuture<T>> operation) {
+    Function<GroupShard, CompletableFuture<T>> confirmedOperation =
+        owned ->
+            operation
+                .apply(owned)
+                .thenCompose(
+                    answer ->
+                        GroupResponses.needsConfirmation(answer)
+                            ? logAccess.confirmAnswer(owned.getPartition(), answer)
+                            : CompletableFuture.completedFuture(answer));
     GroupShard shard = publishedShards.get(CoordinatorTopic.getPartitionIndex(groupId));
     CompletableFuture<T> result =
         shard != null && shard.isActive()
-            ? CompletableFuture.completedFuture(shard).thenCompose(operation)
+            ? CompletableFuture.completedFuture(shard).thenCompose(confirmedOperation)
             : publisher
                 .getReadiness()
                 .thenCompose(
                     _ ->
                         logAccess.callAsCoordinator(
                             CoordinatorTopic.GROUPS, groupId, this::awaitLoading))
-                .thenComposeAsync(operation, request.executor());
+                .thenComposeAsync(confirmedOperation, request.executor());
     return result.exceptionallyCompose(
         failure ->
             CompletableFuture.failedFuture(
