@@ -148,6 +148,28 @@ class GroupStateTest {
     }
   }
 
+  @Test
+  void keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator() throws IOException {
+    Path python = Path.of("../.tools/python/bin/python");
+    Programs.requirePrecondition(Files.exists(python), "Run .ci/install-clients");
+    try (var fixture = new KafkaFixture()) {
+      fixture.createTopic(TOPIC, 1);
+      try (var client =
+          CommandRun.startCommand(
+              new ProcessBuilder(
+                  python.toString(),
+                  "src/test/resources/clients/commit_after_move.py",
+                  fixture.getBootstrap(),
+                  TOPIC))) {
+        client.waitForOutput("offset=0");
+        int formerId = fixture.findCoordinator(CoordinatorType.GROUP, "group");
+        fixture.moveTopics((formerId + 1) % 3, Topic.CONSUMER_OFFSETS);
+        client.getProcess().getOutputStream().close();
+        assertEquals("offset=0\noffset=12\noffset=3\n", client.assertExitCode(0).getOutput());
+      }
+    }
+  }
+
   /** {@code -Doffsets.groups=500} stores 5 million offsets. */
   @Test
   void keepsManyOffsetsThroughTakeover() {
