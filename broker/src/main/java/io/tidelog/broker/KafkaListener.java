@@ -101,7 +101,7 @@ public final class KafkaListener implements AutoCloseable {
             this::getWorker,
             traffic,
             pacer,
-            clock::getTimeMs);
+            clock);
     endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
     endpoints.put(
         ApiKeys.FETCH,

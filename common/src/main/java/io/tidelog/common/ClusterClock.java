@@ -19,6 +19,11 @@ public interface ClusterClock {
    */
   long getAgreedTimeMs();
 
+  /** Returns by how much {@link #getTimeMs} may be ahead, because the clocks disagree. */
+  default long getUncertaintyMs() {
+    return 0;
+  }
+
   /** Returns whether the upper bound is known, which it may be before the lower one. */
   default boolean isSynchronized() {
     return getAgreedTimeMs() > 0;

@@ -76,6 +76,11 @@ final class ClockAgreement {
     return query.getResultType().cast(result);
   }
 
+  ClockQuery.AgreedTime readTime() {
+    List<Report> reports = clockReports.listReports();
+    return createAnswer(findAgreement(reports), reports);
+  }
+
   private ClockQuery.AgreedTime exchangeTime(ClockQuery.ExchangeTime request) {
     if (request.hostId().isEmpty()) {
       brokers.get().stream()
@@ -84,20 +89,28 @@ final class ClockAgreement {
     } else {
       clockReports.addReport(request, request.hostId());
     }
-    ClockQuery.LeaderTime leaderTime = clockReports.getLeaderTime();
     List<Report> reports = clockReports.listReports();
     Agreement agreement = findAgreement(reports);
     // Among few clocks, the sender's own clock or reference may be the only right one.
     if (agreement == null
         || (agreement.timesByHostId().size() < SUFFICIENT_HOST_COUNT
             && !getReporterIds(reports).contains(request.reporterId()))) {
-      return new ClockQuery.AgreedTime(0, 0, leaderTime, null, false);
+      return createAnswer(null, reports);
     }
-    if (leaderTime.termAgeMs() - warningTermAgeMs >= WARNING_INTERVAL_MS) {
+    long termAgeMs = clockReports.getLeaderTime().termAgeMs();
+    if (termAgeMs - warningTermAgeMs >= WARNING_INTERVAL_MS) {
       for (String problem : listProblems(agreement)) {
         LOG.warn("{}", problem);
-        warningTermAgeMs = leaderTime.termAgeMs();
+        warningTermAgeMs = termAgeMs;
       }
+    }
+    return createAnswer(agreement, reports);
+  }
+
+  private ClockQuery.AgreedTime createAnswer(@Nullable Agreement agreement, List<Report> reports) {
+    ClockQuery.LeaderTime leaderTime = clockReports.getLeaderTime();
+    if (agreement == null) {
+      return new ClockQuery.AgreedTime(0, 0, leaderTime, null, false);
     }
     TimeBounds bounds = agreement.bounds();
     long expiryTimeMs = computeExpiryTimeMs(agreement, reports);

@@ -223,7 +223,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     CommandResult refusal = leader.findRefusal(command);
     return refusal != null
         ? CompletableFuture.completedFuture(refusal)
-        : requireNonNull(submit).apply(command);
+        : leader.submitAfterTimeCheck(command, requireNonNull(submit));
   }
 
   private CompletableFuture<QueryResponse> answerQuery(

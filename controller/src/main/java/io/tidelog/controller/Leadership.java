@@ -14,6 +14,7 @@ import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public final class Leadership implements AutoCloseable {
 
   private final UpdatePolls polls;
   private final ClockAgreement clocks;
+  private final JobTimeCheck jobTimes;
   private final Supervisor supervisor;
   private final BackupWriter backups;
 
@@ -38,6 +40,7 @@ public final class Leadership implements AutoCloseable {
     polls = new UpdatePolls(scheduler, state);
     clocks =
         new ClockAgreement(scheduler, hostId, followerIds, () -> state.getFleet().getBrokers());
+    jobTimes = new JobTimeCheck(clocks, state::getVersion);
     this.supervisor = supervisor;
     supervisor.startSupervision();
   }
@@ -45,6 +48,12 @@ public final class Leadership implements AutoCloseable {
   /** See {@link Supervisor#findRefusal}. */
   public @Nullable CommandResult findRefusal(Command command) {
     return supervisor.findRefusal(command);
+  }
+
+  /** See {@link JobTimeCheck#submitCommand}. */
+  public CompletableFuture<CommandResult> submitAfterTimeCheck(
+      Command command, Function<Command, CompletableFuture<CommandResult>> submit) {
+    return jobTimes.submitCommand(command, submit);
   }
 
   public void onCommandApplied(Command command, CommandResult result) {
@@ -65,9 +74,16 @@ public final class Leadership implements AutoCloseable {
     if (query instanceof ClockQuery<R> clockQuery) {
       return clocks.answerQuery(clockQuery);
     }
-    return query instanceof HistoryQuery.FindJob request
-        ? query.getResultType().cast(backups.findJob(request))
-        : supervisor.runQuery(query);
+    if (query instanceof HistoryQuery.FindJob request) {
+      HistoryQuery.FoundJob found = backups.findJob(request);
+      return query
+          .getResultType()
+          .cast(
+              jobTimes.mayRunJob(found.job(), request.timeMs())
+                  ? found
+                  : new HistoryQuery.FoundJob(null));
+    }
+    return supervisor.runQuery(query);
   }
 
   public CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ClusterClock;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.protocol.ClockQuery;
 import java.util.Arrays;
 import java.util.List;
@@ -205,6 +206,16 @@ final class ClockAgreementTest {
     assertErrorsFor(285_000, 0, DAY_MS);
     fixture.scheduler.runFor(320_000);
     assertErrorsFor(3000, DAY_MS, DAY_MS);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J40")
+  void expiresNothingEarlyAfterALastingStepOfAllClocks() {
+    fixture = new ClockFixture(3, 3, 4, 5);
+    fixture.scheduler.runFor(3000);
+    Arrays.fill(fixture.skewsMs, DAY_MS);
+
+    assertSafeBoundsFor(900_000, 0);
   }
 
   static IntStream listSeeds() {

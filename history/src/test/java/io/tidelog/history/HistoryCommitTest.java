@@ -149,7 +149,7 @@ class HistoryCommitTest {
             .status());
     var result =
         new HistoryCommand.CommitKeyCompaction(
-            new HistoryCommand.IndexChange(model.partitionId, null, 5, 0), List.of(), 0);
+            new HistoryCommand.IndexChange(model.partitionId, null, 5, 0), List.of(), 0, 0);
     assertTrue(
         fixture
             .controller

@@ -26,7 +26,8 @@ final class SimulatedControllerClient implements SessionClient {
 
   @Override
   public CompletableFuture<CommandResult> submitCommand(Command command) {
-    return callLeader(_ -> cluster.getController().submitCommand(command));
+    return callLeader(
+        leader -> leader.submitAfterTimeCheck(command, cluster.getController()::submitCommand));
   }
 
   @Override

@@ -89,7 +89,7 @@ final class SimulatedListener {
             _ -> worker,
             traffic,
             pacer,
-            clock::getTimeMs);
+            clock);
     var fetch =
         new FetchService(
             settings,

@@ -46,14 +46,21 @@ final class BatchValidator {
   private int recordErrorCount;
   private short version;
   private long nowMs;
+  private long uncertaintyMs;
   private long decompressionLimitBytes;
   private long decompressedBytes;
 
   /** Starts a request, whose batches may decompress to {@code decompressionLimitBytes} in total. */
-  void beginRequest(short version, long nowMs, int maxBatchBytes, long decompressionLimitBytes) {
+  void beginRequest(
+      short version,
+      long nowMs,
+      long uncertaintyMs,
+      int maxBatchBytes,
+      long decompressionLimitBytes) {
     this.maxBatchBytes = maxBatchBytes;
     this.version = version;
     this.nowMs = nowMs;
+    this.uncertaintyMs = uncertaintyMs;
     this.decompressionLimitBytes = decompressionLimitBytes;
     decompressedBytes = 0;
     recordErrorCount = 0;
@@ -305,7 +312,8 @@ final class BatchValidator {
 
   private void checkTimestamp(int recordIndex, long timestamp, LogConfig config) {
     long ageMs = nowMs - timestamp;
-    if ((ageMs > config.messageTimestampBeforeMaxMs || -ageMs > config.messageTimestampAfterMaxMs)
+    if ((ageMs - uncertaintyMs > config.messageTimestampBeforeMaxMs
+            || -ageMs > config.messageTimestampAfterMaxMs)
         && timestamp != RecordBatch.NO_TIMESTAMP
         && config.messageTimestampType == TimestampType.CREATE_TIME) {
       addRecordError(

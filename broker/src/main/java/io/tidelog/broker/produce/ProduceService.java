@@ -12,6 +12,7 @@ import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.security.BrokerSecurity;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.common.settings.Settings;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -33,7 +33,7 @@ public final class ProduceService {
   final TrafficMetrics metrics;
   final MemoryBudget memory;
   private final Function<Connection, Executor> getWorker;
-  private final LongSupplier clockMs;
+  private final ClusterClock clock;
   private final int maxDecompressedBytes;
   private final List<ProduceLoop> loops;
 
@@ -50,8 +50,8 @@ public final class ProduceService {
       Function<Connection, Executor> getWorker,
       TrafficMetrics metrics,
       Pacer pacer,
-      LongSupplier clockMs) {
-    this.clockMs = clockMs;
+      ClusterClock clock) {
+    this.clock = clock;
     this.directory = directory;
     this.memory = memory;
     this.getWorker = getWorker;
@@ -98,6 +98,6 @@ public final class ProduceService {
   }
 
   private RequestValidator createValidator() {
-    return new RequestValidator(directory.getLog(), clockMs, maxDecompressedBytes);
+    return new RequestValidator(directory.getLog(), clock, maxDecompressedBytes);
   }
 }

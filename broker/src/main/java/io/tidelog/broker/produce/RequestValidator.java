@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.protocol.MalformedRequestException;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.Log;
-import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.storage.internals.log.LogConfig;
@@ -26,11 +26,11 @@ final class RequestValidator {
 
   private final BatchValidator batchValidator = new BatchValidator();
   private final Log log;
-  private final LongSupplier clockMs;
+  private final ClusterClock clock;
   private final int maxDecompressedBytes;
 
-  RequestValidator(Log log, LongSupplier clockMs, int maxDecompressedBytes) {
-    this.clockMs = clockMs;
+  RequestValidator(Log log, ClusterClock clock, int maxDecompressedBytes) {
+    this.clock = clock;
     this.log = log;
     this.maxDecompressedBytes = maxDecompressedBytes;
   }
@@ -42,10 +42,11 @@ final class RequestValidator {
    */
   @CanIgnoreReturnValue
   boolean validateEntries(ProduceRequest request, ByteBuf buffer, int startIndex, Mode mode) {
-    long nowMs = clockMs.getAsLong();
+    long nowMs = clock.getTimeMs();
     batchValidator.beginRequest(
         request.version,
         nowMs,
+        clock.getUncertaintyMs(),
         log.getMaxBatchSizeBytes(),
         mode != Mode.ALL
             ? Math.min(INLINE_DECOMPRESSION_BYTES, maxDecompressedBytes)

@@ -70,7 +70,7 @@ class BatchValidatorFuzzTest {
   private boolean isAccepted(ByteBuf batch, String description) {
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    validator.beginRequest(ProduceRequest.MAX_VERSION, NOW_MS, 1 << 20, 64 << 20);
+    validator.beginRequest(ProduceRequest.MAX_VERSION, NOW_MS, 0, 1 << 20, 64 << 20);
     try {
       validator.validateBatch(batch, 0, batch.readableBytes(), CONFIG);
       return true;

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.partition.WireTopics;
+import io.tidelog.common.ClusterClock;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.Topic;
 import java.lang.reflect.Proxy;
@@ -17,16 +18,41 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestValidatorTest {
   private static final WireTopic TOPIC =
-      WireTopics.createTopic(new Topic(1, new UUID(1, 1), "telemetry", 1, Map.of()));
+      WireTopics.createTopic(
+          new Topic(
+              1,
+              new UUID(1, 1),
+              "telemetry",
+              1,
+              Map.of("message.timestamp.before.max.ms", "1000")));
+
+  private record FixedClock(long lowerMs, long upperMs) implements ClusterClock {
+    @Override
+    public long getTimeMs() {
+      return upperMs;
+    }
+
+    @Override
+    public long getAgreedTimeMs() {
+      return lowerMs;
+    }
+
+    @Override
+    public long getUncertaintyMs() {
+      return upperMs - lowerMs;
+    }
+  }
 
   /** A log has no limit until its broker has a WAL, which can be after the first request. */
   @Test
   void appliesTheCurrentBatchLimitOfTheLogToEachRequest() {
     var limitBytes = new AtomicInteger(Integer.MAX_VALUE);
-    var validator = new RequestValidator(createLog(limitBytes), () -> 0, 1 << 20);
+    var validator = new RequestValidator(createLog(limitBytes), new FixedClock(0, 0), 1 << 20);
     MemoryRecords batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1000]));
     assertEquals(Errors.NONE, validateBatch(validator, batch));
@@ -36,6 +62,25 @@ class RequestValidatorTest {
 
     limitBytes.set(batch.sizeInBytes());
     assertEquals(Errors.NONE, validateBatch(validator, batch));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "8999, INVALID_TIMESTAMP",
+    "9000, NONE",
+    "13600000, NONE",
+    "13600001, INVALID_TIMESTAMP"
+  })
+  void acceptsATimestampThatIsValidForAnyTimeWithinTheBounds(long timestamp, Errors expected) {
+    var validator =
+        new RequestValidator(
+            createLog(new AtomicInteger(Integer.MAX_VALUE)),
+            new FixedClock(10_000, 10_000_000),
+            1 << 20);
+    MemoryRecords batch =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, new byte[1]));
+
+    assertEquals(expected, validateBatch(validator, batch));
   }
 
   private static Errors validateBatch(RequestValidator validator, MemoryRecords batch) {

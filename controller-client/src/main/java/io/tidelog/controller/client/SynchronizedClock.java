@@ -32,6 +32,7 @@ public final class SynchronizedClock implements ClusterClock {
   private final CompletableFuture<Void> readiness = new CompletableFuture<>();
   private volatile @Nullable Sample<Long> upperBound;
   private volatile @Nullable Sample<Long> lowerBound;
+  private volatile long uncertaintyMs;
 
   // Confined to the scheduler.
   private @Nullable SteadyClock steadyClock;
@@ -72,6 +73,11 @@ public final class SynchronizedClock implements ClusterClock {
   public long getAgreedTimeMs() {
     Sample<Long> latest = lowerBound;
     return latest == null ? 0 : latest.value() + Math.min(getAgeMs(latest), MAX_EXTRAPOLATION_MS);
+  }
+
+  @Override
+  public long getUncertaintyMs() {
+    return uncertaintyMs;
   }
 
   @Override
@@ -136,6 +142,7 @@ public final class SynchronizedClock implements ClusterClock {
                 ? 0
                 : previous.value()
                     + TimeUnit.NANOSECONDS.toMillis(timeNs - previous.receiveTimeNs()));
+    uncertaintyMs = bounds == null ? 0 : bounds.upperMs() - bounds.lowerMs();
     upperBound = new Sample<>(upperMs, timeNs);
     if (bounds != null && answer.confirmed()) {
       reference = new Sample<>(new TimeBounds(bounds.lowerMs(), upperMs), timeNs);

@@ -26,6 +26,7 @@ final class KeyFilter {
   private final BatchRewriter rewriter = new BatchRewriter();
   private final Set<Long> producersWithRecords = new HashSet<>();
   private boolean batchNeedsHorizon;
+  private boolean horizonAssigned;
   private long deleteHorizonMs = Long.MAX_VALUE;
 
   /**
@@ -40,10 +41,11 @@ final class KeyFilter {
       AbortedRanges aborted,
       long limitOffset,
       long endOffset,
-      long timeMs,
+      PassTimes times,
       long deleteRetentionMs) {
-    this.timeMs = timeMs;
-    newDeleteHorizonMs = timeMs + Math.min(deleteRetentionMs, Long.MAX_VALUE - timeMs);
+    timeMs = times.lowerTimeMs();
+    newDeleteHorizonMs =
+        times.visibleTimeMs() + Math.min(deleteRetentionMs, Long.MAX_VALUE - times.visibleTimeMs());
     this.offsets = offsets;
     this.aborted = aborted;
     this.limitOffset = limitOffset;
@@ -53,6 +55,10 @@ final class KeyFilter {
   /** Returns the earliest delete horizon of what was retained, or Long.MAX_VALUE. */
   long getDeleteHorizonMs() {
     return deleteHorizonMs;
+  }
+
+  boolean hasAssignedHorizon() {
+    return horizonAssigned;
   }
 
   /** Returns what remains of {@code batch}, whose bytes are {@code source}, or null. */
@@ -101,6 +107,7 @@ final class KeyFilter {
       return false;
     }
     batchNeedsHorizon = horizonMs.isEmpty();
+    horizonAssigned |= batchNeedsHorizon;
     deleteHorizonMs = Math.min(deleteHorizonMs, horizonMs.orElse(newDeleteHorizonMs));
     return true;
   }

@@ -33,8 +33,13 @@ public final class PartitionCleaner {
    *
    * @param extents all extents of the partition's index afterwards
    * @param releasedExtents those that were replaced
+   * @param horizonAssigned whether a batch got its delete horizon in this run
    */
-  public record Result(List<Extent> extents, List<Extent> releasedExtents, CleanerState state) {}
+  public record Result(
+      List<Extent> extents,
+      List<Extent> releasedExtents,
+      CleanerState state,
+      boolean horizonAssigned) {}
 
   private final HistoryContext context;
   private final BlockReader reader;
@@ -67,7 +72,8 @@ public final class PartitionCleaner {
 
   /** Runs both passes. */
   public CompletableFuture<Result> cleanPartition(
-      RetentionPolicy policy, CleanerState state, long timeMs) {
+      RetentionPolicy policy, CleanerState state, PassTimes times) {
+    long timeMs = times.lowerTimeMs();
     long cleanOffset = Math.max(state.cleanOffset(), extents.getFirst().startOffset());
     long limitOffset = cleanOffset;
     for (Extent extent : IndexEntries.listEndingAfter(extents, cleanOffset)) {
@@ -98,8 +104,9 @@ public final class PartitionCleaner {
                           cleanOffset,
                           state.deleteHorizonMs(),
                           timeMs,
-                          outcome))
-                  : rewriteExtents(offsets, mappedOffset, policy, timeMs, outcome);
+                          outcome,
+                          /* horizonAssigned= */ false))
+                  : rewriteExtents(offsets, mappedOffset, policy, times, outcome);
             });
   }
 
@@ -125,7 +132,7 @@ public final class PartitionCleaner {
       OffsetMap offsets,
       long mappedOffset,
       RetentionPolicy policy,
-      long timeMs,
+      PassTimes times,
       PassOutcome outcome) {
     int rewrittenCount =
         Math.min(extents.size(), IndexEntries.findFirstEndingAfter(extents, mappedOffset - 1) + 1);
@@ -136,24 +143,25 @@ public final class PartitionCleaner {
             aborted,
             mappedOffset,
             rewritten.getLast().endOffset(),
-            timeMs,
+            times,
             policy.deleteRetentionMs());
     return new BatchScan(reader, output, rewritten)
         .visitBatches(
             context.executor(),
             () -> true,
-            (batch, source) -> addBatch(filter.filterBatch(batch, source), timeMs))
+            (batch, source) -> addBatch(filter.filterBatch(batch, source), times.upperTimeMs()))
         .thenApply(
             _ -> {
-              finishExtent(timeMs);
+              finishExtent(times.upperTimeMs());
               return createResult(
                   Stream.concat(cleanedExtents.stream(), extents.stream().skip(rewrittenCount))
                       .toList(),
                   rewritten,
                   mappedOffset,
                   filter.getDeleteHorizonMs(),
-                  timeMs,
-                  outcome);
+                  times.lowerTimeMs(),
+                  outcome,
+                  filter.hasAssignedHorizon());
             });
   }
 
@@ -197,7 +205,8 @@ public final class PartitionCleaner {
       long cleanOffset,
       long deleteHorizonMs,
       long timeMs,
-      PassOutcome outcome) {
+      PassOutcome outcome,
+      boolean horizonAssigned) {
     List<Extent> dirty = IndexEntries.listEndingAfter(extents, cleanOffset);
     return new Result(
         extents,
@@ -208,6 +217,7 @@ public final class PartitionCleaner {
             dirty.isEmpty() ? 0 : dirty.getFirst().maxTimestamp(),
             deleteHorizonMs,
             timeMs,
-            outcome));
+            outcome),
+        horizonAssigned);
   }
 }

@@ -2,6 +2,7 @@ package io.tidelog.history.maintenance;
 
 import io.tidelog.common.Completions;
 import io.tidelog.history.cleaner.CleanedOutput;
+import io.tidelog.history.cleaner.PassTimes;
 import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.metadata.history.IndexRoot;
@@ -22,8 +23,14 @@ final class KeyCompactionJob {
   private final MaintenanceJob.IndexedPartition partition;
   private final UsageChanges usageChanges = new UsageChanges();
   private final CleanedOutput output;
+  private final long deadlineMs;
+  private final PassTimes times;
 
-  KeyCompactionJob(JobContext context, MaintenanceJob.KeyCompaction job) {
+  /** {@code upperTimeMs} is the present upper bound of the cluster's time. */
+  KeyCompactionJob(JobContext context, MaintenanceJob.KeyCompaction job, long upperTimeMs) {
+    deadlineMs = upperTimeMs + job.timeoutMs();
+    times =
+        new PassTimes(context.timeMs(), upperTimeMs, deadlineMs + PassTimes.INDEX_TIME_TO_LIVE_MS);
     this.context = context;
     partition = job.partition();
     output = context.createCleanedOutput(usageChanges);
@@ -41,7 +48,7 @@ final class KeyCompactionJob {
         .thenCompose(
             editor ->
                 editor
-                    .cleanKeys(context, output)
+                    .cleanKeys(context, output, times)
                     // An index update cannot trim a partition while a pass reserves it.
                     .thenCompose(
                         _ ->
@@ -68,7 +75,8 @@ final class KeyCompactionJob {
                 new HistoryCommand.CommitKeyCompaction(
                     change,
                     usageChanges.toList(),
-                    estimateDirtyTime(IndexRoot.CleanerState.of(change.root(), List.of()))));
+                    estimateDirtyTime(IndexRoot.CleanerState.of(change.root(), List.of())),
+                    editor.hasAssignedHorizon() ? deadlineMs : 0));
   }
 
   /** Estimates when the first record above the new cleanOffset was appended. */

@@ -222,13 +222,13 @@ public final class MaintenanceRunner {
     requestJob();
   }
 
-  private static CompletableFuture<HistoryCommand.JobResult> runJob(
+  private CompletableFuture<HistoryCommand.JobResult> runJob(
       MaintenanceJob job, JobContext context) {
     return switch (job) {
       case MaintenanceJob.ObjectMerge merge -> new ObjectMergeJob(context, merge).runJob();
       case MaintenanceJob.IndexUpdate update -> new IndexUpdateJob(context, update).runJob();
       case MaintenanceJob.KeyCompaction compaction ->
-          new KeyCompactionJob(context, compaction).runJob();
+          new KeyCompactionJob(context, compaction, clock.getTimeMs()).runJob();
       case MaintenanceJob.Erasure erasure -> new ErasureJob(context, erasure).runJob();
       case MaintenanceJob.OrphanScan scan -> new OrphanScanJob(context, scan).runJob();
       case MaintenanceJob.Deletion(List<ObjectId> objectIds) ->

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tidelog.history.cleaner.CleanedOutput;
 import io.tidelog.history.cleaner.ExtentTrimmer;
 import io.tidelog.history.cleaner.PartitionCleaner;
+import io.tidelog.history.cleaner.PassTimes;
 import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.io.ReadFailures;
 import io.tidelog.metadata.history.Extent;
@@ -38,6 +39,7 @@ final class RootEditor {
   private long totalSizeBytes;
   private long logStartOffset;
   private long erasedOffset;
+  private boolean horizonAssigned;
   private @Nullable CleanerState cleanerState;
 
   /**
@@ -100,7 +102,7 @@ final class RootEditor {
   }
 
   /** Inlines every leaf page, applies retention and runs one pass of key compaction. */
-  CompletableFuture<Void> cleanKeys(JobContext context, CleanedOutput output) {
+  CompletableFuture<Void> cleanKeys(JobContext context, CleanedOutput output, PassTimes times) {
     List<PageReference> pages =
         entries.stream()
             .filter(PageReference.class::isInstance)
@@ -125,10 +127,14 @@ final class RootEditor {
                       output,
                       getPartitionId(),
                       entries.stream().map(Extent.class::cast).toList())
-                  .cleanPartition(
-                      partition.policy(), requireNonNull(cleanerState), context.timeMs())
+                  .cleanPartition(partition.policy(), requireNonNull(cleanerState), times)
                   .thenAccept(this::replaceExtents);
             });
+  }
+
+  /** Returns whether {@link #cleanKeys} has given a batch its delete horizon. */
+  boolean hasAssignedHorizon() {
+    return horizonAssigned;
   }
 
   /**
@@ -177,6 +183,7 @@ final class RootEditor {
   }
 
   private void replaceExtents(PartitionCleaner.Result result) {
+    horizonAssigned = result.horizonAssigned();
     result.releasedExtents().forEach(extent -> usageChanges.releaseBlock(extent.location()));
     entries.clear();
     entries.addAll(result.extents());

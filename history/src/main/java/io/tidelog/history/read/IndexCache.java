@@ -3,6 +3,7 @@ package io.tidelog.history.read;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Scheduler;
+import io.tidelog.history.cleaner.PassTimes;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.model.ClusterView;
@@ -25,8 +26,8 @@ import java.util.stream.Collectors;
  * leads. Confined to the scheduler, on which its futures complete.
  */
 final class IndexCache {
-  /** Bounds how long readers keep seeing records that key compaction has removed. */
-  private static final long TIME_TO_LIVE_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long TIME_TO_LIVE_NS =
+      TimeUnit.MILLISECONDS.toNanos(PassTimes.INDEX_TIME_TO_LIVE_MS);
 
   /**
    * After this wait for the controller, a read uses an index that has exceeded its time to live.

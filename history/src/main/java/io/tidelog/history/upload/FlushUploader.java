@@ -58,14 +58,17 @@ public final class FlushUploader {
             MIN_FLUSH_INTERVAL_MS,
             DEFAULT_FLUSH_INTERVAL_MS);
     lastFlushStartTimeNs = nowNs;
-    long timeMs = clock.getTimeMs();
+    long upperTimeMs = clock.getTimeMs();
+    // The commit's times only schedule jobs, which compare them with the lower bound.
+    long lowerTimeMs = clock.getAgreedTimeMs();
+    long timeMs = lowerTimeMs > 0 ? lowerTimeMs : upperTimeMs;
     // The last object of a paced flush starts by the same time.
     long compressionDeadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(availableMs) * 2 / 3;
     long uploadTimeMs = Math.clamp(availableMs, MIN_UPLOAD_TIME_MS, intervalMs);
     var planner =
         new FlushPlanner(
             context,
-            timeMs,
+            upperTimeMs,
             intervalMs,
             (int) Math.min(objectBytes, uploadTimeMs * OBJECT_BYTES_PER_INTERVAL_MS));
     var violation = new CompletableFuture<CorruptDataException>();

@@ -88,9 +88,13 @@ public sealed interface MaintenanceJob {
     }
   }
 
-  /** Runs one pass of key compaction over one partition. */
+  /**
+   * Runs one pass of key compaction over one partition. A result with a new delete horizon must
+   * reach the leader within {@code timeoutMs}.
+   */
   @Tag(5)
-  record KeyCompaction(JobInputs inputs, IndexedPartition partition) implements MaintenanceJob {}
+  record KeyCompaction(JobInputs inputs, IndexedPartition partition, long timeoutMs)
+      implements MaintenanceJob {}
 
   /**
    * Rewrites a group's objects without the blocks that were released by {@code maxReleaseTimeMs}.

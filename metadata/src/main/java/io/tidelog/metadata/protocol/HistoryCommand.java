@@ -114,9 +114,12 @@ public sealed interface HistoryCommand extends Command {
    *
    * @param dirtyTimeMs the new {@link io.tidelog.metadata.history.PartitionHistory#dirtyTimeMs}, if
    *     any record is still to be compacted
+   * @param deadlineMs the cluster time after which the leader refuses this result, because its new
+   *     delete horizons would be too early; or 0
    */
   @Tag(206)
-  record CommitKeyCompaction(IndexChange change, List<UsageEntry> usageChanges, long dirtyTimeMs)
+  record CommitKeyCompaction(
+      IndexChange change, List<UsageEntry> usageChanges, long dirtyTimeMs, long deadlineMs)
       implements JobResult {}
 
   /**

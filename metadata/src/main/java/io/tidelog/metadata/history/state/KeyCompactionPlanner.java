@@ -19,6 +19,10 @@ final class KeyCompactionPlanner {
   /** A pass costs two PUTs, so one over fewer new bytes waits for history.index.interval.ms. */
   private static final long MIN_UNDELAYED_DIRTY_BYTES = 32 << 20;
 
+  private static final long MIN_TIMEOUT_MS = 5000;
+  private static final long MAX_BASE_TIMEOUT_MS = 300_000;
+  private static final long MIN_PASS_BYTES_PER_MS = 5000;
+
   private final HistoryHost host;
   private final IndexTable indexes;
   private final ObjectRegistry objects;
@@ -58,10 +62,20 @@ final class KeyCompactionPlanner {
                     indexes.getHeader(shard).revision(),
                     objects.listStagedIds(foldable),
                     index.getUploadedOffset()),
-                new MaintenanceJob.IndexedPartition(index, policy, foldable.size()));
+                new MaintenanceJob.IndexedPartition(index, policy, foldable.size()),
+                computeTimeoutMs(history, request, jobs.getFailureCount(key)));
       }
     }
     return job;
+  }
+
+  /** The timeout prolongs the life of tombstones, so it grows only after a failure. */
+  private static long computeTimeoutMs(
+      PartitionHistory history, HistoryQuery.FindJob request, int failureCount) {
+    long timeoutMs =
+        Math.clamp(request.policy().indexIntervalMs(), MIN_TIMEOUT_MS, MAX_BASE_TIMEOUT_MS)
+            + history.computeDataSizeBytes() / MIN_PASS_BYTES_PER_MS;
+    return timeoutMs * (1L + failureCount);
   }
 
   private static boolean isDue(

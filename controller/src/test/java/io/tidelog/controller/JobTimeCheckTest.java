@@ -1,0 +1,80 @@
+package io.tidelog.controller;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.history.MaintenanceJob;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.RetentionPolicy;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.HistoryCommand.CommitKeyCompaction;
+import io.tidelog.metadata.protocol.HistoryCommand.FinishJob;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class JobTimeCheckTest {
+  private final ClockFixture fixture = new ClockFixture(3, 3);
+  private final JobTimeCheck check = new JobTimeCheck(fixture.getLeader(), () -> 1);
+  private final List<Command> submittedCommands = new ArrayList<>();
+
+  @Test
+  void refusesAResultOnlyAfterItsDeadline() {
+    long timeMs = awaitAgreement();
+
+    assertEquals(
+        CommandResult.Status.UNAVAILABLE,
+        submitReport(createReport(timeMs, timeMs - 1)).getNow(null).status());
+    assertFalse(submitReport(createReport(timeMs, timeMs)).isDone());
+    assertEquals(List.of(createReport(timeMs, timeMs)), submittedCommands);
+  }
+
+  @Test
+  void givesADelayedReportThePresentTimeOnceTheLeaderHasOne() {
+    FinishJob delayed = createReport(fixture.scheduler.getWallTimeMs() - 300_000, 0);
+    assertTrue(submitReport(delayed).isCompletedExceptionally());
+    long timeMs = awaitAgreement();
+
+    assertFalse(submitReport(delayed).isDone());
+
+    assertEquals(List.of(createReport(timeMs, 0)), submittedCommands);
+  }
+
+  @Test
+  void withholdsADeletionThatWasPlannedForAnOutdatedTime() {
+    var deletion = new MaintenanceJob.Deletion(List.of(new ObjectId(1, 1)));
+    assertFalse(check.mayRunJob(deletion, fixture.scheduler.getWallTimeMs()));
+    long timeMs = awaitAgreement();
+
+    assertFalse(check.mayRunJob(deletion, timeMs - 300_000));
+    assertTrue(check.mayRunJob(deletion, timeMs));
+  }
+
+  private long awaitAgreement() {
+    fixture.scheduler.runFor(3000);
+    return fixture.scheduler.getWallTimeMs();
+  }
+
+  private CompletableFuture<CommandResult> submitReport(FinishJob report) {
+    return check.submitCommand(
+        report,
+        command -> {
+          submittedCommands.add(command);
+          return new CompletableFuture<>();
+        });
+  }
+
+  private static FinishJob createReport(long timeMs, long deadlineMs) {
+    return new FinishJob(
+        new ObjectId(1, 1),
+        2,
+        timeMs,
+        new CommitKeyCompaction(null, List.of(), 0, deadlineMs),
+        "",
+        Map.of(1, RetentionPolicy.UNLIMITED));
+  }
+}

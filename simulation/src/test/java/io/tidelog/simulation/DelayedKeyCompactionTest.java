@@ -1,0 +1,98 @@
+package io.tidelog.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A scan that has received a deleted key's value has delete.retention.ms to reach the tombstone.
+ */
+class DelayedKeyCompactionTest {
+  private static final long DELETE_RETENTION_MS = 30_000;
+
+  private final Scenario scenario =
+      new Scenario(
+          2,
+          1,
+          1 << 20,
+          Map.of(
+              "flush.interval.ms", "200",
+              "history.poll.interval.ms", "200",
+              "history.index.interval.ms", "1000"));
+  private final SimulatedCluster cluster = scenario.cluster;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 4000, 35_000})
+  void keepsATombstoneForItsRetentionAfterTheValueHasDisappeared(long delayMs) {
+    cluster.getObjects().setLatencyMs(1, 2);
+    appendRecord(1, new byte[1]);
+    appendRecord(1, null);
+    appendRecord(2, new byte[1]);
+    cluster.getScheduler().runFor(5000);
+    assertEquals(List.of(0L, 1L, 2L), readOffsets());
+    long[] lastReadTimesMs = new long[3];
+    Arrays.fill(lastReadTimesMs, cluster.getScheduler().getWallTimeMs());
+
+    cluster.getObjects().setLatencyMs(delayMs, delayMs + 1);
+    cluster.submitCommand(
+        new TopicCommand.AlterTopicConfigs(
+            scenario.getReference().getTopic().topicId(),
+            Map.of(
+                "cleanup.policy", "compact",
+                "max.compaction.lag.ms", "1000",
+                "delete.retention.ms", Long.toString(DELETE_RETENTION_MS)),
+            List.of()));
+    cluster.getScheduler().runFor(2000);
+    cluster.getObjects().setLatencyMs(1, 2);
+
+    for (int step = 0; step < 1000; step++) {
+      for (long offset : readOffsets()) {
+        lastReadTimesMs[(int) offset] = cluster.getScheduler().getWallTimeMs();
+      }
+      cluster.getScheduler().runFor(100);
+    }
+    assertEquals(List.of(2L), readOffsets());
+    long retainedMs = lastReadTimesMs[1] - lastReadTimesMs[0];
+    assertTrue(retainedMs >= DELETE_RETENTION_MS, "retainedMs=" + retainedMs);
+  }
+
+  private List<Long> readOffsets() {
+    var result = cluster.getScheduler().awaitResult(getPartition().readCold(0, 3, 1 << 20));
+    List<Long> offsets = new ArrayList<>();
+    MemoryRecords.readableRecords(result.batches().nioBuffer())
+        .records()
+        .forEach(record -> offsets.add(record.offset()));
+    return offsets;
+  }
+
+  private void appendRecord(int key, byte[] value) {
+    var record =
+        new SimpleRecord(cluster.getScheduler().getWallTimeMs(), new byte[] {(byte) key}, value);
+    ByteBuf batch =
+        Unpooled.wrappedBuffer(MemoryRecords.withRecords(Compression.NONE, record).buffer());
+    var result = new AppendResult();
+    getPartition().appendBatch(batch, 0, batch.readableBytes(), result);
+    RecordBatches.assignOffset(batch, 0, result.getBaseOffset(), getPartition().getLeaderEpoch());
+    scenario.getReference().recordAppend(RecordBatches.wrapBatch(batch, 0));
+    scenario.runUntil(() -> getPartition().getHighWatermark() > result.getBaseOffset());
+  }
+
+  private LeaderPartition getPartition() {
+    return cluster.getBroker(0).findActivePartition(scenario.getReference().getPartitionId());
+  }
+}
