@@ -63,7 +63,7 @@ public final class ControlPlane implements AutoCloseable {
       ApiRegistry registry) {
     var groupSettings = new GroupSettings(settings);
     var logAccess = new LogAccess(log, scheduler);
-    var controller = new ControllerAccess(controllerClient, logAccess, scheduler, executor);
+    var controller = new ControllerAccess(settings.getValue(NodeSettings.NODE_ID), controllerClient, logAccess, scheduler, executor);
     var topicCreator = new TopicCreator(settings, logAccess, controller, new SecureRandom());
     var transactions =
         new TransactionApis(
@@ -93,7 +93,7 @@ public final class ControlPlane implements AutoCloseable {
     log.addListener(groups);
     AdminApis.registerHandlers(
         registry, settings, groupSettings, logAccess, controller, topicCreator);
-    security.registerHandlers(registry, log::getView, controller);
+    security.registerHandlers(registry, controller);
     registry.registerHandler(
         ApiKeys.DESCRIBE_QUORUM,
         0,
@@ -105,7 +105,7 @@ public final class ControlPlane implements AutoCloseable {
     GroupApis.registerHandlers(registry, groups, logAccess);
     new StreamsGroupApis(
             groups,
-            new CreateTopicsHandler(logAccess, topicCreator)::createTopics,
+            new CreateTopicsHandler(controller, topicCreator)::createTopics,
             security.getAccessControl()::authorizeTopicCreation)
         .registerHandlers(registry);
     transactions.registerHandlers(registry, topicCreator, executor);

@@ -29,11 +29,11 @@ public final class AdminApis {
     registry.registerHandler(
         ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(logAccess, creator));
     registry.registerHandler(
-        ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(logAccess, creator));
+        ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(controller, creator));
     registry.registerHandler(
         ApiKeys.DELETE_RECORDS, 0, 2, new DeleteRecordsHandler(logAccess, controller));
 
-    var topics = new TopicHandlers(logAccess, controller);
+    var topics = new TopicHandlers( controller);
     registry.registerHandler(ApiKeys.DELETE_TOPICS, 1, 6, topics::deleteTopics);
     registry.registerHandler(ApiKeys.CREATE_PARTITIONS, 0, 3, topics::createPartitions);
     registry.registerHandler(

@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.ControlSettings;
@@ -144,6 +145,11 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
   }
 
   @Override
+  public List<ConfigDescription> describeEffectiveConfigs(ClusterView view, String resourceName) {
+    return resourceName.isEmpty() ? topics.getDefaults(view).describeBrokerConfigs(Map.of()) : describeConfigs(view, resourceName);
+  }
+
+  @Override
   public Map<String, String> getOverrides(ClusterView view, String resourceName) {
     if (!resourceName.matches("\\d{0,10}")) {
       throw new InvalidRequestException("Broker id must be an integer, but it is: " + resourceName);
@@ -171,7 +177,7 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
                 + key
                 + " cannot differ between brokers, because partitions move; set it with --entity-default");
       }
-      topics.validateOverrides("", Map.of(synonym.topicKey(), synonym.convertValue(value)));
+      synonym.validateNewValue(value);
     } else if (setting != null) {
       var _ = new Settings(Map.of(setting.key(), value)).getValue(setting);
     } else if (!THROTTLE_KEYS.contains(key)) {
@@ -185,7 +191,7 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
 
   /** A topic default is also stored under the topic setting's name, for the controller. */
   @Override
-  public Command buildCommand(ClusterView view, ConfigChange change) {
+  public ConditionalCommand buildCommand(ClusterView view, ConfigChange change) {
     TopicCommand.UpdateEntries command = configEntries.buildCommand(change);
     Map<String, byte[]> updates = new TreeMap<>(command.updates());
     List<String> removedKeys = new ArrayList<>(command.removedKeys());

@@ -1,5 +1,7 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.broker.control.Decision;
+import io.tidelog.broker.control.ChangeSubmitter;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidelog.broker.control.ConfigChange;
@@ -213,7 +215,8 @@ final class ConfigHandlers {
       List<Alteration> alterations,
       boolean validateOnly,
       BiFunction<ResourceKey, ApiError, R> buildResult) {
-    Map<ResourceKey, Long> countsByResource =
+    ChangeSubmitter submitter = controller.createSubmitter(request);
+Map<ResourceKey, Long> countsByResource =
         alterations.stream()
             .collect(Collectors.groupingBy(Alteration::resource, Collectors.counting()));
     return Futures.mapInBatches(
@@ -227,15 +230,29 @@ final class ConfigHandlers {
                         throw new InvalidRequestException(
                             "Each resource must appear at most once.");
                       }
-                      return applyAlteration(alteration, validateOnly);
+                      return applyAlteration(submitter, alteration, validateOnly);
                     })
                 .thenApply(error -> buildResult.apply(alteration.resource(), error)));
   }
 
-  private CompletableFuture<Void> applyAlteration(Alteration alteration, boolean validateOnly) {
+  private CompletableFuture<ConfigChange> applyAlteration(ChangeSubmitter submitter, Alteration alteration, boolean validateOnly) {
     ConfigStore store = getStore(alteration.resource().type());
-    ClusterView view = logAccess.getView();
-    String name = alteration.resource().name();
+    if (store instanceof ReplicatedConfigStore replicated) {
+      return submitter.submitChange(ControllerAccess.DEFAULT_TIMEOUT_MS, view -> {
+        ConfigChange change = computeChange(store, view, alteration);
+        // A redundant change is submitted too, so that it conflicts with a delayed command.
+        return Decision.createDecision(validateOnly ? null : replicated.buildCommand(view, change), change);
+      });
+    }
+    ConfigChange change = computeChange(store, logAccess.getView(), alteration);
+    if (!validateOnly) {
+      ((LoggerConfigStore) store).applyChange(change);
+    }
+    return CompletableFuture.completedFuture(change);
+  }
+
+  private static ConfigChange computeChange(ConfigStore store, ClusterView view, Alteration alteration) {
+String name = alteration.resource().name();
     Map<String, String> current = store.getOverrides(view, name);
     Map<String, String> updates = new TreeMap<>();
     Set<String> removedKeys = new TreeSet<>(alteration.replace() ? current.keySet() : Set.of());
@@ -247,7 +264,7 @@ final class ConfigHandlers {
       if (edit.operation() == OpType.DELETE) {
         removedKeys.add(edit.key());
       } else {
-        updates.put(edit.key(), computeValue(edit, () -> store.describeConfigs(view, name)));
+        updates.put(edit.key(), computeValue(edit, () -> store.describeEffectiveConfigs(view, name)));
         removedKeys.remove(edit.key());
       }
     }
@@ -255,14 +272,10 @@ final class ConfigHandlers {
     overrides.keySet().removeAll(removedKeys);
     overrides.putAll(updates);
     store.validateOverrides(name, overrides);
-    // This view may lag, so a change that looks redundant is submitted too.
-    return validateOnly
-        ? CompletableFuture.completedFuture(null)
-        : store.applyChange(
-            view, new ConfigChange(name, updates, List.copyOf(removedKeys)), controller);
-  }
+    return new ConfigChange(name, updates, List.copyOf(removedKeys));
+}
 
-  private static String computeValue(Edit edit, Supplier<List<ConfigDescription>> currentConfigs) {
+private static String computeValue(Edit edit, Supplier<List<ConfigDescription>> currentConfigs) {
     if (edit.operation() == null || edit.value() == null) {
       throw new InvalidRequestException("Null value or unknown operation for config " + edit.key());
     }

@@ -21,7 +21,8 @@ interface ConfigStore {
   /** Throws {@link InvalidConfigurationException} unless the resource may have these overrides. */
   void validateOverrides(String resourceName, Map<String, String> overrides);
 
-  /** Completes once this broker acts on the change. */
-  CompletableFuture<Void> applyChange(
-      ClusterView view, ConfigChange change, ControllerAccess controller);
+  /** Describes the configs from whose values APPEND and SUBTRACT start. */
+  default List<ConfigDescription> describeEffectiveConfigs(ClusterView view, String resourceName) {
+    return describeConfigs(view, resourceName);
+  }
 }

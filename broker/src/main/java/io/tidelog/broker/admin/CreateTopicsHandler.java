@@ -1,5 +1,12 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.broker.control.Futures;
+import java.util.stream.Gatherers;
+import io.tidelog.broker.control.Decision;
+import org.apache.kafka.common.protocol.Errors;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.ChangeSubmitter;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
@@ -31,57 +38,68 @@ import org.apache.kafka.common.requests.CreateTopicsRequest;
 
 /** Answers CreateTopics. The replication factor is only reported back. */
 public final class CreateTopicsHandler implements ApiHandler {
-  private final LogAccess logAccess;
+  private final ControllerAccess controller;
   private final TopicCreator creator;
 
-  public CreateTopicsHandler(LogAccess logAccess, TopicCreator creator) {
-    this.logAccess = logAccess;
+  public CreateTopicsHandler(ControllerAccess controller, TopicCreator creator) {
+    this.controller = controller;
     this.creator = creator;
   }
 
   @Override
   public CompletableFuture<CreateTopicsResponseData> handleRequest(KafkaRequest request) {
-    return createTopics(request.getBody(CreateTopicsRequest.class).data());
+    return createTopics(request, request.getBody(CreateTopicsRequest.class).data());
   }
 
   /** Creates topics for a caller that has authorized them. */
-  public CompletableFuture<CreateTopicsResponseData> createTopics(CreateTopicsRequestData data) {
-    ClusterView view = logAccess.getView();
-    var nameValidator = new TopicNameValidator(view);
+  public CompletableFuture<CreateTopicsResponseData> createTopics(KafkaRequest request, CreateTopicsRequestData data) {
+    ChangeSubmitter submitter = controller.createSubmitter(request);
     var response = new CreateTopicsResponseData();
-    List<NewTopic> validTopics = new ArrayList<>();
+    List<CreatableTopic> uniqueTopics = new ArrayList<>();
     for (CreatableTopic topic : data.topics()) {
       if (response.topics().find(topic.name()) != null) {
         continue;
       }
+      if (data.topics().findAll(topic.name()).size() > 1) {
+        response.topics().add(buildError(topic.name(), new ApiError(Errors.INVALID_REQUEST, "Duplicate topic name.")));
+      } else {
+        uniqueTopics.add(topic);
+      }
+    }
+    // Without a command, only a single chunk finds every collision between the requested names.
+    int chunkSize = Math.max(TopicCreator.TOPICS_PER_COMMAND, data.validateOnly() ? uniqueTopics.size() : 0);
+    return Futures.mapInBatches(Futures.DEFAULT_BATCH_SIZE, request.executor(),
+            uniqueTopics.stream().gather(Gatherers.windowFixed(chunkSize)).toList(),
+            chunk -> submitter.submitChange(data.timeoutMs(), view -> decideCreation(view, chunk, data.validateOnly()))
+                .exceptionally(failure -> chunk.stream().map(topic -> buildError(topic.name(), ApiError.fromThrowable(failure))).toList()))
+        .thenApply(results -> {
+          results.forEach(response.topics()::addAll);
+          return response;
+        });
+  }
+
+  private Decision<List<CreatableTopicResult>> decideCreation(ClusterView view, List<CreatableTopic> topics, boolean validateOnly) {
+    var nameValidator = new TopicNameValidator(view);
+    List<CreatableTopicResult> results = new ArrayList<>();
+    List<NewTopic> validTopics = new ArrayList<>();
+    for (CreatableTopic topic : topics) {
       try {
-        if (data.topics().findAll(topic.name()).size() > 1) {
-          throw new InvalidRequestException("Duplicate topic name.");
-        }
         nameValidator.validateName(topic.name());
         validTopics.add(defineTopic(view, topic));
       } catch (ApiException e) {
-        response.topics().add(buildError(topic.name(), ApiError.fromThrowable(e)));
+        results.add(buildError(topic.name(), ApiError.fromThrowable(e)));
       }
     }
-    CompletableFuture<List<ApiError>> creation =
-        data.validateOnly()
-            ? CompletableFuture.completedFuture(
-                Collections.nCopies(validTopics.size(), ApiError.NONE))
-            : creator.createTopics(validTopics, data.timeoutMs());
-    var defaults = new TopicDefaults(view);
-    return creation.thenApply(
-        errors -> {
-          for (int index = 0; index < errors.size(); index++) {
+    return new Decision<>(
+        validateOnly || validTopics.isEmpty() ? null : new TopicCommand.CreateTopics(validTopics),
+        items -> {
+          var defaults = new TopicDefaults(view);
+          for (int index = 0; index < validTopics.size(); index++) {
             NewTopic topic = validTopics.get(index);
-            response
-                .topics()
-                .add(
-                    errors.get(index).isSuccess()
-                        ? buildSuccess(topic, defaults)
-                        : buildError(topic.name(), errors.get(index)));
+            ApiError error = validateOnly ? ApiError.NONE : ControllerAccess.toApiError(items.get(index).status(), items.get(index).message());
+            results.add(error.isSuccess() ? buildSuccess(topic, defaults) : buildError(topic.name(), error));
           }
-          return response;
+          return results;
         });
   }
 

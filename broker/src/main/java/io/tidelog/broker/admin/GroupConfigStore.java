@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.group.GroupSettings;
@@ -71,7 +72,7 @@ final class GroupConfigStore implements ReplicatedConfigStore {
   }
 
   @Override
-  public Command buildCommand(ClusterView view, ConfigChange change) {
+  public ConditionalCommand buildCommand(ClusterView view, ConfigChange change) {
     return configEntries.buildCommand(change);
   }
 

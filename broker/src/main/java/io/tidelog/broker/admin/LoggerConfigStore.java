@@ -86,9 +86,7 @@ final class LoggerConfigStore implements ConfigStore {
         });
   }
 
-  @Override
-  public synchronized CompletableFuture<Void> applyChange(
-      ClusterView view, ConfigChange change, ControllerAccess controller) {
+  synchronized void applyChange(ConfigChange change) {
     if (change.removedKeys().contains(ROOT_NAME)) {
       throw new InvalidRequestException("The level of the root logger cannot be removed");
     }
@@ -107,7 +105,6 @@ final class LoggerConfigStore implements ConfigStore {
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("The logging back end is not slf4j-simple", e);
     }
-    return CompletableFuture.completedFuture(null);
   }
 
   private void verifyBroker(String resourceName) {

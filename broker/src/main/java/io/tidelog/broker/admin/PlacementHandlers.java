@@ -1,5 +1,7 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.broker.control.Decision;
+import io.tidelog.broker.control.ChangeSubmitter;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.control.ControllerAccess;
@@ -43,7 +45,9 @@ import org.apache.kafka.common.requests.ListPartitionReassignmentsRequest;
 
 /** Answers AlterPartitionReassignments, ListPartitionReassignments and ElectLeaders. */
 final class PlacementHandlers {
-  private final LogAccess logAccess;
+  private record AcceptedMoves(AlterPartitionReassignmentsResponseData response, Map<Long, Integer> replicationFactors) {}
+
+private final LogAccess logAccess;
   private final ControllerAccess controller;
 
   PlacementHandlers(LogAccess logAccess, ControllerAccess controller) {
@@ -55,7 +59,8 @@ final class PlacementHandlers {
       KafkaRequest request) {
     AlterPartitionReassignmentsRequestData data =
         request.getBody(AlterPartitionReassignmentsRequest.class).data();
-    boolean cancels =
+    ChangeSubmitter submitter = controller.createSubmitter(request);
+boolean cancels =
         data.topics().stream()
             .flatMap(topic -> topic.partitions().stream())
             .anyMatch(partition -> partition.replicas() == null);
@@ -64,7 +69,9 @@ final class PlacementHandlers {
             ? queryReassignments(data.timeoutMs())
             : CompletableFuture.completedFuture(Map.of());
     return ongoing.thenComposeAsync(
-        reassignments -> submitReassignments(data, reassignments.keySet()), request.executor());
+        reassignments -> submitter.submitChange(data.timeoutMs(), view -> decideReassignments(view, data, reassignments.keySet())), request.executor())
+ .thenCompose(moves -> moves.replicationFactors().isEmpty() ? CompletableFuture.completedFuture(moves.response())
+   : submitter.submitChange(data.timeoutMs(), _ -> Decision.createDecision(new TopicCommand.SetReplicationFactors(moves.replicationFactors()), moves.response())));
   }
 
   CompletableFuture<ListPartitionReassignmentsResponseData> listReassignments(
@@ -102,10 +109,8 @@ final class PlacementHandlers {
     return CompletableFuture.completedFuture(response);
   }
 
-  private CompletableFuture<AlterPartitionReassignmentsResponseData> submitReassignments(
-      AlterPartitionReassignmentsRequestData data, Set<Long> ongoingIds) {
-    ClusterView view = logAccess.getView();
-    var response =
+  private static Decision<AcceptedMoves> decideReassignments(ClusterView view, AlterPartitionReassignmentsRequestData data, Set<Long> ongoingIds) {
+var response =
         new AlterPartitionReassignmentsResponseData()
             .setErrorMessage(null)
             // Kafka answers an empty request with the default values.
@@ -152,19 +157,10 @@ final class PlacementHandlers {
         }
       }
     }
-    return targetIds.isEmpty()
-        ? CompletableFuture.completedFuture(response)
-        : controller
-            .submitCommand(new TopicCommand.ReassignPartitions(targetIds), data.timeoutMs())
-            .thenCompose(
-                _ ->
-                    controller.submitAndAwaitView(
-                        new TopicCommand.SetReplicationFactors(replicationFactors),
-                        data.timeoutMs()))
-            .thenApply(_ -> response);
-  }
+    return Decision.createDecision(targetIds.isEmpty() ? null : new TopicCommand.ReassignPartitions(targetIds), new AcceptedMoves(response, replicationFactors));
+}
 
-  private CompletableFuture<Map<Long, Integer>> queryReassignments(int timeoutMs) {
+private CompletableFuture<Map<Long, Integer>> queryReassignments(int timeoutMs) {
     return controller
         .runQuery(new ClusterQuery.ListReassignments(), timeoutMs)
         .thenApply(ClusterQuery.Reassignments::brokerIdByPartitionId);

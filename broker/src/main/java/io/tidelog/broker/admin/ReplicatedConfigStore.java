@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.metadata.model.ClusterView;
@@ -8,13 +9,5 @@ import java.util.concurrent.CompletableFuture;
 
 /** Settings that the controller stores. */
 interface ReplicatedConfigStore extends ConfigStore {
-  Command buildCommand(ClusterView view, ConfigChange change);
-
-  @Override
-  default CompletableFuture<Void> applyChange(
-      ClusterView view, ConfigChange change, ControllerAccess controller) {
-    return controller
-        .submitAndAwaitView(buildCommand(view, change), ControllerAccess.DEFAULT_TIMEOUT_MS)
-        .thenAccept(_ -> {});
-  }
+  ConditionalCommand buildCommand(ClusterView view, ConfigChange change);
 }

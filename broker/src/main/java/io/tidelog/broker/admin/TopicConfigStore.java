@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.control.ConfigChange;
@@ -58,7 +59,7 @@ final class TopicConfigStore implements ReplicatedConfigStore {
   }
 
   @Override
-  public Command buildCommand(ClusterView view, ConfigChange change) {
+  public ConditionalCommand buildCommand(ClusterView view, ConfigChange change) {
     return new TopicCommand.AlterTopicConfigs(
         TopicLookup.getTopic(view, change.resourceName()).topicId(),
         change.updates(),

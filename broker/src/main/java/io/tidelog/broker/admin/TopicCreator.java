@@ -1,5 +1,7 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
@@ -97,28 +99,24 @@ public final class TopicCreator {
     return TopicLookup.fromKafkaId(id);
   }
 
-  /** Creates validated topics, and returns an error for each in order. */
-  CompletableFuture<List<ApiError>> createTopics(List<NewTopic> topics, int timeoutMs) {
-    List<List<NewTopic>> chunks =
-        topics.stream().gather(Gatherers.windowFixed(TOPICS_PER_COMMAND)).toList();
-    return Futures.mapConcurrently(chunks, chunk -> createChunk(chunk, timeoutMs))
-        .thenApply(errors -> errors.stream().flatMap(List::stream).toList());
+  private CompletableFuture<String> createWithDefaults(String name) {
+    org.apache.kafka.common.internals.Topic.validate(name);
+    return controller.createSharedSubmitter().submitAndAwaitEffect(
+        AUTOMATIC_TIMEOUT_MS,
+        view -> new Decision<>(
+            view.topicsByName().containsKey(name) ? null : buildDefaultCreation(view, name),
+            items -> {
+              ApiError error = items.isEmpty() ? ApiError.NONE : ControllerAccess.toApiError(items.getFirst().status(), items.getFirst().message());
+              if (error.isFailure()) {
+                throw error.exception();
+              }
+              return name;
+            }),
+        (createdName, view) -> view.topicsByName().containsKey(createdName));
   }
 
-  private CompletableFuture<List<ApiError>> createChunk(List<NewTopic> topics, int timeoutMs) {
-    return controller
-        .submitAndAwaitView(new TopicCommand.CreateTopics(topics), timeoutMs)
-        .thenApply(
-            result ->
-                result.items().stream()
-                    .map(item -> ControllerAccess.toApiError(item.status(), item.message()))
-                    .toList())
-        .exceptionally(
-            failure -> Collections.nCopies(topics.size(), ApiError.fromThrowable(failure)));
-  }
-
-  private CompletableFuture<Void> createWithDefaults(String name) {
-    new TopicNameValidator(logAccess.getView()).validateName(name);
+  private TopicCommand.CreateTopics buildDefaultCreation(ClusterView view, String name) {
+    new TopicNameValidator(view).validateName(name);
     boolean internal = CoordinatorTopic.isInternal(name);
     var topic =
         new NewTopic(
@@ -132,9 +130,8 @@ public final class TopicCreator {
                     getDefaultReplicationFactor(),
                     Math.min(
                         INTERNAL_REPLICATION_FACTOR,
-                        ClusterNodes.listBrokers(logAccess.getView()).size()))
+                        ClusterNodes.listBrokers(view).size()))
                 : getDefaultReplicationFactor());
-    return createChunk(List.of(topic), AUTOMATIC_TIMEOUT_MS)
-        .thenAccept(_ -> TopicLookup.getTopic(logAccess.getView(), name));
-  }
+    return new TopicCommand.CreateTopics(List.of(topic));
+}
 }

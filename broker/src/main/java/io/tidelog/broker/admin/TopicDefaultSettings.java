@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.common.settings.ConfigurationException;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.settings.Setting;
@@ -10,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 
-/** The cluster's topic defaults in a broker's settings, under Kafka's names. Empty means unset. */
+/** The cluster's topic defaults in a broker's settings, under Kafka's names. */
 public final class TopicDefaultSettings {
   public static final Setting<String> LOG_RETENTION_MS = defineSetting("log.retention.ms");
   public static final Setting<String> LOG_RETENTION_MINUTES =
@@ -77,8 +78,16 @@ public final class TopicDefaultSettings {
   /** Returns the defaults that are set, by their own names, in the order of their precedence. */
   static Map<String, String> getValues(Settings settings) {
     Map<String, String> values = new LinkedHashMap<>();
-    SETTINGS.forEach(setting -> values.put(setting.key(), settings.getValue(setting)));
-    values.values().removeIf(String::isEmpty);
+    for (Setting<String> setting : SETTINGS) {
+      if (settings.hasValue(setting)) {
+        String value = settings.getValue(setting);
+        // An empty cleanup policy keeps every record.
+        if (value.isEmpty() && !setting.equals(LOG_CLEANUP_POLICY)) {
+          throw new ConfigurationException("Invalid setting " + setting.key() + ": the value is empty. Omit the setting to use Kafka's default");
+        }
+        values.put(setting.key(), value);
+      }
+    }
     return values;
   }
 
@@ -90,7 +99,7 @@ public final class TopicDefaultSettings {
         text -> {
           try {
             if (!text.isEmpty()) {
-              var _ = requireNonNull(TopicDefaults.findSynonym(name)).convertValue(text);
+              requireNonNull(TopicDefaults.findSynonym(name)).validateNewValue(text);
             }
             return text;
           } catch (InvalidConfigurationException e) {

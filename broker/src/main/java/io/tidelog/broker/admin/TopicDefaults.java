@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import org.apache.kafka.common.config.TopicConfig;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.control.ConfigEntries;
@@ -37,6 +38,14 @@ final class TopicDefaults {
           precedence > 0 && value.equals("-1") ? value : definition.converter().apply(value);
       TopicConfigs.validateOverrides(Map.of(topicKey, converted));
       return converted;
+    }
+
+    /** Stricter than {@link #convertValue}, which must accept every stored value. */
+    void validateNewValue(String value) {
+      String converted = convertValue(value);
+      if (topicKey.equals(TopicConfig.RETENTION_MS_CONFIG) && Long.parseLong(converted.trim()) == 0) {
+        throw new InvalidConfigurationException(definition.name() + "=0 would delete every record; expected -1 for no limit, or at least 1");
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.broker.control.Decision;
+import org.apache.kafka.common.requests.ApiError;
+import io.tidelog.broker.control.ChangeSubmitter;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.control.ControllerAccess;
@@ -40,11 +43,10 @@ import org.apache.kafka.common.requests.DeleteTopicsRequest;
 final class TopicHandlers {
   private static final int MAX_PARTITIONS_PER_TOPIC = 100_000;
 
-  private final LogAccess logAccess;
+  
   private final ControllerAccess controller;
 
-  TopicHandlers(LogAccess logAccess, ControllerAccess controller) {
-    this.logAccess = logAccess;
+  TopicHandlers( ControllerAccess controller) {
     this.controller = controller;
   }
 
@@ -61,38 +63,26 @@ final class TopicHandlers {
 
   CompletableFuture<DeleteTopicsResponseData> deleteTopics(KafkaRequest request) {
     DeleteTopicsRequest body = request.getBody(DeleteTopicsRequest.class);
-    ClusterView view = logAccess.getView();
-    Map<DeleteTopicState, Long> countsByTarget =
+    ChangeSubmitter submitter = controller.createSubmitter(request);
+Map<DeleteTopicState, Long> countsByTarget =
         body.topics().stream()
             .collect(
                 Collectors.groupingBy(target -> target, LinkedHashMap::new, Collectors.counting()));
-    var response = new DeleteTopicsResponseData();
-    List<DeletableTopicResult> accepted = new ArrayList<>();
-    countsByTarget.forEach(
-        (target, count) -> {
-          var result =
-              new DeletableTopicResult().setName(target.name()).setTopicId(target.topicId());
-          try {
-            if (count > 1) {
-              throw new InvalidRequestException("Duplicate topic name or id.");
-            }
-            Topic topic = getDeletableTopic(view, target);
-            accepted.add(
-                result.setName(topic.name()).setTopicId(TopicLookup.toKafkaId(topic.topicId())));
-          } catch (ApiException e) {
-            result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
-          }
-          response.responses().add(result);
+    return Futures.mapInBatches(Futures.DEFAULT_BATCH_SIZE, request.executor(),
+        countsByTarget.keySet().stream().gather(Gatherers.windowFixed(TopicCreator.TOPICS_PER_COMMAND)).toList(),
+        chunk -> submitter.submitAndAwaitEffect(body.data().timeoutMs(), view -> decideDeletion(view, chunk, countsByTarget), TopicHandlers::areTopicsDeleted)
+            .exceptionally(failure -> chunk.stream().map(target -> buildDeletionError(target, failure)).toList()))
+        .thenApply(results -> {
+          var response = new DeleteTopicsResponseData();
+          results.forEach(response.responses()::addAll);
+          return response;
         });
-    List<List<DeletableTopicResult>> chunks =
-        accepted.stream().gather(Gatherers.windowFixed(TopicCreator.TOPICS_PER_COMMAND)).toList();
-    return Futures.mapConcurrently(chunks, chunk -> deleteChunk(chunk, body.data().timeoutMs()))
-        .thenApply(_ -> response);
   }
 
   CompletableFuture<CreatePartitionsResponseData> createPartitions(KafkaRequest request) {
     CreatePartitionsRequestData data = request.getBody(CreatePartitionsRequest.class).data();
-    Map<String, List<CreatePartitionsTopic>> entriesByName =
+    ChangeSubmitter submitter = controller.createSubmitter(request);
+Map<String, List<CreatePartitionsTopic>> entriesByName =
         data.topics().stream()
             .collect(
                 Collectors.groupingBy(
@@ -103,7 +93,7 @@ final class TopicHandlers {
             entriesByName.keySet(),
             name ->
                 Futures.captureApiError(
-                        () -> addPartitions(data, name, requireNonNull(entriesByName.get(name))))
+                        () -> submitter.submitChange(data.timeoutMs(), view -> addPartitions(view, data, name, requireNonNull(entriesByName.get(name)))))
                     .thenApply(
                         error ->
                             new CreatePartitionsTopicResult()
@@ -131,30 +121,39 @@ final class TopicHandlers {
     return topic;
   }
 
-  private CompletableFuture<Void> deleteChunk(List<DeletableTopicResult> results, int timeoutMs) {
-    List<UUID> topicIds =
-        results.stream().map(result -> TopicLookup.fromKafkaId(result.topicId())).toList();
-    Predicate<ClusterView> isDeleted =
-        view -> topicIds.stream().noneMatch(view.topicsById()::containsKey);
-    var command = new TopicCommand.BeginTopicDeletions(topicIds);
-    return Futures.captureApiError(
-            () -> controller.submitAndAwaitEffect(command, isDeleted, timeoutMs))
-        .thenAccept(
-            error ->
-                results.forEach(
-                    result ->
-                        result
-                            .setErrorCode(error.error().code())
-                            .setErrorMessage(error.message())));
+  private static Decision<List<DeletableTopicResult>> decideDeletion(ClusterView view, List<DeleteTopicState> targets, Map<DeleteTopicState, Long> countsByTarget) {
+    List<DeletableTopicResult> results = new ArrayList<>();
+    List<UUID> topicIds = new ArrayList<>();
+    for (DeleteTopicState target : targets) {
+      try {
+        if (countsByTarget.getOrDefault(target, 0L) > 1) {
+          throw new InvalidRequestException("Duplicate topic name or id.");
+        }
+        Topic topic = getDeletableTopic(view, target);
+        topicIds.add(topic.topicId());
+        results.add(new DeletableTopicResult().setName(topic.name()).setTopicId(TopicLookup.toKafkaId(topic.topicId())));
+      } catch (ApiException e) {
+        results.add(buildDeletionError(target, e));
+      }
+    }
+    return Decision.createDecision(topicIds.isEmpty() ? null : new TopicCommand.BeginTopicDeletions(topicIds), results);
   }
 
-  private CompletableFuture<Void> addPartitions(
-      CreatePartitionsRequestData data, String name, List<CreatePartitionsTopic> entries) {
+  private static boolean areTopicsDeleted(List<DeletableTopicResult> results, ClusterView view) {
+    return results.stream().filter(result -> result.errorCode() == Errors.NONE.code())
+        .noneMatch(result -> view.topicsById().containsKey(TopicLookup.fromKafkaId(result.topicId())));
+  }
+
+  private static DeletableTopicResult buildDeletionError(DeleteTopicState target, Throwable failure) {
+    return new DeletableTopicResult().setName(target.name()).setTopicId(target.topicId())
+        .setErrorCode(Errors.forException(failure).code()).setErrorMessage(Errors.maybeUnwrapException(failure).getMessage());
+  }
+
+  private static Decision<ApiError> addPartitions(ClusterView view, CreatePartitionsRequestData data, String name, List<CreatePartitionsTopic> entries) {
     if (entries.size() > 1) {
       throw new InvalidRequestException("Duplicate topic name.");
     }
     CreatePartitionsTopic requested = entries.getFirst();
-    ClusterView view = logAccess.getView();
     Topic topic = TopicLookup.getTopic(view, name);
     if (topic.isInternal()) {
       throw new InvalidTopicException(
@@ -187,12 +186,6 @@ final class TopicHandlers {
               .map(assignment -> ReplicaLists.selectOwner(view, assignment.brokerIds()))
               .toList();
     }
-    return data.validateOnly()
-        ? CompletableFuture.completedFuture(null)
-        : controller
-            .submitAndAwaitView(
-                new TopicCommand.CreatePartitions(topic.topicId(), requested.count(), ownerIds),
-                data.timeoutMs())
-            .thenAccept(_ -> {});
-  }
+    return Decision.createDecision(data.validateOnly() ? null : new TopicCommand.CreatePartitions(topic.topicId(), requested.count(), ownerIds), ApiError.NONE);
+}
 }

@@ -1,5 +1,6 @@
 package io.tidelog.broker.control;
 
+import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
@@ -32,14 +33,17 @@ public final class ControllerAccess {
   private static final long RETRY_DELAY_MS = 100;
 
   private final Semaphore callPermits = new Semaphore(MAX_PENDING_CALL_COUNT);
-  private final ControllerClient client;
+  private final int brokerId;
+private final CurrentViewReader viewReader;
+private final ControllerClient client;
   private final LogAccess logAccess;
   private final Scheduler scheduler;
   private final Executor executor;
 
-  public ControllerAccess(
-      ControllerClient client, LogAccess logAccess, Scheduler scheduler, Executor executor) {
-    this.client = client;
+  public ControllerAccess(int brokerId, ControllerClient client, LogAccess logAccess, Scheduler scheduler, Executor executor) {
+this.brokerId = brokerId;
+viewReader = new CurrentViewReader(client, logAccess::getView, executor);
+this.client = client;
     this.logAccess = logAccess;
     this.scheduler = scheduler;
     this.executor = executor;
@@ -54,32 +58,17 @@ public final class ControllerAccess {
   public CompletableFuture<CommandResult> submitAndAwaitView(Command command, int timeoutMs) {
     long deadlineNs = computeDeadlineNs(timeoutMs);
     return submitBefore(command, deadlineNs)
-        .thenCompose(
-            result ->
-                logAccess
-                    .waitUntil(
-                        () -> logAccess.getView().version() >= result.version(),
-                        getRemainingMs(deadlineNs))
-                    .thenApplyAsync(_ -> result, executor));
+        .thenCompose(result -> awaitVersion(result.version(), deadlineNs).thenApply(_ -> result));
   }
 
-  /**
-   * As {@link #submitCommand}, and then fails unless {@code hasEffect} holds within the timeout.
-   */
-  public CompletableFuture<Void> submitAndAwaitEffect(
-      Command command, Predicate<ClusterView> hasEffect, int timeoutMs) {
-    long deadlineNs = computeDeadlineNs(timeoutMs);
-    BooleanSupplier condition = () -> hasEffect.test(logAccess.getView());
-    return submitBefore(command, deadlineNs)
-        .thenCompose(_ -> logAccess.waitUntil(condition, getRemainingMs(deadlineNs)))
-        .thenRunAsync(
-            () -> {
-              if (!condition.getAsBoolean()) {
-                throw Errors.REQUEST_TIMED_OUT.exception(
-                    "The request is committed, and takes effect once every broker has applied it or been fenced.");
-              }
-            },
-            executor);
+  /** Must be called before the request waits for anything. */
+  public ChangeSubmitter createSubmitter(KafkaRequest request) {
+    return new ChangeSubmitter(this, logAccess.getView().brokers().get(brokerId), request.isCancelled(), request.executor());
+  }
+
+  /** As {@link #createSubmitter}, for a change that several requests share. */
+  public ChangeSubmitter createSharedSubmitter() {
+    return new ChangeSubmitter(this, logAccess.getView().brokers().get(brokerId), () -> false, executor);
   }
 
   public <R> CompletableFuture<R> runQuery(Query<R> query, int timeoutMs) {
@@ -98,22 +87,48 @@ public final class ControllerAccess {
     };
   }
 
+  CompletableFuture<ClusterView> readCurrentView(long deadlineNs) {
+    return startCall(viewReader::readView, deadlineNs);
+  }
+
+  CompletableFuture<CommandResult> sendCommand(Command command, long deadlineNs) {
+    return startCall(() -> client.submitCommand(command), deadlineNs);
+  }
+
+  /** Completes when another attempt may start, or throws the refusal's error. */
+  CompletableFuture<Void> prepareRetry(CommandResult refusal, long deadlineNs) {
+    boolean conflict = refusal.status() == CommandResult.Status.CONFLICT;
+    if ((!conflict && refusal.status() != CommandResult.Status.UNAVAILABLE) || getRemainingMs(deadlineNs) <= RETRY_DELAY_MS) {
+      throw toApiError(refusal.status(), refusal.message()).exception();
+    }
+    var delay = new CompletableFuture<Void>();
+    scheduler.execute(() -> scheduler.scheduleMs(conflict ? 0 : RETRY_DELAY_MS, () -> delay.complete(null)));
+    return delay;
+  }
+
+  /** Completes once this broker's view has {@code version}, or at the deadline. */
+  CompletableFuture<Void> awaitVersion(long version, long deadlineNs) {
+    return logAccess.waitUntil(() -> logAccess.getView().version() >= version, getRemainingMs(deadlineNs)).thenRunAsync(() -> {}, executor);
+  }
+
+  CompletableFuture<Void> awaitEffect(Predicate<ClusterView> hasEffect, long deadlineNs) {
+    BooleanSupplier condition = () -> hasEffect.test(logAccess.getView());
+    return logAccess.waitUntil(condition, getRemainingMs(deadlineNs))
+        .thenRunAsync(
+            () -> {
+              if (!condition.getAsBoolean()) {
+                throw Errors.REQUEST_TIMED_OUT.exception(
+                    "The request is committed, and takes effect once every broker has applied it or been fenced.");
+              }
+            },
+            executor);
+  }
+
   private CompletableFuture<CommandResult> submitBefore(Command command, long deadlineNs) {
-    return startCall(() -> client.submitCommand(command), deadlineNs)
-        .thenCompose(
-            result -> {
-              if (result.status() == CommandResult.Status.OK) {
-                return CompletableFuture.completedFuture(result);
-              }
-              if (result.status() != CommandResult.Status.UNAVAILABLE
-                  || getRemainingMs(deadlineNs) <= RETRY_DELAY_MS) {
-                throw toApiError(result.status(), result.message()).exception();
-              }
-              var delay = new CompletableFuture<Void>();
-              scheduler.execute(
-                  () -> scheduler.scheduleMs(RETRY_DELAY_MS, () -> delay.complete(null)));
-              return delay.thenComposeAsync(_ -> submitBefore(command, deadlineNs), executor);
-            });
+    return sendCommand(command, deadlineNs).thenCompose(result ->
+        result.status() == CommandResult.Status.OK
+            ? CompletableFuture.completedFuture(result)
+            : prepareRetry(result, deadlineNs).thenComposeAsync(_ -> submitBefore(command, deadlineNs), executor));
   }
 
   private <T> CompletableFuture<T> startCall(
@@ -144,7 +159,7 @@ public final class ControllerAccess {
         executor);
   }
 
-  private long computeDeadlineNs(int timeoutMs) {
+  long computeDeadlineNs(int timeoutMs) {
     return scheduler.getTimeNs()
         + TimeUnit.MILLISECONDS.toNanos(
             timeoutMs <= 0 ? DEFAULT_TIMEOUT_MS : Math.min(timeoutMs, MAX_TIMEOUT_MS));

@@ -1,5 +1,6 @@
 package io.tidelog.broker.group;
 
+import java.util.function.BiFunction;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
@@ -35,7 +36,7 @@ import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
  */
 public record StreamsGroupApis(
     GroupService service,
-    Function<CreateTopicsRequestData, CompletableFuture<CreateTopicsResponseData>> topicCreator,
+    BiFunction<KafkaRequest, CreateTopicsRequestData, CompletableFuture<CreateTopicsResponseData>> topicCreator,
     BiPredicate<RequestContext, String> mayCreateTopic) {
   private static final int CREATION_TIMEOUT_MS = 3000;
 
@@ -76,26 +77,26 @@ public record StreamsGroupApis(
                 heartbeat)
             : service.callCoordinator(request, data.groupId(), heartbeat))
         .thenComposeAsync(
-            result -> createMissingTopics(request.context(), result), request.executor());
+            result -> createMissingTopics(request, result), request.executor());
   }
 
   /** Adds the reasons for failed creations to the response. The next heartbeat retries them. */
   private CompletableFuture<StreamsGroupHeartbeatResponseData> createMissingTopics(
-      RequestContext context, StreamsGroupHeartbeatResult result) {
+      KafkaRequest request, StreamsGroupHeartbeatResult result) {
     if (result.creatableTopics().isEmpty()) {
       return CompletableFuture.completedFuture(result.data());
     }
     List<String> failures = new ArrayList<>();
     var creation = new CreateTopicsRequestData().setTimeoutMs(CREATION_TIMEOUT_MS);
     for (CreatableTopic topic : result.creatableTopics().values()) {
-      if (mayCreateTopic.test(context, topic.name())) {
+      if (mayCreateTopic.test(request.context(), topic.name())) {
         creation.topics().add(topic.duplicate());
       } else {
         failures.add(topic.name() + " (" + Errors.TOPIC_AUTHORIZATION_FAILED.message() + ")");
       }
     }
     return topicCreator
-        .apply(creation)
+        .apply(request, creation)
         .thenApply(
             response -> {
               response.topics().stream()

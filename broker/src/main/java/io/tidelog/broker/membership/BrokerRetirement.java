@@ -1,5 +1,6 @@
 package io.tidelog.broker.membership;
 
+import io.tidelog.controller.client.ConditionalSubmission;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
@@ -63,8 +64,7 @@ public final class BrokerRetirement {
 
   private void requestDrain() {
     var _ =
-        controller
-            .submitCommand(new OperatorCommand.DrainBrokers(List.of(brokerId)))
+        ConditionalSubmission.submitCommand(controller, new OperatorCommand.DrainBrokers(List.of(brokerId)))
             .thenAccept(
                 result -> {
                   if (result.status() != CommandResult.Status.OK) {

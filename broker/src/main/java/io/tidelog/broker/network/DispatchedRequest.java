@@ -135,8 +135,7 @@ final class DispatchedRequest {
                 throw new RejectedExecutionException("The request's connection has closed");
               }
               executor.submitContinuation(tenant, () -> runStep(task));
-            },
-            client);
+            }, client, () -> cancelled);
     var _ =
         CompletableFuture.completedFuture(request)
             .thenCompose(

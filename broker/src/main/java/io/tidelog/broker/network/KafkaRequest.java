@@ -1,5 +1,6 @@
 package io.tidelog.broker.network;
 
+import java.util.function.BooleanSupplier;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestContext;
@@ -8,9 +9,16 @@ import org.apache.kafka.common.requests.RequestContext;
  * A parsed request. Its body is on the heap, so a handler may keep it.
  *
  * @param executor runs the request's further steps one at a time, charged to its tenant
+ * @param isCancelled whether the request's connection has closed
  */
 public record KafkaRequest(
-    RequestContext context, AbstractRequest body, Executor executor, ClientState client) {
+    RequestContext context, AbstractRequest body, Executor executor, ClientState client, BooleanSupplier isCancelled) {
+  /** Creates a request that is never cancelled. */
+  public KafkaRequest(RequestContext context, AbstractRequest body, Executor executor, ClientState client) {
+    this(context, body, executor, client, () -> false);
+  }
+
+
   public <T extends AbstractRequest> T getBody(Class<T> type) {
     return type.cast(body);
   }

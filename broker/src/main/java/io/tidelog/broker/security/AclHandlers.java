@@ -1,5 +1,6 @@
 package io.tidelog.broker.security;
 
+import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.network.KafkaRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -65,7 +66,7 @@ final class AclHandlers {
       }
     }
     return store
-        .changeRecords(AccessControl.FORMAT, records, List.of())
+        .changeRecords(request, AccessControl.FORMAT, records, List.of())
         .thenApply(
             outcome ->
                 new CreateAclsResponseData()
@@ -88,12 +89,10 @@ final class AclHandlers {
           "The request has " + filters.size() + " filters; the maximum is " + MAX_FILTER_COUNT);
     }
     return store
-        .readCurrentRecords(AccessControl.FORMAT)
-        .thenComposeAsync(records -> deleteMatches(records, filters), request.executor());
-  }
+        .changeRecords(request, entries -> deleteMatches(AccessControl.FORMAT.readRecords(entries), filters));
+}
 
-  private CompletableFuture<DeleteAclsResponseData> deleteMatches(
-      List<AccessControlEntryRecord> records, List<AclBindingFilter> filters) {
+private static Decision<DeleteAclsResponseData> deleteMatches(List<AccessControlEntryRecord> records, List<AclBindingFilter> filters) {
     List<AclBinding> acls =
         records.stream().map(record -> StandardAcl.fromRecord(record).toBinding()).toList();
     Set<AclBinding> removed = new LinkedHashSet<>();
@@ -112,19 +111,10 @@ final class AclHandlers {
                           .map(acl -> DeleteAclsResponse.matchingAcl(acl, ApiError.NONE))
                           .toList()));
     }
-    return store
-        .changeRecords(
-            AccessControl.FORMAT, List.of(), removed.stream().map(AclHandlers::toRecord).toList())
-        .thenApply(
-            outcome -> {
-              if (outcome.isFailure()) {
-                throw outcome.exception();
-              }
-              return response;
-            });
-  }
+    return EntryStore.createDecision(AccessControl.FORMAT, List.of(), removed.stream().map(AclHandlers::toRecord).toList(), response);
+}
 
-  private void requireAcls() {
+private void requireAcls() {
     if (!access.isEnabled()) {
       throw new SecurityDisabledException(
           "ACLs are off; see the setting " + SecuritySettings.ACL_MODE.key());

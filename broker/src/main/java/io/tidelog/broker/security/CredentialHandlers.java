@@ -1,5 +1,6 @@
 package io.tidelog.broker.security;
 
+import io.tidelog.broker.control.Decision;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -57,12 +58,11 @@ final class CredentialHandlers {
     AlterUserScramCredentialsRequestData data =
         request.getBody(AlterUserScramCredentialsRequest.class).data();
     return store
-        .readCurrentRecords(Credentials.FORMAT)
-        .thenComposeAsync(existing -> applyAlterations(data, existing), request.executor());
-  }
+        .changeRecords(request, entries -> applyAlterations(data, Credentials.FORMAT.readRecords(entries)));
+}
 
   /** The alterations of one user take effect together or not at all. */
-  private CompletableFuture<AlterUserScramCredentialsResponseData> applyAlterations(
+  private Decision<AlterUserScramCredentialsResponseData> applyAlterations(
       AlterUserScramCredentialsRequestData data, List<UserScramCredentialRecord> existing) {
     Set<UserScramCredentialRecord> existingIdentities =
         existing.stream().map(Credentials.FORMAT.getIdentity()).collect(Collectors.toSet());
@@ -104,10 +104,8 @@ final class CredentialHandlers {
         record -> requireNonNull(errorsByUser.get(record.name())).isFailure();
     updates.removeIf(isRefused);
     removals.removeIf(isRefused);
-    return store
-        .changeRecords(Credentials.FORMAT, updates, removals)
-        .thenApply(outcome -> buildResponse(errorsByUser, outcome));
-  }
+    return EntryStore.createDecision(Credentials.FORMAT, updates, removals, buildResponse(errorsByUser));
+}
 
   @CanIgnoreReturnValue
   private UserScramCredentialRecord validateIdentity(
@@ -159,11 +157,10 @@ final class CredentialHandlers {
   }
 
   private static AlterUserScramCredentialsResponseData buildResponse(
-      Map<String, ApiError> errorsByUser, ApiError outcome) {
+      Map<String, ApiError> errorsByUser) {
     var response = new AlterUserScramCredentialsResponseData();
     errorsByUser.forEach(
-        (user, validation) -> {
-          ApiError error = validation.isFailure() ? validation : outcome;
+        (user, error) -> {
           response
               .results()
               .add(

@@ -1,5 +1,6 @@
 package io.tidelog.broker.security;
 
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.protocol.Messages;
 import io.tidelog.metadata.protocol.Command;
@@ -35,7 +36,7 @@ record EntryFormat<R extends Message>(
         .toList();
   }
 
-  Command buildCommand(Collection<R> updates, Collection<R> removals) {
+  ConditionalCommand buildCommand(Collection<R> updates, Collection<R> removals) {
     Map<String, byte[]> entries = new TreeMap<>();
     updates.forEach(record -> entries.put(buildKey(record), encodeRecord(record)));
     return new TopicCommand.UpdateEntries(entries, removals.stream().map(this::buildKey).toList());

@@ -1,5 +1,10 @@
 package io.tidelog.broker.security;
 
+import io.tidelog.broker.control.Decision;
+import java.util.function.Function;
+import java.util.Map;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.control.ChangeSubmitter;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidelog.broker.control.ControllerAccess;
@@ -14,26 +19,23 @@ import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.requests.ApiError;
 
 /** Reads and changes security records through the controller. Thread-safe. */
-record EntryStore(Supplier<ClusterView> view, ControllerAccess controller) {
-  /** Returns the current records, including those that have not reached this broker's view. */
-  <R extends Message> CompletableFuture<List<R>> readCurrentRecords(EntryFormat<R> format) {
-    ClusterView known = view.get();
-    return controller
-        .runQuery(new ClusterQuery.GetUpdate(known.version()), ControllerAccess.DEFAULT_TIMEOUT_MS)
-        .thenApply(
-            update -> format.readRecords(requireNonNullElse(update.entries(), known.entries())));
+record EntryStore(ControllerAccess controller) {
+  /** See {@link ChangeSubmitter#submitChange}. */
+  <T> CompletableFuture<T> changeRecords(KafkaRequest request, Function<Map<String, byte[]>, Decision<T>> decideFromEntries) {
+    return controller.createSubmitter(request).submitChange(ControllerAccess.DEFAULT_TIMEOUT_MS, view -> decideFromEntries.apply(view.entries()));
   }
 
   /**
    * Applies the changes atomically, and completes with their outcome once this broker acts on them.
    */
-  <R extends Message> CompletableFuture<ApiError> changeRecords(
-      EntryFormat<R> format, Collection<R> updates, Collection<R> removals) {
-    return updates.isEmpty() && removals.isEmpty()
+  <R extends Message> CompletableFuture<ApiError> changeRecords(KafkaRequest request, EntryFormat<R> format, Collection<R> updates, Collection<R> removals) {
+    Decision<ApiError> decision = createDecision(format, updates, removals, ApiError.NONE);
+    return decision.command() == null
         ? CompletableFuture.completedFuture(ApiError.NONE)
-        : Futures.captureApiError(
-            () ->
-                controller.submitAndAwaitView(
-                    format.buildCommand(updates, removals), ControllerAccess.DEFAULT_TIMEOUT_MS));
+        : Futures.captureApiError(() -> changeRecords(request, _ -> decision));
+  }
+
+  static <R extends Message, T> Decision<T> createDecision(EntryFormat<R> format, Collection<R> updates, Collection<R> removals, T answer) {
+    return Decision.createDecision(updates.isEmpty() && removals.isEmpty() ? null : format.buildCommand(updates, removals), answer);
   }
 }

@@ -58,7 +58,7 @@ final class QuotaHandlers {
           }
         });
     return store
-        .changeRecords(
+        .changeRecords(request, 
             Quotas.FORMAT,
             records.stream().filter(record -> !record.remove()).toList(),
             records.stream().filter(ClientQuotaRecord::remove).toList())

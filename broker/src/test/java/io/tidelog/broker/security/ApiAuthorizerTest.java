@@ -142,7 +142,7 @@ class ApiAuthorizerTest {
     var handlers =
         new AclHandlers(
             createAccessControl(ClusterView.EMPTY),
-            new EntryStore(() -> ClusterView.EMPTY, /* controller= */ null));
+            new EntryStore( /* controller= */ null));
 
     CreateAclsResponseData response =
         handlers

@@ -1,5 +1,8 @@
 package io.tidelog.cli.admin;
 
+import io.tidelog.controller.client.ConditionalSubmission;
+import io.tidelog.metadata.protocol.Precondition;
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoopGroup;
@@ -68,7 +71,9 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Returns the result of {@code command}, or throws if the controller refuses it. */
   @CanIgnoreReturnValue
   public CommandResult submitCommand(Command command) {
-    CommandResult result = awaitResult(client.submitCommand(command));
+    CommandResult result = awaitResult(
+ command instanceof ConditionalCommand conditional && conditional.precondition().equals(Precondition.NONE)
+   ? ConditionalSubmission.submitCommand(client, conditional) : client.submitCommand(command));
     if (result.status() != CommandResult.Status.OK) {
       throw new OperationException("The controller refused the command: " + result.message() + ".");
     }

@@ -1,0 +1,65 @@
+package io.tidelog.broker.control;
+
+import io.tidelog.metadata.model.ClusterView;
+import java.util.function.Supplier;
+import io.tidelog.metadata.protocol.ClusterQuery;
+import java.util.LinkedHashSet;
+import java.util.concurrent.Executor;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import io.tidelog.metadata.protocol.ControllerClient;
+/**
+ * Reads the leader's current state. Concurrent readers share a query, because a view takes time in
+ * proportion to the topic count. Thread-safe.
+ */
+final class CurrentViewReader {
+  private final ControllerClient client;
+  private final Supplier<ClusterView> localView;
+  private final Executor executor;
+
+  // Both are confined to the executor. A reader that times out is removed.
+  private final Set<CompletableFuture<ClusterView>> waitingReaders = new LinkedHashSet<>();
+  private boolean querying;
+
+  /** {@code executor} runs one task at a time. */
+  CurrentViewReader(ControllerClient client, Supplier<ClusterView> localView, Executor executor) {
+    this.client = client;
+    this.localView = localView;
+    this.executor = executor;
+  }
+
+  /** The result includes every command that was applied before this call. */
+  CompletableFuture<ClusterView> readView() {
+    var reader = new CompletableFuture<ClusterView>();
+    executor.execute(() -> {
+      waitingReaders.add(reader);
+      var _ = reader.whenCompleteAsync((_, _) -> waitingReaders.remove(reader), executor);
+      startQuery();
+    });
+    return reader;
+  }
+
+  private void startQuery() {
+    if (querying || waitingReaders.isEmpty()) {
+      return;
+    }
+    querying = true;
+    List<CompletableFuture<ClusterView>> readers = List.copyOf(waitingReaders);
+    waitingReaders.clear();
+    ClusterView known = localView.get();
+    var _ = client.runQuery(new ClusterQuery.GetUpdate(known.version()))
+        .thenApplyAsync(known::applyUpdate, executor)
+        .whenCompleteAsync((view, failure) -> {
+          querying = false;
+          for (CompletableFuture<ClusterView> reader : readers) {
+            if (failure == null) {
+              reader.complete(view);
+            } else {
+              reader.completeExceptionally(failure);
+            }
+          }
+          startQuery();
+        }, executor);
+  }
+}

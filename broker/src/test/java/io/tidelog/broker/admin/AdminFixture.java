@@ -1,0 +1,141 @@
+package io.tidelog.broker.admin;
+
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import org.apache.kafka.common.protocol.MessageUtil;
+import io.tidelog.broker.control.LogAccess;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.SplittableRandom;
+import io.tidelog.broker.security.BrokerSecurity;
+import org.apache.kafka.common.protocol.Errors;
+import java.util.concurrent.CompletableFuture;
+import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.protocol.ControllerClient;
+import java.util.Set;
+import io.tidelog.metadata.protocol.Query;
+import org.apache.kafka.common.requests.AbstractResponse;
+import java.util.UUID;
+import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.broker.network.ApiRegistry;
+import java.util.ArrayDeque;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import java.util.Map;
+import io.tidelog.broker.security.SecuritySettings;
+import io.tidelog.common.Address;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import org.apache.kafka.common.protocol.ApiMessage;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.log.api.Log;
+import io.tidelog.metadata.protocol.TopicCommand;
+import org.apache.kafka.common.protocol.ApiKeys;
+import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.metadata.model.Volume;
+import io.tidelog.metadata.model.ClusterView;
+import org.apache.kafka.common.requests.AbstractRequest;
+import io.tidelog.common.ManualScheduler;
+import java.lang.reflect.Proxy;
+import io.tidelog.metadata.protocol.Command;
+/** One broker's administrative handlers, whose calls to the controller a test delivers singly. */
+final class AdminFixture implements ControllerClient, AutoCloseable {
+  final ClusterState state = new ClusterState();
+  boolean connectionClosed;
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final ArrayDeque<Runnable> calls = new ArrayDeque<>();
+  private final ApiRegistry registry = new ApiRegistry();
+  private final LogAccess logAccess;
+  private final BrokerSecurity security;
+  private ClusterView localView = ClusterView.EMPTY;
+
+  AdminFixture() {
+    var settings = new Settings(Map.of("node.id", "0", SecuritySettings.ACL_MODE.key(), "on"));
+    // The handlers call only getView.
+    var log = (Log) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Log.class}, (_, _, _) -> localView);
+    logAccess = new LogAccess(log, scheduler);
+    var controller = new ControllerAccess(0, this, logAccess, scheduler, scheduler);
+    AdminApis.registerHandlers(registry, settings, new GroupSettings(settings), logAccess, controller, new TopicCreator(settings, logAccess, controller, new SplittableRandom(1)));
+    security = new BrokerSecurity(settings, () -> localView, new PrometheusRegistry());
+    security.registerHandlers(registry, controller);
+    registerBroker();
+    updateLocalView();
+  }
+
+  void registerBroker() {
+    var address = new Address("127.0.0.1", 1);
+    long brokerEpoch = applyCommand(new BrokerCommand.RegisterBroker(0, new UUID(1, state.getVersion()), "host", address, address, "", 100_000)).value();
+    long volumeNumber = applyCommand(new SupervisorCommand.RequestVolume("host", 1 << 24, false)).value();
+    applyCommand(new SupervisorCommand.RecordVolumeId(volumeNumber, "volume-" + volumeNumber));
+    applyCommand(new SupervisorCommand.UpdateAttachment(volumeNumber, "host", Volume.Attachment.ATTACHING, Volume.Attachment.ATTACHED));
+    applyCommand(new BrokerCommand.OpenWal(applyCommand(new SupervisorCommand.AssignWal(0, brokerEpoch, volumeNumber)).value()));
+  }
+
+  /** Changes the controller's state, but not the broker's view. */
+  @CanIgnoreReturnValue
+  CommandResult applyCommand(Command command) {
+    CommandResult answer = state.getAdmissionRules().findAnswer(command);
+    return answer != null ? answer : state.applyCommand(state.getVersion() + 1, command);
+  }
+
+  ClusterView getCurrentView() {
+    return ClusterView.EMPTY.applyUpdate(state.getUpdate(0, 0));
+  }
+
+  void updateLocalView() {
+    localView = getCurrentView();
+    logAccess.onViewChanged(localView);
+    scheduler.runFor(1);
+  }
+
+  /** Completes with the distinct errors of the response. */
+  CompletableFuture<Set<Errors>> startRequest(ApiMessage data) {
+    ApiKeys key = ApiKeys.forId(data.apiKey());
+    short version = key.latestVersion();
+    AbstractRequest body = AbstractRequest.parseRequest(key, version, MessageUtil.toByteBufferAccessor(data, version)).request;
+    CompletableFuture<Set<Errors>> errors = registry.getRegistrations().get(key).handler()
+        .handleRequest(new KafkaRequest(null, body, scheduler, null, () -> connectionClosed))
+        .thenApply(response -> AbstractResponse.parseResponse(key, MessageUtil.toByteBufferAccessor(response, version), version)).exceptionally(failure -> body.getErrorResponse(Errors.maybeUnwrapException(failure))).thenApply(response -> response.errorCounts().keySet());
+    scheduler.runFor(1);
+    return errors;
+  }
+
+  Set<Errors> runRequest(ApiMessage data) {
+    CompletableFuture<Set<Errors>> errors = startRequest(data);
+    deliverAllCalls();
+    return errors.resultNow();
+  }
+
+  /** Returns a task that delivers the call again. */
+  @CanIgnoreReturnValue
+  Runnable deliverNextCall() {
+    Runnable call = calls.remove();
+    call.run();
+    scheduler.runFor(1);
+    return call;
+  }
+
+  void deliverAllCalls() {
+    while (!calls.isEmpty()) {
+      deliverNextCall();
+    }
+    applyCommand(new TopicCommand.DeleteTopics(state.listDeletingTopics().stream().map(Topic::topicId).toList()));
+    updateLocalView();
+  }
+
+  @Override
+  public CompletableFuture<CommandResult> submitCommand(Command command) {
+    var result = new CompletableFuture<CommandResult>();
+    calls.add(() -> result.complete(applyCommand(command)));
+    return result;
+  }
+
+  @Override
+  public <R> CompletableFuture<R> runQuery(Query<R> query) {
+    return CompletableFuture.supplyAsync(() -> state.runQuery(query), calls::add);
+  }
+
+  @Override
+  public void close() {
+    security.close();
+  }
+}

@@ -1,0 +1,51 @@
+package io.tidelog.controller.client;
+
+import io.tidelog.metadata.protocol.ClusterQuery;
+import java.util.concurrent.CompletableFuture;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.Precondition;
+import java.util.function.Consumer;
+import io.tidelog.metadata.protocol.ConditionalCommand;
+import io.tidelog.metadata.protocol.ControllerClient;
+/** Submits a command that is right in any state, but only while its submitter still waits. */
+public final class ConditionalSubmission {
+  private final ControllerClient client;
+  private final ConditionalCommand command;
+  private final CompletableFuture<CommandResult> outcome = new CompletableFuture<>();
+
+  private ConditionalSubmission(ControllerClient client, ConditionalCommand command) {
+    this.client = client;
+    this.command = command;
+  }
+
+  /**
+   * Submits {@code command} with the leader's current version, and again after each conflict until
+   * the caller completes the returned future. A delayed copy then undoes no later command.
+   */
+  public static CompletableFuture<CommandResult> submitCommand(ControllerClient client, ConditionalCommand command) {
+    var submission = new ConditionalSubmission(client, command);
+    submission.startAttempt();
+    return submission.outcome;
+  }
+
+  private void startAttempt() {
+    awaitCall(client.runQuery(new ClusterQuery.DescribeCluster()),
+        status -> awaitCall(client.submitCommand(command.withPrecondition(new Precondition(status.version(), 0))), this::handleResult));
+  }
+
+  private void handleResult(CommandResult result) {
+    if (result.status() == CommandResult.Status.CONFLICT) {
+      startAttempt();
+    } else {
+      outcome.complete(result);
+    }
+  }
+
+  private <T> void awaitCall(CompletableFuture<T> call, Consumer<T> nextStep) {
+    var _ = outcome.whenComplete((_, _) -> call.cancel(false));
+    var _ = call.thenAccept(nextStep).exceptionally(failure -> {
+      outcome.completeExceptionally(failure);
+      return null;
+    });
+  }
+}
