@@ -20,7 +20,7 @@ import java.util.function.Function;
  */
 public final class CommandAdmission {
   private record PendingCommand(
-      Set<ConflictKey> writtenKeys, CompletableFuture<CommandResult> result) {}
+      Set<ConflictKey> writtenKeys, long growthBytes, CompletableFuture<CommandResult> result) {}
 
   private final Scheduler scheduler;
   private final ClusterState state;
@@ -51,13 +51,16 @@ public final class CommandAdmission {
       }
     }
     CommandResult answer = rules.findAnswer(command);
-    if (answer != null) {
+    if (answer == null) {
+answer = rules.findGrowthRefusal(command, pendingCommands.stream().mapToLong(PendingCommand::growthBytes).sum());
+}
+if (answer != null) {
       return CompletableFuture.completedFuture(answer);
     }
     CompletableFuture<CommandResult> result = append.apply(command);
     Set<ConflictKey> writtenKeys = ConflictKey.listWrittenKeys(command);
     if (!writtenKeys.isEmpty()) {
-      pendingCommands.add(new PendingCommand(writtenKeys, result));
+      pendingCommands.add(new PendingCommand(writtenKeys, rules.computeGrowthBytes(command), result));
     }
     return result;
   }

@@ -1,5 +1,8 @@
 package io.tidelog.controller;
 
+import io.tidelog.metadata.model.ClusterUpdate;
+import java.util.stream.IntStream;
+import io.tidelog.common.codec.RecordCodec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -220,6 +223,41 @@ final class CommandAdmissionTest {
   void removesABrokerWithAShorterRetentionButNotTheLastBroker() {
     applyCommand(failBroker(1, registerBroker(1, Map.of("retention.ms", "1"))));
     assertRefused(Status.UNAVAILABLE, failBroker(0, brokerEpoch));
+  }
+
+  @Test
+  void limitsTheSizeOfAllTopicsIncludingUnappliedOnes() {
+    var _ = admission.submitCommand(createLargeTopics(0));
+    assertEquals(Status.INSUFFICIENT_CAPACITY, submitCommand(createLargeTopics(1)).status());
+    assertRefused(Status.INSUFFICIENT_CAPACITY, putEntry("topic-default.v1/0/segment.ms", "0".repeat(9000) + "1"));
+    applyCommand(alterTopic(LONG_RETENTION));
+  }
+
+  @Test
+  void sendsAndShrinksStoredTopicsThatExceedAnRpcMessage() {
+    for (int group = 0; group < 3; group++) {
+      state.applyCommand(state.getVersion() + 1, createLargeTopics(group));
+    }
+    ClusterUpdate update = state.getUpdate(0, 0);
+    assertEquals(9001, update.topics().size());
+    assertTrue(RecordCodec.of(ClusterUpdate.class).encodeValue(update).length < 4 << 20);
+    assertEquals(
+        Map.of("retention.ms", "-1", "segment.ms", "100", "cleanup.policy", "compact,delete", "min.cleanable.dirty.ratio", "0.5", "leader.replication.throttled.replicas", ""),
+        update.topics().getLast().configs());
+    assertTrue(listWarnings().getFirst().contains("Delete topics or configs"));
+    UUID topicId = update.topics().getLast().topicId();
+    applyCommand(new TopicCommand.AlterTopicConfigs(topicId, LONG_RETENTION, List.of()));
+    applyCommand(new TopicCommand.BeginTopicDeletions(List.of(topicId)));
+    applyCommand(createTopic(new UUID(1, 2), Topic.CONSUMER_OFFSETS));
+  }
+
+  /** Returns 3,000 topics with 45 MB of configs. */
+  private static Command createLargeTopics(int group) {
+    String zeros = "0".repeat(3000);
+    Map<String, String> configs = Map.of("retention.ms", "-" + zeros + "1", "segment.ms", " ".repeat(3000) + "100", "cleanup.policy", "compact ,".repeat(333) + "delete",
+        "min.cleanable.dirty.ratio", "0.5" + zeros, "leader.replication.throttled.replicas", "0:1,".repeat(750) + "0:1");
+    return new TopicCommand.CreateTopics(IntStream.range(3000 * group, 3000 * (group + 1))
+        .mapToObj(index -> new TopicCommand.NewTopic(new UUID(2, index), "large-" + index, 1, configs, List.of())).toList());
   }
 
   private List<String> listWarnings() {

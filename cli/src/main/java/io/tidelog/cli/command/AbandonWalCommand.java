@@ -1,5 +1,7 @@
 package io.tidelog.cli.command;
 
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.protocol.Precondition;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
@@ -55,8 +57,8 @@ public final class AbandonWalCommand implements Runnable {
   public void run() {
     Settings settings = target.loadRunningClusterSettings();
     try (var admin = new ClusterAdmin(settings)) {
-      List<WalStatus> candidates =
-          admin.describeCluster().wals().stream()
+      ClusterStatus cluster = admin.describeCluster();
+List<WalStatus> candidates = cluster.wals().stream()
               .filter(status -> !status.wal().isWritable())
               .toList();
       if (walEpoch == null) {
@@ -72,7 +74,7 @@ public final class AbandonWalCommand implements Runnable {
       if (!forced) {
         requireMissingVolume(settings, wal);
       }
-      admin.submitCommand(new OperatorCommand.AbandonWal(wal.walEpoch()));
+      admin.submitCommand(new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)));
       Polling.waitUntil(
           "every partition of WAL " + wal.walEpoch() + " has a new owner",
           timeoutOption.getTimeout(),

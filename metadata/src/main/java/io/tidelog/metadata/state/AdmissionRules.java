@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.metadata.protocol.TopicCommand;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 
 import io.tidelog.metadata.history.RetentionPolicy;
@@ -65,9 +66,38 @@ public final class AdmissionRules {
       return null;
     } catch (CommandRefusedException e) {
       CommandResult.Item refusal = e.toItem();
-      return new CommandResult(
-          refusal.status(), refusal.message(), tables.changes.getVersion(), 0, List.of());
+      return createRefusal(refusal.status(), refusal.message());
     }
+  }
+
+  /** Returns by how much {@code command} may enlarge the topics and their configs. */
+  public long computeGrowthBytes(Command command) {
+    return TopicSizes.computeGrowthBytes(tables.topics, command);
+  }
+
+  /**
+   * Returns a refusal unless the topics have room for {@code command}.
+   *
+   * @param pendingGrowthBytes the growth by the commands that are appended and not yet applied
+   */
+  public @Nullable CommandResult findGrowthRefusal(Command command, long pendingGrowthBytes) {
+    long growthBytes = computeGrowthBytes(command);
+    if (growthBytes == 0) {
+      return null;
+    }
+    long sizeBytes = tables.topics.getTotalSizeBytes() + pendingGrowthBytes + growthBytes;
+    if (sizeBytes > TopicSizes.MAX_TOTAL_BYTES) {
+      return createRefusal(Status.INSUFFICIENT_CAPACITY,
+          "The topics with their configs and defaults would take %d bytes; the maximum is %d. Delete topics or configs.".formatted(sizeBytes, TopicSizes.MAX_TOTAL_BYTES));
+    }
+    // growthBytes lacks the copies of the new defaults in the pending topics.
+    return command instanceof TopicCommand.UpdateEntries && pendingGrowthBytes > 0
+        ? createRefusal(Status.UNAVAILABLE, "The topic defaults cannot grow while topics are being created or altered")
+        : null;
+  }
+
+  private CommandResult createRefusal(Status status, String message) {
+    return new CommandResult(status, message, tables.changes.getVersion(), 0, List.of());
   }
 
   private void checkPolicy(int topicNumber, RetentionPolicy plannedPolicy) {

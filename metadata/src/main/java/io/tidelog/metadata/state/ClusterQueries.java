@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
@@ -77,7 +78,7 @@ final class ClusterQueries {
         wals,
         List.copyOf(tables.fleet.getVolumes()),
         List.of(),
-        tables.staticDefaults.listWarnings());
+        Stream.concat(tables.staticDefaults.listWarnings().stream(), TopicSizes.listWarnings(tables.topics).stream()).toList());
   }
 
   private ClusterStatus.BrokerStatus describeBroker(Broker broker) {

@@ -75,8 +75,9 @@ public record ConflictKey(Kind kind, int hash) {
   /** Returns the resources from which {@code command} may have been computed. */
   static Set<ConflictKey> listReadKeys(Command command) {
     Set<ConflictKey> keys = new HashSet<>(listWrittenKeys(command));
-    if (command instanceof TopicCommand.AlterTopicConfigs) {
-      keys.add(TOPIC_DEFAULTS); // APPEND and SUBTRACT start from the default.
+    // APPEND and SUBTRACT start from the defaults, and a new topic's size includes them.
+if (command instanceof TopicCommand.AlterTopicConfigs || command instanceof TopicCommand.CreateTopics) {
+keys.add(TOPIC_DEFAULTS);
     }
     return keys;
   }

@@ -33,6 +33,7 @@ final class TopicTable {
   private Map<String, byte[]> entries = Map.of();
   private final Map<Integer, Integer> firstLeaderEpochsByNameHash = new TreeMap<>();
   private int lastTopicNumber;
+private long totalSizeBytes;
 
   TopicTable(ChangeTracker changes) {
     this.changes = changes;
@@ -62,7 +63,11 @@ final class TopicTable {
     return topic != null && topic.isInternal();
   }
 
-  boolean hasName(String name) {
+  long getTotalSizeBytes() {
+return totalSizeBytes;
+}
+
+boolean hasName(String name) {
     return topicsByName.containsKey(name);
   }
 
@@ -80,7 +85,8 @@ final class TopicTable {
   }
 
   void putTopic(Topic topic) {
-    topicsByNumber.put(topic.topicNumber(), topic);
+    Topic previous = topicsByNumber.put(topic.topicNumber(), topic);
+totalSizeBytes += TopicSizes.computeSizeBytes(topic) - (previous == null ? 0 : TopicSizes.computeSizeBytes(previous));
     topicsById.put(topic.topicId(), topic);
     topicsByName.put(topic.name(), topic);
     changes.recordTopicChange(topic.topicNumber());
@@ -88,6 +94,7 @@ final class TopicTable {
 
   void removeTopic(Topic topic) {
     topicsByNumber.remove(topic.topicNumber());
+totalSizeBytes -= TopicSizes.computeSizeBytes(topic);
     topicsById.remove(topic.topicId());
     topicsByName.remove(topic.name());
     changes.recordTopicChange(topic.topicNumber());

@@ -291,7 +291,7 @@ final class TopicTransitions {
     return merged;
   }
 
-  private static <V> Map<String, V> mergeMaps(
+  static <V> Map<String, V> mergeMaps(
       Map<String, V> current, Map<String, V> updates, List<String> removedKeys) {
     Map<String, V> merged = new TreeMap<>(current);
     removedKeys.forEach(merged::remove);

@@ -54,7 +54,7 @@ final class UpdateBuilder {
         fleet.getClusterId(),
         full ? brokers.changedValues() : brokers.getValuesIfChanged(),
         full ? wals.changedValues() : wals.getValuesIfChanged(),
-        topics.changedValues(),
+        TopicSizes.fitIntoUpdate(topics.changedValues()),
         topics.removedKeys(),
         listPartitions(),
         full || changes.hasEntriesChangeAfter(knownVersion) ? tables.topics.getEntries() : null,
