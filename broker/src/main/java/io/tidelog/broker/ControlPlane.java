@@ -63,7 +63,13 @@ public final class ControlPlane implements AutoCloseable {
       ApiRegistry registry) {
     var groupSettings = new GroupSettings(settings);
     var logAccess = new LogAccess(log, scheduler);
-    var controller = new ControllerAccess(settings.getValue(NodeSettings.NODE_ID), controllerClient, logAccess, scheduler, executor);
+    var controller =
+        new ControllerAccess(
+            settings.getValue(NodeSettings.NODE_ID),
+            controllerClient,
+            logAccess,
+            scheduler,
+            executor);
     var topicCreator = new TopicCreator(settings, logAccess, controller, new SecureRandom());
     var transactions =
         new TransactionApis(

@@ -52,15 +52,18 @@ public final class CommandAdmission {
     }
     CommandResult answer = rules.findAnswer(command);
     if (answer == null) {
-answer = rules.findGrowthRefusal(command, pendingCommands.stream().mapToLong(PendingCommand::growthBytes).sum());
-}
-if (answer != null) {
+      answer =
+          rules.findGrowthRefusal(
+              command, pendingCommands.stream().mapToLong(PendingCommand::growthBytes).sum());
+    }
+    if (answer != null) {
       return CompletableFuture.completedFuture(answer);
     }
     CompletableFuture<CommandResult> result = append.apply(command);
     Set<ConflictKey> writtenKeys = ConflictKey.listWrittenKeys(command);
     if (!writtenKeys.isEmpty()) {
-      pendingCommands.add(new PendingCommand(writtenKeys, rules.computeGrowthBytes(command), result));
+      pendingCommands.add(
+          new PendingCommand(writtenKeys, rules.computeGrowthBytes(command), result));
     }
     return result;
   }

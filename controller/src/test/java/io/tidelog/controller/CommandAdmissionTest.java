@@ -1,17 +1,16 @@
 package io.tidelog.controller;
 
-import io.tidelog.metadata.model.ClusterUpdate;
-import java.util.stream.IntStream;
-import io.tidelog.common.codec.RecordCodec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Address;
 import io.tidelog.common.ManualScheduler;
+import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.model.BrokerConfiguration;
+import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Volume;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -229,7 +229,9 @@ final class CommandAdmissionTest {
   void limitsTheSizeOfAllTopicsIncludingUnappliedOnes() {
     var _ = admission.submitCommand(createLargeTopics(0));
     assertEquals(Status.INSUFFICIENT_CAPACITY, submitCommand(createLargeTopics(1)).status());
-    assertRefused(Status.INSUFFICIENT_CAPACITY, putEntry("topic-default.v1/0/segment.ms", "0".repeat(9000) + "1"));
+    assertRefused(
+        Status.INSUFFICIENT_CAPACITY,
+        putEntry("topic-default.v1/0/segment.ms", "0".repeat(9000) + "1"));
     applyCommand(alterTopic(LONG_RETENTION));
   }
 
@@ -242,7 +244,17 @@ final class CommandAdmissionTest {
     assertEquals(9001, update.topics().size());
     assertTrue(RecordCodec.of(ClusterUpdate.class).encodeValue(update).length < 4 << 20);
     assertEquals(
-        Map.of("retention.ms", "-1", "segment.ms", "100", "cleanup.policy", "compact,delete", "min.cleanable.dirty.ratio", "0.5", "leader.replication.throttled.replicas", ""),
+        Map.of(
+            "retention.ms",
+            "-1",
+            "segment.ms",
+            "100",
+            "cleanup.policy",
+            "compact,delete",
+            "min.cleanable.dirty.ratio",
+            "0.5",
+            "leader.replication.throttled.replicas",
+            ""),
         update.topics().getLast().configs());
     assertTrue(listWarnings().getFirst().contains("Delete topics or configs"));
     UUID topicId = update.topics().getLast().topicId();
@@ -254,10 +266,25 @@ final class CommandAdmissionTest {
   /** Returns 3,000 topics with 45 MB of configs. */
   private static Command createLargeTopics(int group) {
     String zeros = "0".repeat(3000);
-    Map<String, String> configs = Map.of("retention.ms", "-" + zeros + "1", "segment.ms", " ".repeat(3000) + "100", "cleanup.policy", "compact ,".repeat(333) + "delete",
-        "min.cleanable.dirty.ratio", "0.5" + zeros, "leader.replication.throttled.replicas", "0:1,".repeat(750) + "0:1");
-    return new TopicCommand.CreateTopics(IntStream.range(3000 * group, 3000 * (group + 1))
-        .mapToObj(index -> new TopicCommand.NewTopic(new UUID(2, index), "large-" + index, 1, configs, List.of())).toList());
+    Map<String, String> configs =
+        Map.of(
+            "retention.ms",
+            "-" + zeros + "1",
+            "segment.ms",
+            " ".repeat(3000) + "100",
+            "cleanup.policy",
+            "compact ,".repeat(333) + "delete",
+            "min.cleanable.dirty.ratio",
+            "0.5" + zeros,
+            "leader.replication.throttled.replicas",
+            "0:1,".repeat(750) + "0:1");
+    return new TopicCommand.CreateTopics(
+        IntStream.range(3000 * group, 3000 * (group + 1))
+            .mapToObj(
+                index ->
+                    new TopicCommand.NewTopic(
+                        new UUID(2, index), "large-" + index, 1, configs, List.of()))
+            .toList());
   }
 
   private List<String> listWarnings() {

@@ -33,7 +33,7 @@ public final class AdminApis {
     registry.registerHandler(
         ApiKeys.DELETE_RECORDS, 0, 2, new DeleteRecordsHandler(logAccess, controller));
 
-    var topics = new TopicHandlers( controller);
+    var topics = new TopicHandlers(controller);
     registry.registerHandler(ApiKeys.DELETE_TOPICS, 1, 6, topics::deleteTopics);
     registry.registerHandler(ApiKeys.CREATE_PARTITIONS, 0, 3, topics::createPartitions);
     registry.registerHandler(

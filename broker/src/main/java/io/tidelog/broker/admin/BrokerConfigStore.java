@@ -1,6 +1,5 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.ControlSettings;
@@ -14,7 +13,7 @@ import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.TopicDefaultEntries;
-import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
@@ -146,7 +145,9 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
 
   @Override
   public List<ConfigDescription> describeEffectiveConfigs(ClusterView view, String resourceName) {
-    return resourceName.isEmpty() ? topics.getDefaults(view).describeBrokerConfigs(Map.of()) : describeConfigs(view, resourceName);
+    return resourceName.isEmpty()
+        ? topics.getDefaults(view).describeBrokerConfigs(Map.of())
+        : describeConfigs(view, resourceName);
   }
 
   @Override

@@ -1,11 +1,11 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.broker.control.Decision;
-import io.tidelog.broker.control.ChangeSubmitter;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidelog.broker.control.ChangeSubmitter;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.group.GroupSettings;
@@ -216,7 +216,7 @@ final class ConfigHandlers {
       boolean validateOnly,
       BiFunction<ResourceKey, ApiError, R> buildResult) {
     ChangeSubmitter submitter = controller.createSubmitter(request);
-Map<ResourceKey, Long> countsByResource =
+    Map<ResourceKey, Long> countsByResource =
         alterations.stream()
             .collect(Collectors.groupingBy(Alteration::resource, Collectors.counting()));
     return Futures.mapInBatches(
@@ -235,14 +235,18 @@ Map<ResourceKey, Long> countsByResource =
                 .thenApply(error -> buildResult.apply(alteration.resource(), error)));
   }
 
-  private CompletableFuture<ConfigChange> applyAlteration(ChangeSubmitter submitter, Alteration alteration, boolean validateOnly) {
+  private CompletableFuture<ConfigChange> applyAlteration(
+      ChangeSubmitter submitter, Alteration alteration, boolean validateOnly) {
     ConfigStore store = getStore(alteration.resource().type());
     if (store instanceof ReplicatedConfigStore replicated) {
-      return submitter.submitChange(ControllerAccess.DEFAULT_TIMEOUT_MS, view -> {
-        ConfigChange change = computeChange(store, view, alteration);
-        // A redundant change is submitted too, so that it conflicts with a delayed command.
-        return Decision.createDecision(validateOnly ? null : replicated.buildCommand(view, change), change);
-      });
+      return submitter.submitChange(
+          ControllerAccess.DEFAULT_TIMEOUT_MS,
+          view -> {
+            ConfigChange change = computeChange(store, view, alteration);
+            // A redundant change is submitted too, so that it conflicts with a delayed command.
+            return Decision.createDecision(
+                validateOnly ? null : replicated.buildCommand(view, change), change);
+          });
     }
     ConfigChange change = computeChange(store, logAccess.getView(), alteration);
     if (!validateOnly) {
@@ -251,8 +255,9 @@ Map<ResourceKey, Long> countsByResource =
     return CompletableFuture.completedFuture(change);
   }
 
-  private static ConfigChange computeChange(ConfigStore store, ClusterView view, Alteration alteration) {
-String name = alteration.resource().name();
+  private static ConfigChange computeChange(
+      ConfigStore store, ClusterView view, Alteration alteration) {
+    String name = alteration.resource().name();
     Map<String, String> current = store.getOverrides(view, name);
     Map<String, String> updates = new TreeMap<>();
     Set<String> removedKeys = new TreeSet<>(alteration.replace() ? current.keySet() : Set.of());
@@ -264,7 +269,8 @@ String name = alteration.resource().name();
       if (edit.operation() == OpType.DELETE) {
         removedKeys.add(edit.key());
       } else {
-        updates.put(edit.key(), computeValue(edit, () -> store.describeEffectiveConfigs(view, name)));
+        updates.put(
+            edit.key(), computeValue(edit, () -> store.describeEffectiveConfigs(view, name)));
         removedKeys.remove(edit.key());
       }
     }
@@ -273,9 +279,9 @@ String name = alteration.resource().name();
     overrides.putAll(updates);
     store.validateOverrides(name, overrides);
     return new ConfigChange(name, updates, List.copyOf(removedKeys));
-}
+  }
 
-private static String computeValue(Edit edit, Supplier<List<ConfigDescription>> currentConfigs) {
+  private static String computeValue(Edit edit, Supplier<List<ConfigDescription>> currentConfigs) {
     if (edit.operation() == null || edit.value() == null) {
       throw new InvalidRequestException("Null value or unknown operation for config " + edit.key());
     }

@@ -1,11 +1,8 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.broker.control.ConfigChange;
-import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The settings of one type of resource. Methods throw an ApiException for an invalid resource.

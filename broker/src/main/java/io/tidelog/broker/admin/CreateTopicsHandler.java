@@ -1,25 +1,22 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.broker.control.Futures;
-import java.util.stream.Gatherers;
-import io.tidelog.broker.control.Decision;
-import org.apache.kafka.common.protocol.Errors;
-import io.tidelog.metadata.protocol.TopicCommand;
-import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.ChangeSubmitter;
+import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
-import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.Decision;
+import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.protocol.TopicCommand.NewTopic;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
@@ -33,6 +30,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicCon
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 
@@ -52,7 +50,8 @@ public final class CreateTopicsHandler implements ApiHandler {
   }
 
   /** Creates topics for a caller that has authorized them. */
-  public CompletableFuture<CreateTopicsResponseData> createTopics(KafkaRequest request, CreateTopicsRequestData data) {
+  public CompletableFuture<CreateTopicsResponseData> createTopics(
+      KafkaRequest request, CreateTopicsRequestData data) {
     ChangeSubmitter submitter = controller.createSubmitter(request);
     var response = new CreateTopicsResponseData();
     List<CreatableTopic> uniqueTopics = new ArrayList<>();
@@ -61,24 +60,42 @@ public final class CreateTopicsHandler implements ApiHandler {
         continue;
       }
       if (data.topics().findAll(topic.name()).size() > 1) {
-        response.topics().add(buildError(topic.name(), new ApiError(Errors.INVALID_REQUEST, "Duplicate topic name.")));
+        response
+            .topics()
+            .add(
+                buildError(
+                    topic.name(), new ApiError(Errors.INVALID_REQUEST, "Duplicate topic name.")));
       } else {
         uniqueTopics.add(topic);
       }
     }
     // Without a command, only a single chunk finds every collision between the requested names.
-    int chunkSize = Math.max(TopicCreator.TOPICS_PER_COMMAND, data.validateOnly() ? uniqueTopics.size() : 0);
-    return Futures.mapInBatches(Futures.DEFAULT_BATCH_SIZE, request.executor(),
+    int chunkSize =
+        Math.max(TopicCreator.TOPICS_PER_COMMAND, data.validateOnly() ? uniqueTopics.size() : 0);
+    return Futures.mapInBatches(
+            Futures.DEFAULT_BATCH_SIZE,
+            request.executor(),
             uniqueTopics.stream().gather(Gatherers.windowFixed(chunkSize)).toList(),
-            chunk -> submitter.submitChange(data.timeoutMs(), view -> decideCreation(view, chunk, data.validateOnly()))
-                .exceptionally(failure -> chunk.stream().map(topic -> buildError(topic.name(), ApiError.fromThrowable(failure))).toList()))
-        .thenApply(results -> {
-          results.forEach(response.topics()::addAll);
-          return response;
-        });
+            chunk ->
+                submitter
+                    .submitChange(
+                        data.timeoutMs(), view -> decideCreation(view, chunk, data.validateOnly()))
+                    .exceptionally(
+                        failure ->
+                            chunk.stream()
+                                .map(
+                                    topic ->
+                                        buildError(topic.name(), ApiError.fromThrowable(failure)))
+                                .toList()))
+        .thenApply(
+            results -> {
+              results.forEach(response.topics()::addAll);
+              return response;
+            });
   }
 
-  private Decision<List<CreatableTopicResult>> decideCreation(ClusterView view, List<CreatableTopic> topics, boolean validateOnly) {
+  private Decision<List<CreatableTopicResult>> decideCreation(
+      ClusterView view, List<CreatableTopic> topics, boolean validateOnly) {
     var nameValidator = new TopicNameValidator(view);
     List<CreatableTopicResult> results = new ArrayList<>();
     List<NewTopic> validTopics = new ArrayList<>();
@@ -96,8 +113,15 @@ public final class CreateTopicsHandler implements ApiHandler {
           var defaults = new TopicDefaults(view);
           for (int index = 0; index < validTopics.size(); index++) {
             NewTopic topic = validTopics.get(index);
-            ApiError error = validateOnly ? ApiError.NONE : ControllerAccess.toApiError(items.get(index).status(), items.get(index).message());
-            results.add(error.isSuccess() ? buildSuccess(topic, defaults) : buildError(topic.name(), error));
+            ApiError error =
+                validateOnly
+                    ? ApiError.NONE
+                    : ControllerAccess.toApiError(
+                        items.get(index).status(), items.get(index).message());
+            results.add(
+                error.isSuccess()
+                    ? buildSuccess(topic, defaults)
+                    : buildError(topic.name(), error));
           }
           return results;
         });

@@ -1,12 +1,11 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.network.StoredStrings;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigException;

@@ -1,7 +1,6 @@
 package io.tidelog.broker.admin;
 
 import io.tidelog.broker.control.ConfigChange;
-import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.metadata.model.ClusterView;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;

@@ -1,10 +1,10 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.broker.control.Decision;
-import io.tidelog.broker.control.ChangeSubmitter;
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.control.ChangeSubmitter;
 import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.KafkaRequest;
@@ -45,9 +45,10 @@ import org.apache.kafka.common.requests.ListPartitionReassignmentsRequest;
 
 /** Answers AlterPartitionReassignments, ListPartitionReassignments and ElectLeaders. */
 final class PlacementHandlers {
-  private record AcceptedMoves(AlterPartitionReassignmentsResponseData response, Map<Long, Integer> replicationFactors) {}
+  private record AcceptedMoves(
+      AlterPartitionReassignmentsResponseData response, Map<Long, Integer> replicationFactors) {}
 
-private final LogAccess logAccess;
+  private final LogAccess logAccess;
   private final ControllerAccess controller;
 
   PlacementHandlers(LogAccess logAccess, ControllerAccess controller) {
@@ -60,7 +61,7 @@ private final LogAccess logAccess;
     AlterPartitionReassignmentsRequestData data =
         request.getBody(AlterPartitionReassignmentsRequest.class).data();
     ChangeSubmitter submitter = controller.createSubmitter(request);
-boolean cancels =
+    boolean cancels =
         data.topics().stream()
             .flatMap(topic -> topic.partitions().stream())
             .anyMatch(partition -> partition.replicas() == null);
@@ -68,10 +69,23 @@ boolean cancels =
         cancels
             ? queryReassignments(data.timeoutMs())
             : CompletableFuture.completedFuture(Map.of());
-    return ongoing.thenComposeAsync(
-        reassignments -> submitter.submitChange(data.timeoutMs(), view -> decideReassignments(view, data, reassignments.keySet())), request.executor())
- .thenCompose(moves -> moves.replicationFactors().isEmpty() ? CompletableFuture.completedFuture(moves.response())
-   : submitter.submitChange(data.timeoutMs(), _ -> Decision.createDecision(new TopicCommand.SetReplicationFactors(moves.replicationFactors()), moves.response())));
+    return ongoing
+        .thenComposeAsync(
+            reassignments ->
+                submitter.submitChange(
+                    data.timeoutMs(),
+                    view -> decideReassignments(view, data, reassignments.keySet())),
+            request.executor())
+        .thenCompose(
+            moves ->
+                moves.replicationFactors().isEmpty()
+                    ? CompletableFuture.completedFuture(moves.response())
+                    : submitter.submitChange(
+                        data.timeoutMs(),
+                        _ ->
+                            Decision.createDecision(
+                                new TopicCommand.SetReplicationFactors(moves.replicationFactors()),
+                                moves.response())));
   }
 
   CompletableFuture<ListPartitionReassignmentsResponseData> listReassignments(
@@ -109,8 +123,9 @@ boolean cancels =
     return CompletableFuture.completedFuture(response);
   }
 
-  private static Decision<AcceptedMoves> decideReassignments(ClusterView view, AlterPartitionReassignmentsRequestData data, Set<Long> ongoingIds) {
-var response =
+  private static Decision<AcceptedMoves> decideReassignments(
+      ClusterView view, AlterPartitionReassignmentsRequestData data, Set<Long> ongoingIds) {
+    var response =
         new AlterPartitionReassignmentsResponseData()
             .setErrorMessage(null)
             // Kafka answers an empty request with the default values.
@@ -157,10 +172,12 @@ var response =
         }
       }
     }
-    return Decision.createDecision(targetIds.isEmpty() ? null : new TopicCommand.ReassignPartitions(targetIds), new AcceptedMoves(response, replicationFactors));
-}
+    return Decision.createDecision(
+        targetIds.isEmpty() ? null : new TopicCommand.ReassignPartitions(targetIds),
+        new AcceptedMoves(response, replicationFactors));
+  }
 
-private CompletableFuture<Map<Long, Integer>> queryReassignments(int timeoutMs) {
+  private CompletableFuture<Map<Long, Integer>> queryReassignments(int timeoutMs) {
     return controller
         .runQuery(new ClusterQuery.ListReassignments(), timeoutMs)
         .thenApply(ClusterQuery.Reassignments::brokerIdByPartitionId);

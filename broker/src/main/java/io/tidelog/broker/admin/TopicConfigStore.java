@@ -1,13 +1,12 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.metadata.protocol.ConditionalCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.List;
 import java.util.Map;

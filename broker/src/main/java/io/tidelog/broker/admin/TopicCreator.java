@@ -1,26 +1,24 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.protocol.TopicCommand.NewTopic;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Gatherers;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.protocol.Errors;
@@ -101,18 +99,25 @@ public final class TopicCreator {
 
   private CompletableFuture<String> createWithDefaults(String name) {
     org.apache.kafka.common.internals.Topic.validate(name);
-    return controller.createSharedSubmitter().submitAndAwaitEffect(
-        AUTOMATIC_TIMEOUT_MS,
-        view -> new Decision<>(
-            view.topicsByName().containsKey(name) ? null : buildDefaultCreation(view, name),
-            items -> {
-              ApiError error = items.isEmpty() ? ApiError.NONE : ControllerAccess.toApiError(items.getFirst().status(), items.getFirst().message());
-              if (error.isFailure()) {
-                throw error.exception();
-              }
-              return name;
-            }),
-        (createdName, view) -> view.topicsByName().containsKey(createdName));
+    return controller
+        .createSharedSubmitter()
+        .submitAndAwaitEffect(
+            AUTOMATIC_TIMEOUT_MS,
+            view ->
+                new Decision<>(
+                    view.topicsByName().containsKey(name) ? null : buildDefaultCreation(view, name),
+                    items -> {
+                      ApiError error =
+                          items.isEmpty()
+                              ? ApiError.NONE
+                              : ControllerAccess.toApiError(
+                                  items.getFirst().status(), items.getFirst().message());
+                      if (error.isFailure()) {
+                        throw error.exception();
+                      }
+                      return name;
+                    }),
+            (createdName, view) -> view.topicsByName().containsKey(createdName));
   }
 
   private TopicCommand.CreateTopics buildDefaultCreation(ClusterView view, String name) {
@@ -128,10 +133,8 @@ public final class TopicCreator {
             internal
                 ? Math.max(
                     getDefaultReplicationFactor(),
-                    Math.min(
-                        INTERNAL_REPLICATION_FACTOR,
-                        ClusterNodes.listBrokers(view).size()))
+                    Math.min(INTERNAL_REPLICATION_FACTOR, ClusterNodes.listBrokers(view).size()))
                 : getDefaultReplicationFactor());
     return new TopicCommand.CreateTopics(List.of(topic));
-}
+  }
 }

@@ -1,8 +1,8 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.common.settings.ConfigurationException;
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.util.LinkedHashMap;
@@ -83,7 +83,10 @@ public final class TopicDefaultSettings {
         String value = settings.getValue(setting);
         // An empty cleanup policy keeps every record.
         if (value.isEmpty() && !setting.equals(LOG_CLEANUP_POLICY)) {
-          throw new ConfigurationException("Invalid setting " + setting.key() + ": the value is empty. Omit the setting to use Kafka's default");
+          throw new ConfigurationException(
+              "Invalid setting "
+                  + setting.key()
+                  + ": the value is empty. Omit the setting to use Kafka's default");
         }
         values.put(setting.key(), value);
       }

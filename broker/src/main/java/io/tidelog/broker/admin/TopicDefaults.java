@@ -1,6 +1,5 @@
 package io.tidelog.broker.admin;
 
-import org.apache.kafka.common.config.TopicConfig;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.control.ConfigEntries;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.server.config.ConfigSynonym;
@@ -43,8 +43,11 @@ final class TopicDefaults {
     /** Stricter than {@link #convertValue}, which must accept every stored value. */
     void validateNewValue(String value) {
       String converted = convertValue(value);
-      if (topicKey.equals(TopicConfig.RETENTION_MS_CONFIG) && Long.parseLong(converted.trim()) == 0) {
-        throw new InvalidConfigurationException(definition.name() + "=0 would delete every record; expected -1 for no limit, or at least 1");
+      if (topicKey.equals(TopicConfig.RETENTION_MS_CONFIG)
+          && Long.parseLong(converted.trim()) == 0) {
+        throw new InvalidConfigurationException(
+            definition.name()
+                + "=0 would delete every record; expected -1 for no limit, or at least 1");
       }
     }
   }

@@ -1,13 +1,11 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.broker.control.Decision;
-import org.apache.kafka.common.requests.ApiError;
-import io.tidelog.broker.control.ChangeSubmitter;
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.control.ChangeSubmitter;
 import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.control.Futures;
-import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.metadata.model.ClusterView;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.Uuid;
@@ -36,6 +33,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
 
@@ -43,10 +41,9 @@ import org.apache.kafka.common.requests.DeleteTopicsRequest;
 final class TopicHandlers {
   private static final int MAX_PARTITIONS_PER_TOPIC = 100_000;
 
-  
   private final ControllerAccess controller;
 
-  TopicHandlers( ControllerAccess controller) {
+  TopicHandlers(ControllerAccess controller) {
     this.controller = controller;
   }
 
@@ -64,25 +61,39 @@ final class TopicHandlers {
   CompletableFuture<DeleteTopicsResponseData> deleteTopics(KafkaRequest request) {
     DeleteTopicsRequest body = request.getBody(DeleteTopicsRequest.class);
     ChangeSubmitter submitter = controller.createSubmitter(request);
-Map<DeleteTopicState, Long> countsByTarget =
+    Map<DeleteTopicState, Long> countsByTarget =
         body.topics().stream()
             .collect(
                 Collectors.groupingBy(target -> target, LinkedHashMap::new, Collectors.counting()));
-    return Futures.mapInBatches(Futures.DEFAULT_BATCH_SIZE, request.executor(),
-        countsByTarget.keySet().stream().gather(Gatherers.windowFixed(TopicCreator.TOPICS_PER_COMMAND)).toList(),
-        chunk -> submitter.submitAndAwaitEffect(body.data().timeoutMs(), view -> decideDeletion(view, chunk, countsByTarget), TopicHandlers::areTopicsDeleted)
-            .exceptionally(failure -> chunk.stream().map(target -> buildDeletionError(target, failure)).toList()))
-        .thenApply(results -> {
-          var response = new DeleteTopicsResponseData();
-          results.forEach(response.responses()::addAll);
-          return response;
-        });
+    return Futures.mapInBatches(
+            Futures.DEFAULT_BATCH_SIZE,
+            request.executor(),
+            countsByTarget.keySet().stream()
+                .gather(Gatherers.windowFixed(TopicCreator.TOPICS_PER_COMMAND))
+                .toList(),
+            chunk ->
+                submitter
+                    .submitAndAwaitEffect(
+                        body.data().timeoutMs(),
+                        view -> decideDeletion(view, chunk, countsByTarget),
+                        TopicHandlers::areTopicsDeleted)
+                    .exceptionally(
+                        failure ->
+                            chunk.stream()
+                                .map(target -> buildDeletionError(target, failure))
+                                .toList()))
+        .thenApply(
+            results -> {
+              var response = new DeleteTopicsResponseData();
+              results.forEach(response.responses()::addAll);
+              return response;
+            });
   }
 
   CompletableFuture<CreatePartitionsResponseData> createPartitions(KafkaRequest request) {
     CreatePartitionsRequestData data = request.getBody(CreatePartitionsRequest.class).data();
     ChangeSubmitter submitter = controller.createSubmitter(request);
-Map<String, List<CreatePartitionsTopic>> entriesByName =
+    Map<String, List<CreatePartitionsTopic>> entriesByName =
         data.topics().stream()
             .collect(
                 Collectors.groupingBy(
@@ -93,7 +104,12 @@ Map<String, List<CreatePartitionsTopic>> entriesByName =
             entriesByName.keySet(),
             name ->
                 Futures.captureApiError(
-                        () -> submitter.submitChange(data.timeoutMs(), view -> addPartitions(view, data, name, requireNonNull(entriesByName.get(name)))))
+                        () ->
+                            submitter.submitChange(
+                                data.timeoutMs(),
+                                view ->
+                                    addPartitions(
+                                        view, data, name, requireNonNull(entriesByName.get(name)))))
                     .thenApply(
                         error ->
                             new CreatePartitionsTopicResult()
@@ -121,7 +137,10 @@ Map<String, List<CreatePartitionsTopic>> entriesByName =
     return topic;
   }
 
-  private static Decision<List<DeletableTopicResult>> decideDeletion(ClusterView view, List<DeleteTopicState> targets, Map<DeleteTopicState, Long> countsByTarget) {
+  private static Decision<List<DeletableTopicResult>> decideDeletion(
+      ClusterView view,
+      List<DeleteTopicState> targets,
+      Map<DeleteTopicState, Long> countsByTarget) {
     List<DeletableTopicResult> results = new ArrayList<>();
     List<UUID> topicIds = new ArrayList<>();
     for (DeleteTopicState target : targets) {
@@ -131,25 +150,39 @@ Map<String, List<CreatePartitionsTopic>> entriesByName =
         }
         Topic topic = getDeletableTopic(view, target);
         topicIds.add(topic.topicId());
-        results.add(new DeletableTopicResult().setName(topic.name()).setTopicId(TopicLookup.toKafkaId(topic.topicId())));
+        results.add(
+            new DeletableTopicResult()
+                .setName(topic.name())
+                .setTopicId(TopicLookup.toKafkaId(topic.topicId())));
       } catch (ApiException e) {
         results.add(buildDeletionError(target, e));
       }
     }
-    return Decision.createDecision(topicIds.isEmpty() ? null : new TopicCommand.BeginTopicDeletions(topicIds), results);
+    return Decision.createDecision(
+        topicIds.isEmpty() ? null : new TopicCommand.BeginTopicDeletions(topicIds), results);
   }
 
   private static boolean areTopicsDeleted(List<DeletableTopicResult> results, ClusterView view) {
-    return results.stream().filter(result -> result.errorCode() == Errors.NONE.code())
-        .noneMatch(result -> view.topicsById().containsKey(TopicLookup.fromKafkaId(result.topicId())));
+    return results.stream()
+        .filter(result -> result.errorCode() == Errors.NONE.code())
+        .noneMatch(
+            result -> view.topicsById().containsKey(TopicLookup.fromKafkaId(result.topicId())));
   }
 
-  private static DeletableTopicResult buildDeletionError(DeleteTopicState target, Throwable failure) {
-    return new DeletableTopicResult().setName(target.name()).setTopicId(target.topicId())
-        .setErrorCode(Errors.forException(failure).code()).setErrorMessage(Errors.maybeUnwrapException(failure).getMessage());
+  private static DeletableTopicResult buildDeletionError(
+      DeleteTopicState target, Throwable failure) {
+    return new DeletableTopicResult()
+        .setName(target.name())
+        .setTopicId(target.topicId())
+        .setErrorCode(Errors.forException(failure).code())
+        .setErrorMessage(Errors.maybeUnwrapException(failure).getMessage());
   }
 
-  private static Decision<ApiError> addPartitions(ClusterView view, CreatePartitionsRequestData data, String name, List<CreatePartitionsTopic> entries) {
+  private static Decision<ApiError> addPartitions(
+      ClusterView view,
+      CreatePartitionsRequestData data,
+      String name,
+      List<CreatePartitionsTopic> entries) {
     if (entries.size() > 1) {
       throw new InvalidRequestException("Duplicate topic name.");
     }
@@ -186,6 +219,10 @@ Map<String, List<CreatePartitionsTopic>> entriesByName =
               .map(assignment -> ReplicaLists.selectOwner(view, assignment.brokerIds()))
               .toList();
     }
-    return Decision.createDecision(data.validateOnly() ? null : new TopicCommand.CreatePartitions(topic.topicId(), requested.count(), ownerIds), ApiError.NONE);
-}
+    return Decision.createDecision(
+        data.validateOnly()
+            ? null
+            : new TopicCommand.CreatePartitions(topic.topicId(), requested.count(), ownerIds),
+        ApiError.NONE);
+  }
 }

@@ -1,18 +1,19 @@
 package io.tidelog.broker.control;
 
-import io.tidelog.metadata.model.ClusterView;
-import java.util.function.BooleanSupplier;
-import io.tidelog.metadata.protocol.CommandResult;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.function.BiPredicate;
-import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import io.tidelog.metadata.protocol.Precondition;
-import org.jspecify.annotations.Nullable;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.Precondition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Submits the changes of one administrative request. Each is computed from the leader's current
  * state, takes effect at most once and only if its resources are still in that state, and is
@@ -28,7 +29,11 @@ public final class ChangeSubmitter {
   private final Executor executor;
 
   /** {@code registration} is this broker's when the request arrived. */
-  ChangeSubmitter(ControllerAccess controller, @Nullable Broker registration, BooleanSupplier isCancelled, Executor executor) {
+  ChangeSubmitter(
+      ControllerAccess controller,
+      @Nullable Broker registration,
+      BooleanSupplier isCancelled,
+      Executor executor) {
     this.controller = controller;
     this.registration = registration;
     this.isCancelled = isCancelled;
@@ -39,32 +44,55 @@ public final class ChangeSubmitter {
    * Completes with the decision's answer once this broker's view includes its command. {@code
    * computeDecision} may run several times, and may throw an ApiException.
    */
-  public <T> CompletableFuture<T> submitChange(int timeoutMs, Function<ClusterView, Decision<T>> computeDecision) {
+  public <T> CompletableFuture<T> submitChange(
+      int timeoutMs, Function<ClusterView, Decision<T>> computeDecision) {
     return attemptChange(computeDecision, controller.computeDeadlineNs(timeoutMs));
   }
 
   /** As {@link #submitChange}, and then fails unless {@code hasEffect} holds within the timeout. */
-  public <T> CompletableFuture<T> submitAndAwaitEffect(int timeoutMs, Function<ClusterView, Decision<T>> computeDecision, BiPredicate<T, ClusterView> hasEffect) {
+  public <T> CompletableFuture<T> submitAndAwaitEffect(
+      int timeoutMs,
+      Function<ClusterView, Decision<T>> computeDecision,
+      BiPredicate<T, ClusterView> hasEffect) {
     long deadlineNs = controller.computeDeadlineNs(timeoutMs);
     return attemptChange(computeDecision, deadlineNs)
-        .thenCompose(answer -> controller.awaitEffect(view -> hasEffect.test(answer, view), deadlineNs).thenApply(_ -> answer));
+        .thenCompose(
+            answer ->
+                controller
+                    .awaitEffect(view -> hasEffect.test(answer, view), deadlineNs)
+                    .thenApply(_ -> answer));
   }
 
-  private <T> CompletableFuture<T> attemptChange(Function<ClusterView, Decision<T>> computeDecision, long deadlineNs) {
-    return controller.readCurrentView(deadlineNs).thenComposeAsync(view -> {
-      long brokerEpoch = verifyRequest(view);
-      Decision<T> decision = computeDecision.apply(view);
-      if (decision.command() == null) {
-        return CompletableFuture.completedFuture(decision.buildAnswer().apply(List.of()));
-      }
-      Command command = decision.command().withPrecondition(new Precondition(view.version(), brokerEpoch));
-      return controller.sendCommand(command, deadlineNs).thenCompose(result -> {
-        if (result.status() == CommandResult.Status.OK) {
-          return controller.awaitVersion(result.version(), deadlineNs).thenApply(_ -> decision.buildAnswer().apply(result.items()));
-        }
-        return controller.prepareRetry(result, deadlineNs).thenCompose(_ -> attemptChange(computeDecision, deadlineNs));
-      });
-    }, executor);
+  private <T> CompletableFuture<T> attemptChange(
+      Function<ClusterView, Decision<T>> computeDecision, long deadlineNs) {
+    return controller
+        .readCurrentView(deadlineNs)
+        .thenComposeAsync(
+            view -> {
+              long brokerEpoch = verifyRequest(view);
+              Decision<T> decision = computeDecision.apply(view);
+              if (decision.command() == null) {
+                return CompletableFuture.completedFuture(decision.buildAnswer().apply(List.of()));
+              }
+              Command command =
+                  decision
+                      .command()
+                      .withPrecondition(new Precondition(view.version(), brokerEpoch));
+              return controller
+                  .sendCommand(command, deadlineNs)
+                  .thenCompose(
+                      result -> {
+                        if (result.status() == CommandResult.Status.OK) {
+                          return controller
+                              .awaitVersion(result.version(), deadlineNs)
+                              .thenApply(_ -> decision.buildAnswer().apply(result.items()));
+                        }
+                        return controller
+                            .prepareRetry(result, deadlineNs)
+                            .thenCompose(_ -> attemptChange(computeDecision, deadlineNs));
+                      });
+            },
+            executor);
   }
 
   /** Returns the request's brokerEpoch, or throws if its client may have sent a later request. */
@@ -78,6 +106,7 @@ public final class ChangeSubmitter {
         && current.phase() != Broker.Phase.FENCED) {
       return current.brokerEpoch();
     }
-    throw Errors.NOT_CONTROLLER.exception("This broker was fenced before it submitted the change. Repeat the request.");
+    throw Errors.NOT_CONTROLLER.exception(
+        "This broker was fenced before it submitted the change. Repeat the request.");
   }
 }

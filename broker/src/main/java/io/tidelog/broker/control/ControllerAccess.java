@@ -34,16 +34,21 @@ public final class ControllerAccess {
 
   private final Semaphore callPermits = new Semaphore(MAX_PENDING_CALL_COUNT);
   private final int brokerId;
-private final CurrentViewReader viewReader;
-private final ControllerClient client;
+  private final CurrentViewReader viewReader;
+  private final ControllerClient client;
   private final LogAccess logAccess;
   private final Scheduler scheduler;
   private final Executor executor;
 
-  public ControllerAccess(int brokerId, ControllerClient client, LogAccess logAccess, Scheduler scheduler, Executor executor) {
-this.brokerId = brokerId;
-viewReader = new CurrentViewReader(client, logAccess::getView, executor);
-this.client = client;
+  public ControllerAccess(
+      int brokerId,
+      ControllerClient client,
+      LogAccess logAccess,
+      Scheduler scheduler,
+      Executor executor) {
+    this.brokerId = brokerId;
+    viewReader = new CurrentViewReader(client, logAccess::getView, executor);
+    this.client = client;
     this.logAccess = logAccess;
     this.scheduler = scheduler;
     this.executor = executor;
@@ -63,12 +68,17 @@ this.client = client;
 
   /** Must be called before the request waits for anything. */
   public ChangeSubmitter createSubmitter(KafkaRequest request) {
-    return new ChangeSubmitter(this, logAccess.getView().brokers().get(brokerId), request.isCancelled(), request.executor());
+    return new ChangeSubmitter(
+        this,
+        logAccess.getView().brokers().get(brokerId),
+        request.isCancelled(),
+        request.executor());
   }
 
   /** As {@link #createSubmitter}, for a change that several requests share. */
   public ChangeSubmitter createSharedSubmitter() {
-    return new ChangeSubmitter(this, logAccess.getView().brokers().get(brokerId), () -> false, executor);
+    return new ChangeSubmitter(
+        this, logAccess.getView().brokers().get(brokerId), () -> false, executor);
   }
 
   public <R> CompletableFuture<R> runQuery(Query<R> query, int timeoutMs) {
@@ -98,22 +108,27 @@ this.client = client;
   /** Completes when another attempt may start, or throws the refusal's error. */
   CompletableFuture<Void> prepareRetry(CommandResult refusal, long deadlineNs) {
     boolean conflict = refusal.status() == CommandResult.Status.CONFLICT;
-    if ((!conflict && refusal.status() != CommandResult.Status.UNAVAILABLE) || getRemainingMs(deadlineNs) <= RETRY_DELAY_MS) {
+    if ((!conflict && refusal.status() != CommandResult.Status.UNAVAILABLE)
+        || getRemainingMs(deadlineNs) <= RETRY_DELAY_MS) {
       throw toApiError(refusal.status(), refusal.message()).exception();
     }
     var delay = new CompletableFuture<Void>();
-    scheduler.execute(() -> scheduler.scheduleMs(conflict ? 0 : RETRY_DELAY_MS, () -> delay.complete(null)));
+    scheduler.execute(
+        () -> scheduler.scheduleMs(conflict ? 0 : RETRY_DELAY_MS, () -> delay.complete(null)));
     return delay;
   }
 
   /** Completes once this broker's view has {@code version}, or at the deadline. */
   CompletableFuture<Void> awaitVersion(long version, long deadlineNs) {
-    return logAccess.waitUntil(() -> logAccess.getView().version() >= version, getRemainingMs(deadlineNs)).thenRunAsync(() -> {}, executor);
+    return logAccess
+        .waitUntil(() -> logAccess.getView().version() >= version, getRemainingMs(deadlineNs))
+        .thenRunAsync(() -> {}, executor);
   }
 
   CompletableFuture<Void> awaitEffect(Predicate<ClusterView> hasEffect, long deadlineNs) {
     BooleanSupplier condition = () -> hasEffect.test(logAccess.getView());
-    return logAccess.waitUntil(condition, getRemainingMs(deadlineNs))
+    return logAccess
+        .waitUntil(condition, getRemainingMs(deadlineNs))
         .thenRunAsync(
             () -> {
               if (!condition.getAsBoolean()) {
@@ -125,10 +140,13 @@ this.client = client;
   }
 
   private CompletableFuture<CommandResult> submitBefore(Command command, long deadlineNs) {
-    return sendCommand(command, deadlineNs).thenCompose(result ->
-        result.status() == CommandResult.Status.OK
-            ? CompletableFuture.completedFuture(result)
-            : prepareRetry(result, deadlineNs).thenComposeAsync(_ -> submitBefore(command, deadlineNs), executor));
+    return sendCommand(command, deadlineNs)
+        .thenCompose(
+            result ->
+                result.status() == CommandResult.Status.OK
+                    ? CompletableFuture.completedFuture(result)
+                    : prepareRetry(result, deadlineNs)
+                        .thenComposeAsync(_ -> submitBefore(command, deadlineNs), executor));
   }
 
   private <T> CompletableFuture<T> startCall(

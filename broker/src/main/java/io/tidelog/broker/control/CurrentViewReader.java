@@ -1,14 +1,15 @@
 package io.tidelog.broker.control;
 
 import io.tidelog.metadata.model.ClusterView;
-import java.util.function.Supplier;
 import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.ControllerClient;
 import java.util.LinkedHashSet;
-import java.util.concurrent.Executor;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import io.tidelog.metadata.protocol.ControllerClient;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
 /**
  * Reads the leader's current state. Concurrent readers share a query, because a view takes time in
  * proportion to the topic count. Thread-safe.
@@ -32,11 +33,12 @@ final class CurrentViewReader {
   /** The result includes every command that was applied before this call. */
   CompletableFuture<ClusterView> readView() {
     var reader = new CompletableFuture<ClusterView>();
-    executor.execute(() -> {
-      waitingReaders.add(reader);
-      var _ = reader.whenCompleteAsync((_, _) -> waitingReaders.remove(reader), executor);
-      startQuery();
-    });
+    executor.execute(
+        () -> {
+          waitingReaders.add(reader);
+          var _ = reader.whenCompleteAsync((_, _) -> waitingReaders.remove(reader), executor);
+          startQuery();
+        });
     return reader;
   }
 
@@ -48,18 +50,22 @@ final class CurrentViewReader {
     List<CompletableFuture<ClusterView>> readers = List.copyOf(waitingReaders);
     waitingReaders.clear();
     ClusterView known = localView.get();
-    var _ = client.runQuery(new ClusterQuery.GetUpdate(known.version()))
-        .thenApplyAsync(known::applyUpdate, executor)
-        .whenCompleteAsync((view, failure) -> {
-          querying = false;
-          for (CompletableFuture<ClusterView> reader : readers) {
-            if (failure == null) {
-              reader.complete(view);
-            } else {
-              reader.completeExceptionally(failure);
-            }
-          }
-          startQuery();
-        }, executor);
+    var _ =
+        client
+            .runQuery(new ClusterQuery.GetUpdate(known.version()))
+            .thenApplyAsync(known::applyUpdate, executor)
+            .whenCompleteAsync(
+                (view, failure) -> {
+                  querying = false;
+                  for (CompletableFuture<ClusterView> reader : readers) {
+                    if (failure == null) {
+                      reader.complete(view);
+                    } else {
+                      reader.completeExceptionally(failure);
+                    }
+                  }
+                  startQuery();
+                },
+                executor);
   }
 }

@@ -1,6 +1,5 @@
 package io.tidelog.broker.group;
 
-import java.util.function.BiFunction;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -36,7 +36,8 @@ import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
  */
 public record StreamsGroupApis(
     GroupService service,
-    BiFunction<KafkaRequest, CreateTopicsRequestData, CompletableFuture<CreateTopicsResponseData>> topicCreator,
+    BiFunction<KafkaRequest, CreateTopicsRequestData, CompletableFuture<CreateTopicsResponseData>>
+        topicCreator,
     BiPredicate<RequestContext, String> mayCreateTopic) {
   private static final int CREATION_TIMEOUT_MS = 3000;
 
@@ -76,8 +77,7 @@ public record StreamsGroupApis(
                 data.size(new ObjectSerializationCache(), request.getVersion()),
                 heartbeat)
             : service.callCoordinator(request, data.groupId(), heartbeat))
-        .thenComposeAsync(
-            result -> createMissingTopics(request, result), request.executor());
+        .thenComposeAsync(result -> createMissingTopics(request, result), request.executor());
   }
 
   /** Adds the reasons for failed creations to the response. The next heartbeat retries them. */

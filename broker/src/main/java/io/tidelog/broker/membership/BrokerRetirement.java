@@ -1,8 +1,8 @@
 package io.tidelog.broker.membership;
 
-import io.tidelog.controller.client.ConditionalSubmission;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ConditionalSubmission;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.ControllerClient;
@@ -64,7 +64,8 @@ public final class BrokerRetirement {
 
   private void requestDrain() {
     var _ =
-        ConditionalSubmission.submitCommand(controller, new OperatorCommand.DrainBrokers(List.of(brokerId)))
+        ConditionalSubmission.submitCommand(
+                controller, new OperatorCommand.DrainBrokers(List.of(brokerId)))
             .thenAccept(
                 result -> {
                   if (result.status() != CommandResult.Status.OK) {

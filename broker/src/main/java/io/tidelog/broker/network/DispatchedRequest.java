@@ -135,7 +135,9 @@ final class DispatchedRequest {
                 throw new RejectedExecutionException("The request's connection has closed");
               }
               executor.submitContinuation(tenant, () -> runStep(task));
-            }, client, () -> cancelled);
+            },
+            client,
+            () -> cancelled);
     var _ =
         CompletableFuture.completedFuture(request)
             .thenCompose(

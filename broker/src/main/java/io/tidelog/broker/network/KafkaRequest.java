@@ -1,7 +1,7 @@
 package io.tidelog.broker.network;
 
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestContext;
 
@@ -12,12 +12,16 @@ import org.apache.kafka.common.requests.RequestContext;
  * @param isCancelled whether the request's connection has closed
  */
 public record KafkaRequest(
-    RequestContext context, AbstractRequest body, Executor executor, ClientState client, BooleanSupplier isCancelled) {
+    RequestContext context,
+    AbstractRequest body,
+    Executor executor,
+    ClientState client,
+    BooleanSupplier isCancelled) {
   /** Creates a request that is never cancelled. */
-  public KafkaRequest(RequestContext context, AbstractRequest body, Executor executor, ClientState client) {
+  public KafkaRequest(
+      RequestContext context, AbstractRequest body, Executor executor, ClientState client) {
     this(context, body, executor, client, () -> false);
   }
-
 
   public <T extends AbstractRequest> T getBody(Class<T> type) {
     return type.cast(body);

@@ -88,11 +88,12 @@ final class AclHandlers {
       throw new InvalidRequestException(
           "The request has " + filters.size() + " filters; the maximum is " + MAX_FILTER_COUNT);
     }
-    return store
-        .changeRecords(request, entries -> deleteMatches(AccessControl.FORMAT.readRecords(entries), filters));
-}
+    return store.changeRecords(
+        request, entries -> deleteMatches(AccessControl.FORMAT.readRecords(entries), filters));
+  }
 
-private static Decision<DeleteAclsResponseData> deleteMatches(List<AccessControlEntryRecord> records, List<AclBindingFilter> filters) {
+  private static Decision<DeleteAclsResponseData> deleteMatches(
+      List<AccessControlEntryRecord> records, List<AclBindingFilter> filters) {
     List<AclBinding> acls =
         records.stream().map(record -> StandardAcl.fromRecord(record).toBinding()).toList();
     Set<AclBinding> removed = new LinkedHashSet<>();
@@ -111,10 +112,14 @@ private static Decision<DeleteAclsResponseData> deleteMatches(List<AccessControl
                           .map(acl -> DeleteAclsResponse.matchingAcl(acl, ApiError.NONE))
                           .toList()));
     }
-    return EntryStore.createDecision(AccessControl.FORMAT, List.of(), removed.stream().map(AclHandlers::toRecord).toList(), response);
-}
+    return EntryStore.createDecision(
+        AccessControl.FORMAT,
+        List.of(),
+        removed.stream().map(AclHandlers::toRecord).toList(),
+        response);
+  }
 
-private void requireAcls() {
+  private void requireAcls() {
     if (!access.isEnabled()) {
       throw new SecurityDisabledException(
           "ACLs are off; see the setting " + SecuritySettings.ACL_MODE.key());

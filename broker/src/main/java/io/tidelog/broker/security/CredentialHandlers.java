@@ -1,9 +1,9 @@
 package io.tidelog.broker.security;
 
-import io.tidelog.broker.control.Decision;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.network.KafkaRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -57,9 +57,9 @@ final class CredentialHandlers {
   CompletableFuture<AlterUserScramCredentialsResponseData> alterCredentials(KafkaRequest request) {
     AlterUserScramCredentialsRequestData data =
         request.getBody(AlterUserScramCredentialsRequest.class).data();
-    return store
-        .changeRecords(request, entries -> applyAlterations(data, Credentials.FORMAT.readRecords(entries)));
-}
+    return store.changeRecords(
+        request, entries -> applyAlterations(data, Credentials.FORMAT.readRecords(entries)));
+  }
 
   /** The alterations of one user take effect together or not at all. */
   private Decision<AlterUserScramCredentialsResponseData> applyAlterations(
@@ -104,8 +104,9 @@ final class CredentialHandlers {
         record -> requireNonNull(errorsByUser.get(record.name())).isFailure();
     updates.removeIf(isRefused);
     removals.removeIf(isRefused);
-    return EntryStore.createDecision(Credentials.FORMAT, updates, removals, buildResponse(errorsByUser));
-}
+    return EntryStore.createDecision(
+        Credentials.FORMAT, updates, removals, buildResponse(errorsByUser));
+  }
 
   @CanIgnoreReturnValue
   private UserScramCredentialRecord validateIdentity(

@@ -1,9 +1,8 @@
 package io.tidelog.broker.security;
 
-import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.protocol.Messages;
-import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

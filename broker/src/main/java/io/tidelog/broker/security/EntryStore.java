@@ -1,41 +1,43 @@
 package io.tidelog.broker.security;
 
-import io.tidelog.broker.control.Decision;
-import java.util.function.Function;
-import java.util.Map;
-import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.control.ChangeSubmitter;
-import static java.util.Objects.requireNonNullElse;
-
 import io.tidelog.broker.control.ControllerAccess;
+import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.control.Futures;
-import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.broker.network.KafkaRequest;
 import java.util.Collection;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.requests.ApiError;
 
 /** Reads and changes security records through the controller. Thread-safe. */
 record EntryStore(ControllerAccess controller) {
   /** See {@link ChangeSubmitter#submitChange}. */
-  <T> CompletableFuture<T> changeRecords(KafkaRequest request, Function<Map<String, byte[]>, Decision<T>> decideFromEntries) {
-    return controller.createSubmitter(request).submitChange(ControllerAccess.DEFAULT_TIMEOUT_MS, view -> decideFromEntries.apply(view.entries()));
+  <T> CompletableFuture<T> changeRecords(
+      KafkaRequest request, Function<Map<String, byte[]>, Decision<T>> decideFromEntries) {
+    return controller
+        .createSubmitter(request)
+        .submitChange(
+            ControllerAccess.DEFAULT_TIMEOUT_MS, view -> decideFromEntries.apply(view.entries()));
   }
 
   /**
    * Applies the changes atomically, and completes with their outcome once this broker acts on them.
    */
-  <R extends Message> CompletableFuture<ApiError> changeRecords(KafkaRequest request, EntryFormat<R> format, Collection<R> updates, Collection<R> removals) {
+  <R extends Message> CompletableFuture<ApiError> changeRecords(
+      KafkaRequest request, EntryFormat<R> format, Collection<R> updates, Collection<R> removals) {
     Decision<ApiError> decision = createDecision(format, updates, removals, ApiError.NONE);
     return decision.command() == null
         ? CompletableFuture.completedFuture(ApiError.NONE)
         : Futures.captureApiError(() -> changeRecords(request, _ -> decision));
   }
 
-  static <R extends Message, T> Decision<T> createDecision(EntryFormat<R> format, Collection<R> updates, Collection<R> removals, T answer) {
-    return Decision.createDecision(updates.isEmpty() && removals.isEmpty() ? null : format.buildCommand(updates, removals), answer);
+  static <R extends Message, T> Decision<T> createDecision(
+      EntryFormat<R> format, Collection<R> updates, Collection<R> removals, T answer) {
+    return Decision.createDecision(
+        updates.isEmpty() && removals.isEmpty() ? null : format.buildCommand(updates, removals),
+        answer);
   }
 }

@@ -58,7 +58,8 @@ final class QuotaHandlers {
           }
         });
     return store
-        .changeRecords(request, 
+        .changeRecords(
+            request,
             Quotas.FORMAT,
             records.stream().filter(record -> !record.remove()).toList(),
             records.stream().filter(ClientQuotaRecord::remove).toList())

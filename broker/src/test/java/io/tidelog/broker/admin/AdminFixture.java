@@ -1,42 +1,43 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.broker.network.KafkaRequest;
-import io.tidelog.metadata.protocol.BrokerCommand;
-import org.apache.kafka.common.protocol.MessageUtil;
-import io.tidelog.broker.control.LogAccess;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.SplittableRandom;
-import io.tidelog.broker.security.BrokerSecurity;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.concurrent.CompletableFuture;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
-import io.tidelog.common.settings.Settings;
-import io.tidelog.metadata.protocol.ControllerClient;
-import java.util.Set;
-import io.tidelog.metadata.protocol.Query;
-import org.apache.kafka.common.requests.AbstractResponse;
-import java.util.UUID;
-import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.network.ApiRegistry;
-import java.util.ArrayDeque;
-import io.tidelog.metadata.protocol.SupervisorCommand;
-import java.util.Map;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.common.Address;
-import io.tidelog.metadata.protocol.CommandResult;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import org.apache.kafka.common.protocol.ApiMessage;
-import io.tidelog.metadata.model.Topic;
-import io.tidelog.log.api.Log;
-import io.tidelog.metadata.protocol.TopicCommand;
-import org.apache.kafka.common.protocol.ApiKeys;
-import io.tidelog.broker.group.GroupSettings;
-import io.tidelog.metadata.model.Volume;
-import io.tidelog.metadata.model.ClusterView;
-import org.apache.kafka.common.requests.AbstractRequest;
 import io.tidelog.common.ManualScheduler;
-import java.lang.reflect.Proxy;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.log.api.Log;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Volume;
+import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.ControllerClient;
+import io.tidelog.metadata.protocol.Query;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.metadata.state.ClusterState;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+
 /** One broker's administrative handlers, whose calls to the controller a test delivers singly. */
 final class AdminFixture implements ControllerClient, AutoCloseable {
   final ClusterState state = new ClusterState();
@@ -51,10 +52,19 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
   AdminFixture() {
     var settings = new Settings(Map.of("node.id", "0", SecuritySettings.ACL_MODE.key(), "on"));
     // The handlers call only getView.
-    var log = (Log) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Log.class}, (_, _, _) -> localView);
+    var log =
+        (Log)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Log.class}, (_, _, _) -> localView);
     logAccess = new LogAccess(log, scheduler);
     var controller = new ControllerAccess(0, this, logAccess, scheduler, scheduler);
-    AdminApis.registerHandlers(registry, settings, new GroupSettings(settings), logAccess, controller, new TopicCreator(settings, logAccess, controller, new SplittableRandom(1)));
+    AdminApis.registerHandlers(
+        registry,
+        settings,
+        new GroupSettings(settings),
+        logAccess,
+        controller,
+        new TopicCreator(settings, logAccess, controller, new SplittableRandom(1)));
     security = new BrokerSecurity(settings, () -> localView, new PrometheusRegistry());
     security.registerHandlers(registry, controller);
     registerBroker();
@@ -63,11 +73,20 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
 
   void registerBroker() {
     var address = new Address("127.0.0.1", 1);
-    long brokerEpoch = applyCommand(new BrokerCommand.RegisterBroker(0, new UUID(1, state.getVersion()), "host", address, address, "", 100_000)).value();
-    long volumeNumber = applyCommand(new SupervisorCommand.RequestVolume("host", 1 << 24, false)).value();
+    long brokerEpoch =
+        applyCommand(
+                new BrokerCommand.RegisterBroker(
+                    0, new UUID(1, state.getVersion()), "host", address, address, "", 100_000))
+            .value();
+    long volumeNumber =
+        applyCommand(new SupervisorCommand.RequestVolume("host", 1 << 24, false)).value();
     applyCommand(new SupervisorCommand.RecordVolumeId(volumeNumber, "volume-" + volumeNumber));
-    applyCommand(new SupervisorCommand.UpdateAttachment(volumeNumber, "host", Volume.Attachment.ATTACHING, Volume.Attachment.ATTACHED));
-    applyCommand(new BrokerCommand.OpenWal(applyCommand(new SupervisorCommand.AssignWal(0, brokerEpoch, volumeNumber)).value()));
+    applyCommand(
+        new SupervisorCommand.UpdateAttachment(
+            volumeNumber, "host", Volume.Attachment.ATTACHING, Volume.Attachment.ATTACHED));
+    applyCommand(
+        new BrokerCommand.OpenWal(
+            applyCommand(new SupervisorCommand.AssignWal(0, brokerEpoch, volumeNumber)).value()));
   }
 
   /** Changes the controller's state, but not the broker's view. */
@@ -91,10 +110,21 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
   CompletableFuture<Set<Errors>> startRequest(ApiMessage data) {
     ApiKeys key = ApiKeys.forId(data.apiKey());
     short version = key.latestVersion();
-    AbstractRequest body = AbstractRequest.parseRequest(key, version, MessageUtil.toByteBufferAccessor(data, version)).request;
-    CompletableFuture<Set<Errors>> errors = registry.getRegistrations().get(key).handler()
-        .handleRequest(new KafkaRequest(null, body, scheduler, null, () -> connectionClosed))
-        .thenApply(response -> AbstractResponse.parseResponse(key, MessageUtil.toByteBufferAccessor(response, version), version)).exceptionally(failure -> body.getErrorResponse(Errors.maybeUnwrapException(failure))).thenApply(response -> response.errorCounts().keySet());
+    AbstractRequest body =
+        AbstractRequest.parseRequest(key, version, MessageUtil.toByteBufferAccessor(data, version))
+            .request;
+    CompletableFuture<Set<Errors>> errors =
+        registry
+            .getRegistrations()
+            .get(key)
+            .handler()
+            .handleRequest(new KafkaRequest(null, body, scheduler, null, () -> connectionClosed))
+            .thenApply(
+                response ->
+                    AbstractResponse.parseResponse(
+                        key, MessageUtil.toByteBufferAccessor(response, version), version))
+            .exceptionally(failure -> body.getErrorResponse(Errors.maybeUnwrapException(failure)))
+            .thenApply(response -> response.errorCounts().keySet());
     scheduler.runFor(1);
     return errors;
   }
@@ -118,7 +148,9 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
     while (!calls.isEmpty()) {
       deliverNextCall();
     }
-    applyCommand(new TopicCommand.DeleteTopics(state.listDeletingTopics().stream().map(Topic::topicId).toList()));
+    applyCommand(
+        new TopicCommand.DeleteTopics(
+            state.listDeletingTopics().stream().map(Topic::topicId).toList()));
     updateLocalView();
   }
 

@@ -1,48 +1,53 @@
 package io.tidelog.broker.admin;
 
-import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
-import io.tidelog.controller.client.ConditionalSubmission;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import org.apache.kafka.common.requests.DeleteAclsRequest;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.tidelog.controller.client.ConditionalSubmission;
 import io.tidelog.metadata.model.ClusterUpdate;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.resource.ResourcePattern;
-import org.apache.kafka.common.acl.AclPermissionType;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.resource.ResourceType;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.Stream;
-import org.apache.kafka.common.acl.AclBinding;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
-import org.apache.kafka.common.message.AlterConfigsRequestData;
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.Set;
-import java.util.UUID;
-import org.apache.kafka.common.message.CreateAclsRequestData;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.acl.AccessControlEntry;
-import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
-import org.apache.kafka.common.requests.CreateAclsRequest;
-import org.apache.kafka.common.resource.PatternType;
-import org.apache.kafka.common.protocol.ApiMessage;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
-import org.junit.jupiter.api.AutoClose;
-import io.tidelog.metadata.model.ClusterView;
-import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteAclsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.CreateAclsRequest;
+import org.apache.kafka.common.requests.DeleteAclsRequest;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 class StaleAdminRequestTest {
   private static final Set<Errors> SUCCESS = Set.of(Errors.NONE);
   private static final String POLICY = "cleanup.policy";
-  private static final AclBinding ACL = new AclBinding(new ResourcePattern(ResourceType.TOPIC, "topic", PatternType.LITERAL), new AccessControlEntry("User:a", "*", AclOperation.WRITE, AclPermissionType.DENY));
+  private static final AclBinding ACL =
+      new AclBinding(
+          new ResourcePattern(ResourceType.TOPIC, "topic", PatternType.LITERAL),
+          new AccessControlEntry("User:a", "*", AclOperation.WRITE, AclPermissionType.DENY));
 
   @AutoClose private final AdminFixture fixture = new AdminFixture();
 
@@ -54,12 +59,36 @@ class StaleAdminRequestTest {
 
   static Stream<ApiMessage> listRequests() {
     return Stream.of(
-        editTopic(OpType.SET, "retention.ms", "1000"), createTopic("other"), deleteTopic(), addPartition(), createAcl(),
-        new DeleteAclsRequestData().setFilters(List.of(DeleteAclsRequest.deleteAclsFilter(ACL.toFilter()))),
-        new AlterUserScramCredentialsRequestData().setUpsertions(List.of(new AlterUserScramCredentialsRequestData.ScramCredentialUpsertion().setName("a").setMechanism((byte) 1).setIterations(4096).setSalt(new byte[1]).setSaltedPassword(new byte[1]))),
-        new AlterClientQuotasRequestData().setEntries(List.of(new AlterClientQuotasRequestData.EntryData()
-          .setEntity(List.of(new AlterClientQuotasRequestData.EntityData().setEntityType("user").setEntityName("a")))
-          .setOps(List.of(new AlterClientQuotasRequestData.OpData().setKey("producer_byte_rate").setValue(1))))));
+        editTopic(OpType.SET, "retention.ms", "1000"),
+        createTopic("other"),
+        deleteTopic(),
+        addPartition(),
+        createAcl(),
+        new DeleteAclsRequestData()
+            .setFilters(List.of(DeleteAclsRequest.deleteAclsFilter(ACL.toFilter()))),
+        new AlterUserScramCredentialsRequestData()
+            .setUpsertions(
+                List.of(
+                    new AlterUserScramCredentialsRequestData.ScramCredentialUpsertion()
+                        .setName("a")
+                        .setMechanism((byte) 1)
+                        .setIterations(4096)
+                        .setSalt(new byte[1])
+                        .setSaltedPassword(new byte[1]))),
+        new AlterClientQuotasRequestData()
+            .setEntries(
+                List.of(
+                    new AlterClientQuotasRequestData.EntryData()
+                        .setEntity(
+                            List.of(
+                                new AlterClientQuotasRequestData.EntityData()
+                                    .setEntityType("user")
+                                    .setEntityName("a")))
+                        .setOps(
+                            List.of(
+                                new AlterClientQuotasRequestData.OpData()
+                                    .setKey("producer_byte_rate")
+                                    .setValue(1))))));
   }
 
   @ParameterizedTest
@@ -118,7 +147,12 @@ class StaleAdminRequestTest {
   void replacesAConfigThatTheLocalViewLacks() {
     setConfigElsewhere("retention.ms", "1000");
     var request = new AlterConfigsRequestData();
-    request.resources().add(new AlterConfigsRequestData.AlterConfigsResource().setResourceType(ConfigResource.Type.TOPIC.id()).setResourceName("topic"));
+    request
+        .resources()
+        .add(
+            new AlterConfigsRequestData.AlterConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName("topic"));
     assertEquals(SUCCESS, fixture.runRequest(request));
     assertEquals(Map.of(), getTopic().configs());
   }
@@ -126,38 +160,55 @@ class StaleAdminRequestTest {
   @Test
   void deletesARecreatedTopicThatTheLocalViewLacks() {
     fixture.applyCommand(new TopicCommand.DeleteTopics(List.of(getTopic().topicId())));
-    fixture.applyCommand(new TopicCommand.CreateTopics(List.of(new TopicCommand.NewTopic(new UUID(1, 1), "topic", 1, Map.of(), List.of()))));
+    fixture.applyCommand(
+        new TopicCommand.CreateTopics(
+            List.of(new TopicCommand.NewTopic(new UUID(1, 1), "topic", 1, Map.of(), List.of()))));
     assertEquals(SUCCESS, fixture.runRequest(deleteTopic()));
     assertNull(getTopic());
   }
 
   @Test
   void appliesBothOfTwoConcurrentListEdits() {
-    assertSecondError(Errors.NONE, editTopic(OpType.APPEND, POLICY, "compact"), editTopic(OpType.SUBTRACT, POLICY, "delete"));
+    assertSecondError(
+        Errors.NONE,
+        editTopic(OpType.APPEND, POLICY, "compact"),
+        editTopic(OpType.SUBTRACT, POLICY, "delete"));
     assertEquals(Map.of(POLICY, "compact"), getTopic().configs());
   }
 
   @Test
   void refusesOneOfTwoIncompatibleConcurrentRequests() {
-    assertSecondError(Errors.INVALID_CONFIG, editTopic(OpType.SET, "min.compaction.lag.ms", "2000"), editTopic(OpType.SET, "max.compaction.lag.ms", "1000"));
+    assertSecondError(
+        Errors.INVALID_CONFIG,
+        editTopic(OpType.SET, "min.compaction.lag.ms", "2000"),
+        editTopic(OpType.SET, "max.compaction.lag.ms", "1000"));
     assertSecondError(Errors.INVALID_TOPIC_EXCEPTION, createTopic("t.a"), createTopic("t_a"));
     assertSecondError(Errors.INVALID_PARTITIONS, addPartition(), addPartition());
   }
 
   @Test
   void appendsToAClusterDefaultWithoutAnOverride() {
-    assertEquals(SUCCESS, fixture.runRequest(editConfig(ConfigResource.Type.BROKER, "", OpType.APPEND, "log.cleanup.policy", "compact")));
+    assertEquals(
+        SUCCESS,
+        fixture.runRequest(
+            editConfig(
+                ConfigResource.Type.BROKER, "", OpType.APPEND, "log.cleanup.policy", "compact")));
     assertEquals(Map.of(POLICY, "delete,compact"), getTopic().resolveConfigs());
   }
 
   @Test
   void refusesAClusterDefaultRetentionOfZero() {
-    assertEquals(Set.of(Errors.INVALID_REQUEST), fixture.runRequest(editConfig(ConfigResource.Type.BROKER, "", OpType.SET, "log.retention.ms", "0")));
+    assertEquals(
+        Set.of(Errors.INVALID_REQUEST),
+        fixture.runRequest(
+            editConfig(ConfigResource.Type.BROKER, "", OpType.SET, "log.retention.ms", "0")));
   }
 
   @Test
   void repeatsAConflictingOperatorCommandOnlyWhileItsSubmitterWaits() {
-    var command = new TopicCommand.AlterTopicConfigs(getTopic().topicId(), Map.of("retention.ms", "1000"), List.of());
+    var command =
+        new TopicCommand.AlterTopicConfigs(
+            getTopic().topicId(), Map.of("retention.ms", "1000"), List.of());
     for (boolean abandoned : List.of(false, true)) {
       var outcome = ConditionalSubmission.submitCommand(fixture, command);
       fixture.deliverNextCall();
@@ -187,7 +238,8 @@ class StaleAdminRequestTest {
   }
 
   private void setConfigElsewhere(String key, String value) {
-    fixture.applyCommand(new TopicCommand.AlterTopicConfigs(getTopic().topicId(), Map.of(key, value), List.of()));
+    fixture.applyCommand(
+        new TopicCommand.AlterTopicConfigs(getTopic().topicId(), Map.of(key, value), List.of()));
   }
 
   private static ApiMessage createAcl() {
@@ -196,17 +248,30 @@ class StaleAdminRequestTest {
 
   private static ApiMessage createTopic(String name) {
     var request = new CreateTopicsRequestData();
-    request.topics().add(new CreateTopicsRequestData.CreatableTopic().setName(name).setNumPartitions(1).setReplicationFactor((short) 1));
+    request
+        .topics()
+        .add(
+            new CreateTopicsRequestData.CreatableTopic()
+                .setName(name)
+                .setNumPartitions(1)
+                .setReplicationFactor((short) 1));
     return request;
   }
 
   private static ApiMessage deleteTopic() {
-    return new DeleteTopicsRequestData().setTopics(List.of(new DeleteTopicsRequestData.DeleteTopicState().setName("topic")));
+    return new DeleteTopicsRequestData()
+        .setTopics(List.of(new DeleteTopicsRequestData.DeleteTopicState().setName("topic")));
   }
 
   private static ApiMessage addPartition() {
     var request = new CreatePartitionsRequestData();
-    request.topics().add(new CreatePartitionsRequestData.CreatePartitionsTopic().setName("topic").setCount(2).setAssignments(null));
+    request
+        .topics()
+        .add(
+            new CreatePartitionsRequestData.CreatePartitionsTopic()
+                .setName("topic")
+                .setCount(2)
+                .setAssignments(null));
     return request;
   }
 
@@ -214,9 +279,19 @@ class StaleAdminRequestTest {
     return editConfig(ConfigResource.Type.TOPIC, "topic", operation, key, value);
   }
 
-  private static ApiMessage editConfig(ConfigResource.Type type, String name, OpType operation, String key, String value) {
-    var resource = new IncrementalAlterConfigsRequestData.AlterConfigsResource().setResourceType(type.id()).setResourceName(name);
-    resource.configs().add(new IncrementalAlterConfigsRequestData.AlterableConfig().setName(key).setConfigOperation(operation.id()).setValue(value));
+  private static ApiMessage editConfig(
+      ConfigResource.Type type, String name, OpType operation, String key, String value) {
+    var resource =
+        new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+            .setResourceType(type.id())
+            .setResourceName(name);
+    resource
+        .configs()
+        .add(
+            new IncrementalAlterConfigsRequestData.AlterableConfig()
+                .setName(key)
+                .setConfigOperation(operation.id())
+                .setValue(value));
     var request = new IncrementalAlterConfigsRequestData();
     request.resources().add(resource);
     return request;

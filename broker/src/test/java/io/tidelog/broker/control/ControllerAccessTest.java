@@ -34,7 +34,9 @@ class ControllerAccessTest {
   void refusesCallsWhileTooManyAwaitTheController() {
     var controller = new SilentController();
     var scheduler = new ManualScheduler();
-    var access = new ControllerAccess(0, controller, new LogAccess(null, scheduler), scheduler, Runnable::run);
+    var access =
+        new ControllerAccess(
+            0, controller, new LogAccess(null, scheduler), scheduler, Runnable::run);
     var query = new ClusterQuery.ListReassignments();
     for (int index = 0; index < ControllerAccess.MAX_PENDING_CALL_COUNT; index++) {
       assertFalse(access.runQuery(query, 1000).isDone());

@@ -141,8 +141,7 @@ class ApiAuthorizerTest {
             .setPermissionType(AclPermissionType.ALLOW.code());
     var handlers =
         new AclHandlers(
-            createAccessControl(ClusterView.EMPTY),
-            new EntryStore( /* controller= */ null));
+            createAccessControl(ClusterView.EMPTY), new EntryStore(/* controller= */ null));
 
     CreateAclsResponseData response =
         handlers

@@ -1,12 +1,10 @@
 package io.tidelog.cli.admin;
 
-import io.tidelog.controller.client.ConditionalSubmission;
-import io.tidelog.metadata.protocol.Precondition;
-import io.tidelog.metadata.protocol.ConditionalCommand;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ConditionalSubmission;
 import io.tidelog.controller.client.RpcControllerClient;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
@@ -18,8 +16,10 @@ import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.Precondition;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.rpc.Transport;
@@ -71,9 +71,12 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Returns the result of {@code command}, or throws if the controller refuses it. */
   @CanIgnoreReturnValue
   public CommandResult submitCommand(Command command) {
-    CommandResult result = awaitResult(
- command instanceof ConditionalCommand conditional && conditional.precondition().equals(Precondition.NONE)
-   ? ConditionalSubmission.submitCommand(client, conditional) : client.submitCommand(command));
+    CommandResult result =
+        awaitResult(
+            command instanceof ConditionalCommand conditional
+                    && conditional.precondition().equals(Precondition.NONE)
+                ? ConditionalSubmission.submitCommand(client, conditional)
+                : client.submitCommand(command));
     if (result.status() != CommandResult.Status.OK) {
       throw new OperationException("The controller refused the command: " + result.message() + ".");
     }

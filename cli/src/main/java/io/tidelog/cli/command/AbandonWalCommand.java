@@ -1,7 +1,5 @@
 package io.tidelog.cli.command;
 
-import io.tidelog.metadata.model.ClusterStatus;
-import io.tidelog.metadata.protocol.Precondition;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
@@ -9,6 +7,7 @@ import io.tidelog.cli.admin.Polling;
 import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
@@ -17,6 +16,7 @@ import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.Precondition;
 import io.tidelog.rpc.Transport;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -58,9 +58,8 @@ public final class AbandonWalCommand implements Runnable {
     Settings settings = target.loadRunningClusterSettings();
     try (var admin = new ClusterAdmin(settings)) {
       ClusterStatus cluster = admin.describeCluster();
-List<WalStatus> candidates = cluster.wals().stream()
-              .filter(status -> !status.wal().isWritable())
-              .toList();
+      List<WalStatus> candidates =
+          cluster.wals().stream().filter(status -> !status.wal().isWritable()).toList();
       if (walEpoch == null) {
         printCandidates(candidates);
         return;
@@ -74,7 +73,8 @@ List<WalStatus> candidates = cluster.wals().stream()
       if (!forced) {
         requireMissingVolume(settings, wal);
       }
-      admin.submitCommand(new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)));
+      admin.submitCommand(
+          new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)));
       Polling.waitUntil(
           "every partition of WAL " + wal.walEpoch() + " has a new owner",
           timeoutOption.getTimeout(),

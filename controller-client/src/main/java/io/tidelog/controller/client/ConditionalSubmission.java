@@ -1,12 +1,13 @@
 package io.tidelog.controller.client;
 
 import io.tidelog.metadata.protocol.ClusterQuery;
-import java.util.concurrent.CompletableFuture;
 import io.tidelog.metadata.protocol.CommandResult;
-import io.tidelog.metadata.protocol.Precondition;
-import java.util.function.Consumer;
 import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.metadata.protocol.ControllerClient;
+import io.tidelog.metadata.protocol.Precondition;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
 /** Submits a command that is right in any state, but only while its submitter still waits. */
 public final class ConditionalSubmission {
   private final ControllerClient client;
@@ -22,15 +23,21 @@ public final class ConditionalSubmission {
    * Submits {@code command} with the leader's current version, and again after each conflict until
    * the caller completes the returned future. A delayed copy then undoes no later command.
    */
-  public static CompletableFuture<CommandResult> submitCommand(ControllerClient client, ConditionalCommand command) {
+  public static CompletableFuture<CommandResult> submitCommand(
+      ControllerClient client, ConditionalCommand command) {
     var submission = new ConditionalSubmission(client, command);
     submission.startAttempt();
     return submission.outcome;
   }
 
   private void startAttempt() {
-    awaitCall(client.runQuery(new ClusterQuery.DescribeCluster()),
-        status -> awaitCall(client.submitCommand(command.withPrecondition(new Precondition(status.version(), 0))), this::handleResult));
+    awaitCall(
+        client.runQuery(new ClusterQuery.DescribeCluster()),
+        status ->
+            awaitCall(
+                client.submitCommand(
+                    command.withPrecondition(new Precondition(status.version(), 0))),
+                this::handleResult));
   }
 
   private void handleResult(CommandResult result) {
@@ -43,9 +50,12 @@ public final class ConditionalSubmission {
 
   private <T> void awaitCall(CompletableFuture<T> call, Consumer<T> nextStep) {
     var _ = outcome.whenComplete((_, _) -> call.cancel(false));
-    var _ = call.thenAccept(nextStep).exceptionally(failure -> {
-      outcome.completeExceptionally(failure);
-      return null;
-    });
+    var _ =
+        call.thenAccept(nextStep)
+            .exceptionally(
+                failure -> {
+                  outcome.completeExceptionally(failure);
+                  return null;
+                });
   }
 }

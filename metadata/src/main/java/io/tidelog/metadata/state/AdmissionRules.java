@@ -1,6 +1,5 @@
 package io.tidelog.metadata.state;
 
-import io.tidelog.metadata.protocol.TopicCommand;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 
 import io.tidelog.metadata.history.RetentionPolicy;
@@ -13,6 +12,7 @@ import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.Precondition;
 import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -87,12 +87,16 @@ public final class AdmissionRules {
     }
     long sizeBytes = tables.topics.getTotalSizeBytes() + pendingGrowthBytes + growthBytes;
     if (sizeBytes > TopicSizes.MAX_TOTAL_BYTES) {
-      return createRefusal(Status.INSUFFICIENT_CAPACITY,
-          "The topics with their configs and defaults would take %d bytes; the maximum is %d. Delete topics or configs.".formatted(sizeBytes, TopicSizes.MAX_TOTAL_BYTES));
+      return createRefusal(
+          Status.INSUFFICIENT_CAPACITY,
+          "The topics with their configs and defaults would take %d bytes; the maximum is %d. Delete topics or configs."
+              .formatted(sizeBytes, TopicSizes.MAX_TOTAL_BYTES));
     }
     // growthBytes lacks the copies of the new defaults in the pending topics.
     return command instanceof TopicCommand.UpdateEntries && pendingGrowthBytes > 0
-        ? createRefusal(Status.UNAVAILABLE, "The topic defaults cannot grow while topics are being created or altered")
+        ? createRefusal(
+            Status.UNAVAILABLE,
+            "The topic defaults cannot grow while topics are being created or altered")
         : null;
   }
 

@@ -1,6 +1,5 @@
 package io.tidelog.metadata.state;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Answers {@link ClusterQuery}s. */
 final class ClusterQueries {
@@ -78,7 +78,10 @@ final class ClusterQueries {
         wals,
         List.copyOf(tables.fleet.getVolumes()),
         List.of(),
-        Stream.concat(tables.staticDefaults.listWarnings().stream(), TopicSizes.listWarnings(tables.topics).stream()).toList());
+        Stream.concat(
+                tables.staticDefaults.listWarnings().stream(),
+                TopicSizes.listWarnings(tables.topics).stream())
+            .toList());
   }
 
   private ClusterStatus.BrokerStatus describeBroker(Broker broker) {

@@ -76,8 +76,9 @@ public record ConflictKey(Kind kind, int hash) {
   static Set<ConflictKey> listReadKeys(Command command) {
     Set<ConflictKey> keys = new HashSet<>(listWrittenKeys(command));
     // APPEND and SUBTRACT start from the defaults, and a new topic's size includes them.
-if (command instanceof TopicCommand.AlterTopicConfigs || command instanceof TopicCommand.CreateTopics) {
-keys.add(TOPIC_DEFAULTS);
+    if (command instanceof TopicCommand.AlterTopicConfigs
+        || command instanceof TopicCommand.CreateTopics) {
+      keys.add(TOPIC_DEFAULTS);
     }
     return keys;
   }

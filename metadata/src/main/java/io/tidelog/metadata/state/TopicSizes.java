@@ -1,17 +1,20 @@
 package io.tidelog.metadata.state;
 
-import java.util.Arrays;
-import java.util.Map;
-import java.util.stream.Collectors;
-import io.tidelog.metadata.protocol.TopicCommand;
-import java.util.List;
-import java.util.TreeMap;
-import io.tidelog.metadata.model.TopicDefaultEntries;
-import java.util.regex.Pattern;
-import java.util.HashMap;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicDefaultEntries;
 import io.tidelog.metadata.protocol.Command;
-/** Bounds the size of all topics, which every broker receives in one message and keeps in its heap. */
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Bounds the size of all topics, which every broker receives in one message and keeps in its heap.
+ */
 final class TopicSizes {
   /** The leader admits no growth beyond this. */
   static final long MAX_TOTAL_BYTES = 64 << 20;
@@ -35,24 +38,34 @@ final class TopicSizes {
     return switch (command) {
       case TopicCommand.CreateTopics create -> {
         Map<String, String> defaults = TopicDefaultEntries.resolveDefaults(topics.getEntries());
-        yield create.topics().stream().filter(topic -> !Topic.isInternalName(topic.name()))
-            .mapToLong(topic -> computeSizeBytes(topic.name(), topic.configs(), defaults)).sum();
+        yield create.topics().stream()
+            .filter(topic -> !Topic.isInternalName(topic.name()))
+            .mapToLong(topic -> computeSizeBytes(topic.name(), topic.configs(), defaults))
+            .sum();
       }
       case TopicCommand.AlterTopicConfigs alter -> {
         Topic topic = topics.findTopicById(alter.topicId());
-        yield topic == null ? 0 : computeGrowthBytes(topic.configs(), TopicTransitions.mergeMaps(topic.configs(), alter.updates(), alter.removedKeys()));
+        yield topic == null
+            ? 0
+            : computeGrowthBytes(
+                topic.configs(),
+                TopicTransitions.mergeMaps(topic.configs(), alter.updates(), alter.removedKeys()));
       }
-      case TopicCommand.UpdateEntries update when ConflictKey.listWrittenKeys(update).contains(ConflictKey.TOPIC_DEFAULTS) ->
-          topics.getTopics().size() * computeGrowthBytes(
-              TopicDefaultEntries.resolveDefaults(topics.getEntries()),
-              TopicDefaultEntries.resolveDefaults(TopicTransitions.mergeMaps(topics.getEntries(), update.updates(), update.removedKeys())));
+      case TopicCommand.UpdateEntries update
+          when ConflictKey.listWrittenKeys(update).contains(ConflictKey.TOPIC_DEFAULTS) ->
+          topics.getTopics().size()
+              * computeGrowthBytes(
+                  TopicDefaultEntries.resolveDefaults(topics.getEntries()),
+                  TopicDefaultEntries.resolveDefaults(
+                      TopicTransitions.mergeMaps(
+                          topics.getEntries(), update.updates(), update.removedKeys())));
       default -> 0;
     };
   }
 
   /**
-   * Returns {@code topics} if they fit in an update. Otherwise shortens their configs to values with
-   * the same effect, so that brokers start with any stored topics, and can delete them.
+   * Returns {@code topics} if they fit in an update. Otherwise shortens their configs to values
+   * with the same effect, so that brokers start with any stored topics, and can delete them.
    */
   static List<Topic> fitIntoUpdate(List<Topic> topics) {
     if (topics.stream().mapToLong(TopicSizes::computeSizeBytes).sum() <= MAX_UPDATE_BYTES) {
@@ -60,16 +73,21 @@ final class TopicSizes {
     }
     Map<Map<String, String>, Map<String, String>> shortenedConfigs = new HashMap<>();
     return topics.stream()
-        .map(topic -> topic.withConfigs(
-            shortenedConfigs.computeIfAbsent(topic.configs(), TopicSizes::shortenConfigs),
-            shortenedConfigs.computeIfAbsent(topic.defaultConfigs(), TopicSizes::shortenConfigs)))
+        .map(
+            topic ->
+                topic.withConfigs(
+                    shortenedConfigs.computeIfAbsent(topic.configs(), TopicSizes::shortenConfigs),
+                    shortenedConfigs.computeIfAbsent(
+                        topic.defaultConfigs(), TopicSizes::shortenConfigs)))
         .toList();
   }
 
   static List<String> listWarnings(TopicTable topics) {
-    return topics.getTotalSizeBytes() <= MAX_UPDATE_BYTES ? List.of()
-        : List.of("The topics and their configs take %d bytes, and the limit is %d. Brokers may describe the configs without padding and without throttled replicas. Delete topics or configs."
-            .formatted(topics.getTotalSizeBytes(), MAX_TOTAL_BYTES));
+    return topics.getTotalSizeBytes() <= MAX_UPDATE_BYTES
+        ? List.of()
+        : List.of(
+            "The topics and their configs take %d bytes, and the limit is %d. Brokers may describe the configs without padding and without throttled replicas. Delete topics or configs."
+                .formatted(topics.getTotalSizeBytes(), MAX_TOTAL_BYTES));
   }
 
   private static Map<String, String> shortenConfigs(Map<String, String> configs) {
@@ -84,7 +102,11 @@ final class TopicSizes {
       // These have no effect. The key stays, so that AlterConfigs removes the stored list.
       case "leader.replication.throttled.replicas", "follower.replication.throttled.replicas" -> "";
       case "min.cleanable.dirty.ratio" -> Double.valueOf(value).toString();
-      case "cleanup.policy" -> Arrays.stream(value.split(",", -1)).map(String::trim).distinct().collect(Collectors.joining(","));
+      case "cleanup.policy" ->
+          Arrays.stream(value.split(",", -1))
+              .map(String::trim)
+              .distinct()
+              .collect(Collectors.joining(","));
       default -> LEADING_ZEROS.matcher(value.trim()).replaceFirst("$1");
     };
   }
@@ -93,11 +115,18 @@ final class TopicSizes {
     return Math.max(0, sumConfigBytes(after) - sumConfigBytes(before));
   }
 
-  private static long computeSizeBytes(String name, Map<String, String> configs, Map<String, String> defaults) {
-    return TOPIC_OVERHEAD_BYTES + sumConfigBytes(configs) + sumConfigBytes(defaults) + name.length();
+  private static long computeSizeBytes(
+      String name, Map<String, String> configs, Map<String, String> defaults) {
+    return TOPIC_OVERHEAD_BYTES
+        + sumConfigBytes(configs)
+        + sumConfigBytes(defaults)
+        + name.length();
   }
 
   private static long sumConfigBytes(Map<String, String> configs) {
-    return configs.entrySet().stream().mapToLong(config -> CONFIG_OVERHEAD_BYTES + config.getKey().length() + config.getValue().length()).sum();
+    return configs.entrySet().stream()
+        .mapToLong(
+            config -> CONFIG_OVERHEAD_BYTES + config.getKey().length() + config.getValue().length())
+        .sum();
   }
 }

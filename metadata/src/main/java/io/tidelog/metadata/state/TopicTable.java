@@ -33,7 +33,7 @@ final class TopicTable {
   private Map<String, byte[]> entries = Map.of();
   private final Map<Integer, Integer> firstLeaderEpochsByNameHash = new TreeMap<>();
   private int lastTopicNumber;
-private long totalSizeBytes;
+  private long totalSizeBytes;
 
   TopicTable(ChangeTracker changes) {
     this.changes = changes;
@@ -64,10 +64,10 @@ private long totalSizeBytes;
   }
 
   long getTotalSizeBytes() {
-return totalSizeBytes;
-}
+    return totalSizeBytes;
+  }
 
-boolean hasName(String name) {
+  boolean hasName(String name) {
     return topicsByName.containsKey(name);
   }
 
@@ -86,7 +86,9 @@ boolean hasName(String name) {
 
   void putTopic(Topic topic) {
     Topic previous = topicsByNumber.put(topic.topicNumber(), topic);
-totalSizeBytes += TopicSizes.computeSizeBytes(topic) - (previous == null ? 0 : TopicSizes.computeSizeBytes(previous));
+    totalSizeBytes +=
+        TopicSizes.computeSizeBytes(topic)
+            - (previous == null ? 0 : TopicSizes.computeSizeBytes(previous));
     topicsById.put(topic.topicId(), topic);
     topicsByName.put(topic.name(), topic);
     changes.recordTopicChange(topic.topicNumber());
@@ -94,7 +96,7 @@ totalSizeBytes += TopicSizes.computeSizeBytes(topic) - (previous == null ? 0 : T
 
   void removeTopic(Topic topic) {
     topicsByNumber.remove(topic.topicNumber());
-totalSizeBytes -= TopicSizes.computeSizeBytes(topic);
+    totalSizeBytes -= TopicSizes.computeSizeBytes(topic);
     topicsById.remove(topic.topicId());
     topicsByName.remove(topic.name());
     changes.recordTopicChange(topic.topicNumber());

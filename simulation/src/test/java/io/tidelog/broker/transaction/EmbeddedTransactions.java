@@ -50,7 +50,8 @@ public final class EmbeddedTransactions {
     Scheduler scheduler = log.getScheduler();
     var logAccess = new LogAccess(log, scheduler);
     log.addListener(logAccess);
-    var controller = new ControllerAccess(Broker.NO_BROKER, client, logAccess, scheduler, scheduler);
+    var controller =
+        new ControllerAccess(Broker.NO_BROKER, client, logAccess, scheduler, scheduler);
     service =
         new TransactionService(
             settings, logAccess, scheduler, clock, controller, this::bindMethod, offsetsWriter);

@@ -167,7 +167,11 @@ record AuthorizedRequest(
                 handler
                     .handleRequest(
                         new KafkaRequest(
-                            request.context(), body, request.executor(), request.client(), request.isCancelled()))
+                            request.context(),
+                            body,
+                            request.executor(),
+                            request.client(),
+                            request.isCancelled()))
                     .thenApply(ApiMessage.class::cast))
         .exceptionally(
             failure -> body.getErrorResponse(0, Errors.maybeUnwrapException(failure)).data());

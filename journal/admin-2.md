@@ -1,0 +1,11 @@
+# admin-2: A broker computed changes from its stale view
+
+Found by the independent test of administration. After a cut of 2 s, AlterConfigs left a short retention in place, APPEND
+restored `delete`, and DeleteTopics succeeded while a re-created topic stayed.
+
+Cause: The handlers derived removed keys, list values and topic ids from the local view.
+
+Fix: They compute from the leader's state and submit with its version, as [record-6](record-6.md) describes, at the same
+cost.
+
+Tests: `StaleAdminRequestTest.*ThatTheLocalViewLacks`.
