@@ -100,8 +100,8 @@ public final class ChangeSubmitter {
     if (isCancelled.getAsBoolean()) {
       throw Errors.NETWORK_EXCEPTION.exception("The request's connection has closed.");
     }
-    if (registration != null
-        && view.brokers().get(registration.brokerId()) instanceof Broker current
+    Broker current = registration == null ? null : view.brokers().get(registration.brokerId());
+if (registration != null && current != null
         && current.brokerEpoch() == registration.brokerEpoch()
         && current.phase() != Broker.Phase.FENCED) {
       return current.brokerEpoch();

@@ -3,9 +3,8 @@ package io.tidelog.broker.control;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.ControllerClient;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -20,7 +19,7 @@ final class CurrentViewReader {
   private final Executor executor;
 
   // Both are confined to the executor. A reader that times out is removed.
-  private final Set<CompletableFuture<ClusterView>> waitingReaders = new LinkedHashSet<>();
+  private final List<CompletableFuture<ClusterView>> waitingReaders = new ArrayList<>();
   private boolean querying;
 
   /** {@code executor} runs one task at a time. */
@@ -35,8 +34,8 @@ final class CurrentViewReader {
     var reader = new CompletableFuture<ClusterView>();
     executor.execute(
         () -> {
+          waitingReaders.removeIf(CompletableFuture::isDone);
           waitingReaders.add(reader);
-          var _ = reader.whenCompleteAsync((_, _) -> waitingReaders.remove(reader), executor);
           startQuery();
         });
     return reader;
