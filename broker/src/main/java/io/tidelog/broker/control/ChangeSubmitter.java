@@ -101,7 +101,8 @@ public final class ChangeSubmitter {
       throw Errors.NETWORK_EXCEPTION.exception("The request's connection has closed.");
     }
     Broker current = registration == null ? null : view.brokers().get(registration.brokerId());
-if (registration != null && current != null
+    if (registration != null
+        && current != null
         && current.brokerEpoch() == registration.brokerEpoch()
         && current.phase() != Broker.Phase.FENCED) {
       return current.brokerEpoch();

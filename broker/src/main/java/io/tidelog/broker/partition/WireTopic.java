@@ -2,14 +2,12 @@ package io.tidelog.broker.partition;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.broker.admin.TopicConfigs;
 import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import java.nio.charset.StandardCharsets;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.storage.internals.log.LogConfig;
 import org.jspecify.annotations.Nullable;
 
 /** A topic as Produce and Fetch name it. An unknown topic has no partitions. Thread-safe. */
@@ -26,26 +24,32 @@ public final class WireTopic {
   private final int topicNumber;
   private final int partitionCount;
   private final boolean internal;
-  private final @Nullable LogConfig config;
+  private final @Nullable BatchConfig config;
 
   private final TrafficCounters counters;
 
-  WireTopic(Topic topic, TrafficCounters counters) {
+  WireTopic(Topic topic, BatchConfig config, TrafficCounters counters) {
     this(
         topic.name().getBytes(StandardCharsets.UTF_8),
         topic.topicId().getMostSignificantBits(),
         topic.topicId().getLeastSignificantBits(),
         topic,
+        config,
         counters);
   }
 
   /** Creates an unknown topic. */
   WireTopic(byte[] utf8Name, long idHigh, long idLow) {
-    this(utf8Name, idHigh, idLow, null, UNREPORTED_COUNTERS);
+    this(utf8Name, idHigh, idLow, null, null, UNREPORTED_COUNTERS);
   }
 
   private WireTopic(
-      byte[] utf8Name, long idHigh, long idLow, @Nullable Topic topic, TrafficCounters counters) {
+      byte[] utf8Name,
+      long idHigh,
+      long idLow,
+      @Nullable Topic topic,
+      @Nullable BatchConfig config,
+      TrafficCounters counters) {
     this.counters = counters;
     this.utf8Name = utf8Name;
     this.idHigh = idHigh;
@@ -54,7 +58,7 @@ public final class WireTopic {
     topicNumber = topic == null ? 0 : topic.topicNumber();
     partitionCount = topic == null ? 0 : topic.partitionCount();
     internal = topic != null && topic.isInternal();
-    config = topic == null ? null : TopicConfigs.getEffectiveConfig(topic);
+    this.config = config;
   }
 
   public String getName() {
@@ -78,7 +82,7 @@ public final class WireTopic {
   }
 
   /** Returns the settings of a known topic. */
-  public LogConfig getConfig() {
+  public BatchConfig getConfig() {
     return requireNonNull(config);
   }
 

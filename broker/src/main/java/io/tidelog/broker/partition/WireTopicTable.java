@@ -37,6 +37,8 @@ public final class WireTopicTable {
 
   /** Returns a table of {@code topics} that shares the entries of unchanged ones. */
   WireTopicTable withTopics(Collection<Topic> topics) {
+    // Parsing for each of many topics would stall the log thread.
+    Map<Map<String, String>, BatchConfig> parsedConfigs = new HashMap<>();
     return new WireTopicTable(
         topics.stream()
             .map(
@@ -48,7 +50,10 @@ public final class WireTopicTable {
                   return previous != null && topic.equals(previous.topic)
                       ? previous
                       : new WireTopic(
-                          topic, previous == null ? new TrafficCounters() : previous.getCounters());
+                          topic,
+                          parsedConfigs.computeIfAbsent(
+                              BatchConfig.selectConfigs(topic), BatchConfig::parseConfig),
+                          previous == null ? new TrafficCounters() : previous.getCounters());
                 })
             .toList());
   }
@@ -90,7 +95,7 @@ public final class WireTopicTable {
     return counters;
   }
 
-  private @Nullable WireTopic findById(long idHigh, long idLow) {
+  @Nullable WireTopic findById(long idHigh, long idLow) {
     for (int slot = hashId(idHigh, idLow); ; slot++) {
       WireTopic topic = slotsById[slot & mask];
       if (topic == null || (topic.idHigh == idHigh && topic.idLow == idLow)) {

@@ -6,6 +6,7 @@ import static io.tidelog.history.api.RecordBatches.HEADER_SIZE_BYTES;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.partition.BatchConfig;
 import io.tidelog.broker.produce.BatchRejectedException.RecordError;
 import io.tidelog.history.api.RecordBatches;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
-import org.apache.kafka.storage.internals.log.LogConfig;
 import org.xerial.snappy.SnappyError;
 
 /**
@@ -80,10 +80,10 @@ final class BatchValidator {
   /**
    * Returns whether the topic stores a batch, which may be invalid, with another codec than it has.
    */
-  static boolean needsRecompression(ByteBuf buffer, int index, int sizeBytes, LogConfig config) {
-    return config.compression.isPresent()
+  static boolean needsRecompression(ByteBuf buffer, int index, int sizeBytes, BatchConfig config) {
+    return config.compression().isPresent()
         && sizeBytes >= HEADER_SIZE_BYTES
-        && config.compression.get().type().id
+        && config.compression().get().type().id
             != (buffer.getShort(index + ATTRIBUTES_OFFSET) & COMPRESSION_MASK);
   }
 
@@ -92,13 +92,13 @@ final class BatchValidator {
    *
    * @throws BatchRejectedException with the error that Kafka reports
    */
-  void validateBatch(ByteBuf buffer, int index, int sizeBytes, LogConfig config) {
+  void validateBatch(ByteBuf buffer, int index, int sizeBytes, BatchConfig config) {
     validateEnvelope(buffer, index, sizeBytes, config);
     CompressionType compression = getCompressionType(buffer, index);
     validateHeader(buffer, index);
     long maxTimestamp = validateRecords(buffer, index, sizeBytes, compression, config);
     short attributes = buffer.getShort(index + ATTRIBUTES_OFFSET);
-    if (config.messageTimestampType == TimestampType.LOG_APPEND_TIME) {
+    if (config.messageTimestampType() == TimestampType.LOG_APPEND_TIME) {
       buffer.setShort(index + ATTRIBUTES_OFFSET, attributes | LOG_APPEND_TIME_FLAG);
       setMaxTimestamp(buffer, index, sizeBytes, nowMs);
     } else if (maxTimestamp != RecordBatches.getMaxTimestamp(buffer, index)) {
@@ -107,8 +107,8 @@ final class BatchValidator {
   }
 
   /** Returns a copy of a validated batch whose records are compressed with the topic's codec. */
-  ByteBuf recompressBatch(ByteBuf buffer, int index, int sizeBytes, LogConfig config) {
-    Compression target = config.compression.orElseThrow();
+  ByteBuf recompressBatch(ByteBuf buffer, int index, int sizeBytes, BatchConfig config) {
+    Compression target = config.compression().orElseThrow();
     var output = new ByteBufferOutputStream(sizeBytes);
     output.write(buffer.nioBuffer(index, HEADER_SIZE_BYTES));
     try (InputStream source =
@@ -135,7 +135,7 @@ final class BatchValidator {
     return batch.setInt(RecordBatches.CHECKSUM_OFFSET, computeChecksum(batch, 0, newSizeBytes));
   }
 
-  private void validateEnvelope(ByteBuf buffer, int index, int sizeBytes, LogConfig config) {
+  private void validateEnvelope(ByteBuf buffer, int index, int sizeBytes, BatchConfig config) {
     if (sizeBytes <= RecordBatches.MAGIC_OFFSET
         || buffer.getByte(index + RecordBatches.MAGIC_OFFSET) != RecordBatch.MAGIC_VALUE_V2) {
       throw createInvalidBatchError(
@@ -172,7 +172,7 @@ final class BatchValidator {
     }
   }
 
-  private void checkSize(int sizeBytes, LogConfig config) {
+  private void checkSize(int sizeBytes, BatchConfig config) {
     int limitBytes = Math.min(maxBatchBytes, config.maxMessageSize());
     if (sizeBytes > limitBytes) {
       throw new BatchRejectedException(
@@ -220,7 +220,7 @@ final class BatchValidator {
 
   /** Returns the highest timestamp of the records. */
   private long validateRecords(
-      ByteBuf buffer, int index, int sizeBytes, CompressionType compression, LogConfig config) {
+      ByteBuf buffer, int index, int sizeBytes, CompressionType compression, BatchConfig config) {
     int recordCount = RecordBatches.getOffsetCount(buffer, index);
     long baseTimestamp = buffer.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET);
     ByteBuffer records =
@@ -244,7 +244,7 @@ final class BatchValidator {
   }
 
   private long scanRecords(
-      int recordCount, long baseTimestamp, boolean compressed, LogConfig config)
+      int recordCount, long baseTimestamp, boolean compressed, BatchConfig config)
       throws IOException {
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
     recordErrors.clear();
@@ -270,7 +270,7 @@ final class BatchValidator {
             recordIndex,
             "The record has offsetDelta=" + offsetDelta + ", expected " + recordIndex);
       }
-      if (skipField(-1, endPosition) < 0 && config.compact) {
+      if (skipField(-1, endPosition) < 0 && config.compact()) {
         addRecordError(
             Errors.INVALID_RECORD, recordIndex, "A compacted topic needs a key in every record");
       } else {
@@ -310,12 +310,12 @@ final class BatchValidator {
     return length;
   }
 
-  private void checkTimestamp(int recordIndex, long timestamp, LogConfig config) {
+  private void checkTimestamp(int recordIndex, long timestamp, BatchConfig config) {
     long ageMs = nowMs - timestamp;
-    if ((ageMs - uncertaintyMs > config.messageTimestampBeforeMaxMs
-            || -ageMs > config.messageTimestampAfterMaxMs)
+    if ((ageMs - uncertaintyMs > config.messageTimestampBeforeMaxMs()
+            || -ageMs > config.messageTimestampAfterMaxMs())
         && timestamp != RecordBatch.NO_TIMESTAMP
-        && config.messageTimestampType == TimestampType.CREATE_TIME) {
+        && config.messageTimestampType() == TimestampType.CREATE_TIME) {
       addRecordError(
           Errors.INVALID_TIMESTAMP,
           recordIndex,

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.partition.BatchConfig;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.Log;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.storage.internals.log.LogConfig;
 
 /** Validates the entries of Produce requests. One instance per thread. */
 final class RequestValidator {
@@ -95,7 +95,7 @@ final class RequestValidator {
       int batchIndex,
       long nowMs,
       Mode mode) {
-    LogConfig config = entry.topic.getConfig();
+    BatchConfig config = entry.topic.getConfig();
     if ((mode == Mode.UNCOMPRESSED
             && BatchValidator.isCompressed(buffer, batchIndex, entry.batchSizeBytes))
         || (mode != Mode.ALL
@@ -122,7 +122,7 @@ final class RequestValidator {
       if (entry.transactional) {
         checkSameProducer(request, entry);
       }
-      if (config.messageTimestampType == TimestampType.LOG_APPEND_TIME) {
+      if (config.messageTimestampType() == TimestampType.LOG_APPEND_TIME) {
         entry.logAppendTimeMs = nowMs;
       }
     } catch (BatchRejectedException e) {

@@ -7,6 +7,7 @@ public final class WireTopics {
   private WireTopics() {}
 
   public static WireTopic createTopic(Topic topic) {
-    return new WireTopic(topic, new TrafficCounters());
+    return new WireTopic(
+        topic, BatchConfig.parseConfig(topic.resolveConfigs()), new TrafficCounters());
   }
 }

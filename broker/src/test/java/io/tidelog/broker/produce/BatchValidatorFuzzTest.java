@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.partition.BatchConfig;
 import io.tidelog.history.api.RecordBatches;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -27,7 +28,6 @@ import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
-import org.apache.kafka.storage.internals.log.LogConfig;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -41,7 +41,7 @@ class BatchValidatorFuzzTest {
   private static final int BATCH_COUNT = Integer.getInteger("fuzz.count", 10_000);
   private static final long MAX_ALLOCATED_BYTES = 16 << 20;
   private static final long NOW_MS = 1_800_000_000_000L;
-  private static final LogConfig CONFIG = new LogConfig(Map.of());
+  private static final BatchConfig CONFIG = BatchConfig.parseConfig(Map.of());
 
   private final BatchValidator validator = new BatchValidator();
 
