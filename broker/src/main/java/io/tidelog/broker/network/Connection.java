@@ -29,8 +29,10 @@ import org.slf4j.LoggerFactory;
 /**
  * One client connection: splits its bytes into requests, starts them in order and writes the
  * responses in order. Produce requests overlap each other; any other request runs alone. A request
- * that cannot start stays in the input, and the socket is not read until it has started. Confined
- * to the {@link NetworkLoop} that currently serves it, except where a method says otherwise.
+ * that cannot start stays in the input, and the socket is not read until it has started. A close
+ * cancels all requests but the complete Produce requests with acks=0, which no client retries.
+ * Confined to the {@link NetworkLoop} that currently serves it, except where a method says
+ * otherwise.
  */
 public final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
@@ -95,6 +97,21 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private int pendingWeight;
   private boolean closed;
   private volatile boolean inactive;
+
+  /**
+   * Whether a request has failed with an exception, after which the input must not be processed.
+   */
+  private boolean failed;
+
+  /** Whether the requests that do not outlive the connection have been cancelled. */
+  private boolean cancelled;
+
+  /** Whether the channel has closed, and requests that outlive it remain. */
+  private boolean finishing;
+
+  /** The charge to {@code closedConnectionMemory}, beside that of the input. */
+  private long finishingBytes;
+
   private boolean activeSinceCheck = true;
   private long lastActiveNs;
   private boolean requestStartedSinceCheck = true;
@@ -132,6 +149,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     return encrypted;
   }
 
+  public boolean isClosed() {
+    return closed;
+  }
+
   public long getTimeNs() {
     return loop.getScheduler().getTimeNs();
   }
@@ -157,10 +178,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (betweenLoops || !loop.getEventLoop().inEventLoop()) {
       return;
     }
-    if (inactive) {
-      releaseResources();
+    if (inactive && !cancelled) {
+      cancelRequests();
     }
-    if (closed) {
+    if (!isProcessing()) {
       return;
     }
     try {
@@ -170,7 +191,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       }
       processEvents(input.getPendingInput());
     } catch (RuntimeException | Error e) {
-      channel.pipeline().fireExceptionCaught(Completions.unwrapFailure(e));
+      if (finishing) {
+        // The pipeline of a closed channel has no handlers.
+        handleError(Completions.unwrapFailure(e));
+        releaseResources();
+      } else {
+        channel.pipeline().fireExceptionCaught(Completions.unwrapFailure(e));
+      }
     }
   }
 
@@ -226,12 +253,19 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    handleError(error);
+  }
+
+  private void handleError(Throwable error) {
     output.discardResponses();
     if (error instanceof IOException || error instanceof UncheckedIOException) {
       // A reset by the client is routine, and is not logged.
       closed = true;
       scheduleClose();
-    } else if (error instanceof MalformedRequestException) {
+      return;
+    }
+    failed = true;
+    if (error instanceof MalformedRequestException) {
       closeChannel(String.valueOf(error.getMessage()));
     } else {
       CLIENT_LOGGER.logError(
@@ -330,38 +364,88 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     wakeUp();
   }
 
-  private void releaseResources() {
+  private boolean isProcessing() {
+    return !closed || finishing;
+  }
+
+  /**
+   * Follows the close of the channel. No connection limit counts what remains, so it is charged to
+   * a budget of its own, and dropped if that is exhausted.
+   */
+  private void cancelRequests() {
     closed = true;
+    cancelled = true;
+    for (PendingResponse response : pendingResponses) {
+      if (!response.outlivesConnection()) {
+        pendingWeight -= response.getWeight();
+        response.cancelRequest();
+      }
+    }
+    pendingResponses.removeIf(response -> !response.outlivesConnection());
+    processors.values().forEach(RequestProcessor::onConnectionClosed);
+    processors.keySet().removeIf(apiKey -> apiKey != ApiKeys.PRODUCE);
+    MemoryBudget memory = resources.closedConnectionMemory();
+    if (failed || memory.isExhausted()) {
+      if (!failed && (!pendingResponses.isEmpty() || input.getPendingInput().isReadable())) {
+        CLIENT_LOGGER.logEvent(
+            client.getTenant(),
+            () ->
+                "Dropping the requests of a closed connection of "
+                    + client.getTenant()
+                    + ": closed connections already hold "
+                    + memory.getUsedBytes()
+                    + " bytes");
+      }
+      releaseResources();
+      return;
+    }
+    finishing = true;
+    finishingBytes =
+        RequestInput.SMALL_BUFFER_BYTES
+            + pendingResponses.stream().mapToLong(PendingResponse::getChargedBytes).sum();
+    memory.addUsage(finishingBytes);
+    input.setMemory(memory);
+  }
+
+  private void releaseResources() {
+    finishing = false;
+    resources.closedConnectionMemory().addUsage(-finishingBytes);
+    finishingBytes = 0;
     loop.removeConnection(this);
     timer.cancelTimer();
     input.releasePendingInput();
     pendingResponses.forEach(PendingResponse::cancelRequest);
     pendingResponses.clear();
-    processors.values().forEach(RequestProcessor::onConnectionClosed);
     processors.clear();
   }
 
   private void leaveLoop(NetworkLoop target) {
     betweenLoops = true;
+    if (finishing) {
+      transferToLoop(target);
+      return;
+    }
     channel
         .deregister()
         .addListener(
             _ -> {
               // Until this task the channel could still deliver bytes, or close.
               if (channel.isOpen() && !closed) {
-                loop.removeConnection(this);
-                timer.cancelTimer();
-                processors.values().forEach(RequestProcessor::onLeavingLoop);
-                // The old loop still fires channelUnregistered, so a later task passes the channel
-                // on.
-                loop.getScheduler()
-                    .execute(() -> target.getScheduler().execute(() -> joinLoop(target)));
+                transferToLoop(target);
               } else {
                 closed = true;
                 betweenLoops = false;
                 resumeNow();
               }
             });
+  }
+
+  private void transferToLoop(NetworkLoop target) {
+    loop.removeConnection(this);
+    timer.cancelTimer();
+    processors.values().forEach(RequestProcessor::onLeavingLoop);
+    // The old loop still fires channelUnregistered, so a later task passes the channel on.
+    loop.getScheduler().execute(() -> target.getScheduler().execute(() -> joinLoop(target)));
   }
 
   private void joinLoop(NetworkLoop target) {
@@ -372,7 +456,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     processors.values().forEach(RequestProcessor::onJoinedLoop);
     target.addConnection(this);
-    target.getEventLoop().register(channel).addListener(_ -> resumeNow());
+    if (finishing) {
+      resumeNow();
+    } else {
+      target.getEventLoop().register(channel).addListener(_ -> resumeNow());
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed close leaves nothing to do.
@@ -401,16 +489,22 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       startRequests(source);
     } while (writeResponses() && source.isReadable());
     recentCost += output.flushResponses();
-    if (closed) {
+    if (!isProcessing()) {
+      // The channel is about to close, and these bytes may hold requests that outlive it.
+      var _ = input.bufferUnreadBytes(source, 0);
       return;
     }
     int requiredBytes = getRequiredBytes(source);
     boolean incomplete = source.readableBytes() < requiredBytes;
-    boolean readable = input.bufferUnreadBytes(source, requiredBytes);
-    if (incomplete && !readable) {
+    if (finishing && incomplete && pendingResponses.isEmpty()) {
+      releaseResources();
+      return;
+    }
+    boolean readable = input.bufferUnreadBytes(source, finishing ? 0 : requiredBytes);
+    if (incomplete && !readable && !finishing) {
       wakeUpAt(getTimeNs() + MEMORY_RETRY_NS);
     }
-    if (readable != reading) {
+    if (readable != reading && !finishing) {
       reading = readable;
       channel.config().setAutoRead(readable);
     }
@@ -420,7 +514,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void startRequests(ByteBuf source) {
-    while (!closed && targetLoop == null) {
+    while (isProcessing() && targetLoop == null) {
       int requiredBytes = getRequiredBytes(source);
       if (requiredBytes > MAX_INLINE_REQUEST_BYTES && !enterIsolation()) {
         return;
@@ -432,6 +526,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       reader.wrapBuffer(
           source, source.readerIndex() + Integer.BYTES, requiredBytes - Integer.BYTES);
       ApiKeys apiKey = ApiKeys.forId(reader.readShort());
+      if (finishing && apiKey != ApiKeys.PRODUCE) {
+        source.skipBytes(requiredBytes);
+        continue;
+      }
       PendingResponse latest = pendingResponses.peekLast();
       if (latest != null
           && !(apiKey == ApiKeys.PRODUCE
@@ -504,7 +602,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Returns whether any response was completed. */
   private boolean writeResponses() {
     boolean completed = false;
-    while (!closed && !output.isDraining() && !pendingResponses.isEmpty()) {
+    while (isProcessing() && !output.isDraining() && !pendingResponses.isEmpty()) {
       PendingResponse oldest = pendingResponses.getFirst();
       int weight = oldest.getWeight();
       if (!oldest.tryWrite(output)) {

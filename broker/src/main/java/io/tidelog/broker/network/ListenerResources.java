@@ -5,17 +5,23 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.settings.Settings;
 import java.util.concurrent.TimeUnit;
 
-/** The limits that all connections of a listener share. */
+/**
+ * The limits that all connections of a listener share.
+ *
+ * @param closedConnectionMemory for the requests that outlive their connections
+ */
 public record ListenerResources(
     int maxRequestBytes,
     int maxRequestFieldCount,
     long idleTimeoutNs,
     MemoryBudget requestMemory,
+    MemoryBudget closedConnectionMemory,
     MemoryBudget responseMemory,
     MemoryBudget coldReadMemory) {
   public static ListenerResources createFromSettings(
       Settings settings, PrometheusRegistry metrics) {
     var requestMemory = new MemoryBudget(settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES));
+    var closedConnectionMemory = new MemoryBudget(requestMemory.getLimitBytes());
     var responseMemory =
         new MemoryBudget(settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES));
     var coldReadMemory = new MemoryBudget(responseMemory.getLimitBytes());
@@ -26,6 +32,7 @@ public record ListenerResources(
         .callback(
             callback -> {
               callback.call((double) requestMemory.getUsedBytes(), "request");
+              callback.call((double) closedConnectionMemory.getUsedBytes(), "closed_connection");
               callback.call((double) responseMemory.getUsedBytes(), "response");
               callback.call((double) coldReadMemory.getUsedBytes(), "cold_read");
             })
@@ -35,6 +42,7 @@ public record ListenerResources(
         settings.getValue(ListenerSettings.REQUEST_MAX_FIELDS),
         TimeUnit.MILLISECONDS.toNanos(settings.getValue(ListenerSettings.IDLE_TIMEOUT_MS)),
         requestMemory,
+        closedConnectionMemory,
         responseMemory,
         coldReadMemory);
   }

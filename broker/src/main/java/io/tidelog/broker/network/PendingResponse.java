@@ -24,6 +24,16 @@ public interface PendingResponse {
   /** Ends a voluntary wait, because a request of another API is queued behind this one. */
   default void endWait() {}
 
+  /** Returns whether the request continues after a close. It must then write no response. */
+  default boolean outlivesConnection() {
+    return false;
+  }
+
+  /** Returns the most memory that a request holds if it outlives its connection. */
+  default long getChargedBytes() {
+    return 0;
+  }
+
   /** Releases resources, because the connection has closed. */
   default void cancelRequest() {}
 }

@@ -21,8 +21,8 @@ final class RequestInput {
   /** Room for the bytes that TLS delivers together with the end of a request. */
   private static final int TRAILING_BYTES = 512 << 10;
 
-  private final MemoryBudget memory;
   private final ByteBufAllocator allocator;
+  private MemoryBudget memory;
   private @Nullable ByteBuf pendingInput;
   private int accountedBytes;
   private boolean grownWithoutPermission;
@@ -31,6 +31,16 @@ final class RequestInput {
 
     this.memory = memory;
     this.allocator = allocator;
+  }
+
+  /** Charges the pending input to {@code budget} instead of the current one. */
+  void setMemory(MemoryBudget budget) {
+    if (budget != memory) {
+      memory.addUsage(-accountedBytes);
+      memory.endOvercommit(this);
+      memory = budget;
+      memory.addUsage(accountedBytes);
+    }
   }
 
   /** Returns a retained buffer to which the socket's next bytes are to be appended. */

@@ -128,7 +128,7 @@ final class AppendPipeline implements Log.Listener {
   private boolean tryAppend(ProduceOperation operation, long nowNs) {
     ProduceProcessor processor = operation.getProcessor();
     // The client of a closed connection retries on another, which this request must not follow.
-    if (nowNs - operation.deadlineNs >= 0 || (processor.blocked && processor.closed)) {
+    if (nowNs - operation.deadlineNs >= 0 || (processor.blocked && operation.cancelled)) {
       appender.expireRequest(operation);
     } else if (nowNs - operation.earliestAppendNs < 0 || !appendSlices(operation, nowNs)) {
       return false;

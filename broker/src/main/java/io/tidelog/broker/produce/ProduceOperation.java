@@ -44,6 +44,9 @@ final class ProduceOperation implements PendingResponse {
   /** The highest commit sequence of the entries. */
   long lastCommitSequence;
 
+  /** Whether the closed connection has dropped this operation, which is then not reused. */
+  volatile boolean cancelled;
+
   private ProduceProcessor processor;
   private Phase phase = Phase.RESOLVED;
   private boolean hasRecordErrors;
@@ -77,8 +80,7 @@ final class ProduceOperation implements PendingResponse {
     processor.service.memory.addUsage(getChargedBytes());
     Connection connection = processor.connection;
     validation =
-        processor.service.validateOnWorker(
-            connection, request, buffer.slice(startIndex, sizeBytes));
+        processor.service.validateOnWorker(connection, this, buffer.slice(startIndex, sizeBytes));
     var _ = validation.whenComplete((_, _) -> connection.wakeUp());
   }
 
@@ -153,7 +155,13 @@ final class ProduceOperation implements PendingResponse {
   }
 
   @Override
+  public boolean outlivesConnection() {
+    return request.acks == 0;
+  }
+
+  @Override
   public void cancelRequest() {
+    cancelled = true;
     if (phase == Phase.VALIDATING) {
       var _ =
           requireNonNull(validation)
@@ -165,7 +173,8 @@ final class ProduceOperation implements PendingResponse {
     }
   }
 
-  long getChargedBytes() {
+  @Override
+  public long getChargedBytes() {
     return sizeBytes + (long) request.entryCount * ENTRY_SIZE_BYTES;
   }
 

@@ -39,8 +39,6 @@ final class ProduceProcessor implements RequestProcessor {
   /** Whether there are blockedOperations. The log's thread sets it. */
   volatile boolean blocked;
 
-  volatile boolean closed;
-
   private final DataRequestAuthorizer guard;
   private final TrafficCounters principalCounters;
   private final RetryTracker retries = new RetryTracker();
@@ -67,6 +65,9 @@ final class ProduceProcessor implements RequestProcessor {
     ProduceOperation operation = loop.acquireOperation(this);
     ProduceRequest request = operation.request;
     request.parseFields(version, correlationId, reader, service.directory.getTopics());
+    if (connection.isClosed() && !operation.outlivesConnection()) {
+      return _ -> true;
+    }
     guard.beginRequest(version, reader);
     // A throttled client that reconnects would otherwise escape the pause of its connection.
     int delayMs = hasStartedRequest ? 0 : guard.checkThrottleTimeMs();
@@ -84,11 +85,6 @@ final class ProduceProcessor implements RequestProcessor {
   @Override
   public int prefetchState() {
     return (guard.hasAcls() ? 1 : 0) + (retries.isTracking() ? 1 : 0);
-  }
-
-  @Override
-  public void onConnectionClosed() {
-    closed = true;
   }
 
   /** Precedes the append of a validated request. */

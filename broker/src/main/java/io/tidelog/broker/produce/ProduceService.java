@@ -86,13 +86,13 @@ public final class ProduceService {
   }
 
   CompletableFuture<Void> validateOnWorker(
-      Connection connection, ProduceRequest request, ByteBuf bytes) {
+      Connection connection, ProduceOperation operation, ByteBuf bytes) {
     return CompletableFuture.runAsync(
         () -> {
-          if (!connection.getChannel().isOpen()) {
+          if (operation.cancelled) {
             throw new UncheckedIOException(new ClosedChannelException());
           }
-          createValidator().validateEntries(request, bytes, 0, RequestValidator.Mode.ALL);
+          createValidator().validateEntries(operation.request, bytes, 0, RequestValidator.Mode.ALL);
         },
         getWorker.apply(connection));
   }
