@@ -85,7 +85,13 @@ public final class ObjectBuilder {
     return location;
   }
 
-  /** Appends the footer. Throws if a partition's entries were added out of order. */
+  /** Appends bytes of the object's previous content, whatever blocks they belong to. */
+public void addStoredBytes(byte[] bytes) {
+  sizeBytes = Math.addExact(sizeBytes, bytes.length);
+  blocks.add(new ObjectContent.Block(null, BlockPayload.wrapBytes(bytes)));
+}
+
+/** Appends the footer. Throws if a partition's entries were added out of order. */
   public ObjectContent finishObject() {
     int liveBytes = sizeBytes;
     BlockLocation footer =
@@ -103,7 +109,8 @@ public final class ObjectBuilder {
         ObjectFooter.createSuffix(footer));
   }
 
-  private void listEntry(long partitionId, IndexEntry entry) {
+  /** Lists a block in the footer, after the partition's earlier ones. */
+public void listEntry(long partitionId, IndexEntry entry) {
     entriesByPartitionId.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(entry);
   }
 }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A finished object, whose bytes are generated from its payloads for each attempt to write it. */
 public final class ObjectContent {
-  record Block(BlockLocation location, BlockPayload payload) {}
+  /** A null {@code location} marks stored bytes that are copied without a new trailer. */
+record Block(@Nullable BlockLocation location, BlockPayload payload) {}
 
   private final UsageEntry usage;
   private final ObjectFooter.Kind kind;
@@ -140,7 +141,7 @@ public final class ObjectContent {
       } else if (nextBlockIndex < blocks.size()) {
         Block block = blocks.get(nextBlockIndex++);
         part = block.payload();
-        checksum = Blocks.startChecksum(block.location());
+        checksum = block.location() == null ? null : Blocks.startChecksum(block.location());
       } else {
         nextBlockIndex++;
         part = BlockPayload.wrapBytes(suffix);

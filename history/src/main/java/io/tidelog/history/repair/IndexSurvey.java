@@ -192,7 +192,11 @@ final class IndexSurvey {
     referencedBytes.merge(location.objectId(), (long) location.sizeBytes(), Long::sum);
   }
 
-  private void addUsage(UsageEntry usage) {
+  void removeReference(BlockLocation location) {
+  referencedBytes.merge(location.objectId(), (long) -location.sizeBytes(), Long::sum);
+}
+
+private void addUsage(UsageEntry usage) {
     usageById.merge(usage.objectId(), usage, UsageEntry::addChange);
   }
 
