@@ -1,5 +1,7 @@
 package io.tidelog.history.api;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -143,21 +145,20 @@ public final class RecordBatches {
   public static Optional<TimestampedOffset> findOffset(
       ByteBuf buffer, int index, long timestamp, long startOffset) {
     TimestampedOffset best = null;
-    try (var records = wrapBatch(buffer, index).streamingIterator(BufferSupplier.NO_CACHING)) {
-      while (records.hasNext()) {
-        Record record = records.next();
-        if (record.offset() >= startOffset
-            && record.timestamp() >= timestamp
-            && (best == null || record.timestamp() > best.timestamp())) {
-          best =
-              new TimestampedOffset(
-                  record.offset(), record.timestamp(), getLeaderEpoch(buffer, index));
-          if (timestamp != HIGHEST_TIMESTAMP) {
-            break;
-          }
-        }
-      }
+    RecordBatch batch = wrapBatch(buffer, index);
+boolean hasAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
+try (var cursor = new StreamingRecordReader()) {
+  cursor.openBatch(batch, buffer.nioBuffer(index, batch.sizeInBytes()).slice());
+  while (cursor.advanceRecord()) {
+    long recordTimestamp = hasAppendTime ? batch.maxTimestamp() : cursor.getTimestamp();
+    if (cursor.getOffset() >= startOffset && recordTimestamp >= timestamp && (best == null || recordTimestamp > best.timestamp())) {
+      best = new TimestampedOffset(cursor.getOffset(), recordTimestamp, getLeaderEpoch(buffer, index));
+      if (timestamp != HIGHEST_TIMESTAMP) { break; }
     }
-    return Optional.ofNullable(best);
+  }
+} catch (IOException e) {
+  throw new UncheckedIOException(e);
+}
+return Optional.ofNullable(best);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.history.cleaner;
 
+import io.tidelog.history.api.StreamingRecordReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;

@@ -1,5 +1,6 @@
 package io.tidelog.history.cleaner;
 
+import io.tidelog.history.api.StreamingRecordReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -471,16 +471,17 @@ final class BlockCache {
     List<Waiter> waiters = List.copyOf(entry.waiters);
     entry.waiters.clear();
     // A waiter may evict the entry, so all references are taken first.
-    List<ByteBuf> payloads;
-    try {
-      payloads = waiters.stream().map(waiter -> retainPayload(entry, waiter.requester())).toList();
-    } catch (CorruptDataException | OutOfMemoryError e) {
-      waiters.forEach(waiter -> waiter.payload().completeExceptionally(e));
-      return;
-    }
-    IntStream.range(0, waiters.size())
-        .forEach(index -> waiters.get(index).payload().complete(payloads.get(index)));
-    if (closed) {
+    List<Runnable> completions = new ArrayList<>();
+for (Waiter waiter : waiters) {
+  try {
+    ByteBuf retained = retainPayload(entry, waiter.requester());
+    completions.add(() -> waiter.payload().complete(retained));
+  } catch (CorruptDataException | OutOfMemoryError e) {
+    completions.add(() -> waiter.payload().completeExceptionally(e));
+  }
+}
+completions.forEach(Runnable::run);
+if (closed) {
       close();
     }
   }

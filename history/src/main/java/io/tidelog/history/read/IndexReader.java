@@ -159,7 +159,10 @@ final class IndexReader {
   private CompletableFuture<byte[]> readPage(BlockLocation location, Requester requester) {
     return pages
         .readPayload(location, location.getPayloadSizeBytes(), requester)
-        .thenApply(BlockReader::consumeBytes);
+        .thenApply(payload -> {
+  if (requester.search()) { pages.finishSearch(location); }
+  return BlockReader.consumeBytes(payload);
+});
   }
 
   private <T> CompletableFuture<T> retryIfReplaced(

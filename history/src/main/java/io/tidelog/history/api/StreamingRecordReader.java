@@ -1,6 +1,5 @@
-package io.tidelog.history.cleaner;
+package io.tidelog.history.api;
 
-import io.tidelog.history.api.RecordBatches;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Iterates over the records of a batch in constant memory. Kafka's iterator allocates each record's
  * key, value and headers, which in a compressed batch can take gigabytes. Not thread-safe.
  */
-final class StreamingRecordReader implements AutoCloseable {
+public final class StreamingRecordReader implements AutoCloseable {
   private static final int CHUNK_BYTES = 4096;
 
   private final BufferSupplier buffers = BufferSupplier.create();
@@ -43,7 +42,7 @@ final class StreamingRecordReader implements AutoCloseable {
   /**
    * Positions the cursor before the first record of {@code batch}, whose bytes are {@code source}.
    */
-  void openBatch(RecordBatch batch, ByteBuffer source) throws IOException {
+  public void openBatch(RecordBatch batch, ByteBuffer source) throws IOException {
     input.close();
     input =
         Compression.of(batch.compressionType())
@@ -61,7 +60,7 @@ final class StreamingRecordReader implements AutoCloseable {
   }
 
   /** Reads the next record up to its key. Returns false at the end of the batch. */
-  boolean advanceRecord() throws IOException {
+  public boolean advanceRecord() throws IOException {
     if (remainingCount-- <= 0) {
       return false;
     }
@@ -73,11 +72,11 @@ final class StreamingRecordReader implements AutoCloseable {
     return true;
   }
 
-  long getOffset() {
+  public long getOffset() {
     return baseOffset + offsetDelta;
   }
 
-  long getTimestamp() {
+  public long getTimestamp() {
     return timestamp;
   }
 
@@ -85,7 +84,7 @@ final class StreamingRecordReader implements AutoCloseable {
    * Returns the SHA-256 of the record's key, or null if it has none. Called at most once for a
    * record.
    */
-  @Nullable ByteBuffer readKeyHash() throws IOException {
+  public @Nullable ByteBuffer readKeyHash() throws IOException {
     int keyBytes = (int) readVarlong();
     copyBytes(keyBytes, keyDigest);
     hasValue = readVarlong() >= 0;
@@ -93,12 +92,12 @@ final class StreamingRecordReader implements AutoCloseable {
   }
 
   /** Valid after {@link #readKeyHash}. */
-  boolean hasValue() {
+  public boolean hasValue() {
     return hasValue;
   }
 
   /** Writes the record, whose key has not been read, for a batch with {@code newBaseTimestamp}. */
-  void copyRecord(DataOutputStream output, long newBaseTimestamp) throws IOException {
+  public void copyRecord(DataOutputStream output, long newBaseTimestamp) throws IOException {
     long timestampDelta = timestamp - newBaseTimestamp;
     ByteUtils.writeVarint(
         1
