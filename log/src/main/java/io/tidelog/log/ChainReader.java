@@ -84,7 +84,7 @@ final class ChainReader {
           read ->
               completeRead(
                   result,
-                  advanceToLostRange(read, link.endOffset()),
+                  replaceEmptyResult(read),
                   recent.stream()
                       .filter(aborted -> aborted.markerOffset() >= read.nextOffset())
                       .toList()),
@@ -110,14 +110,13 @@ final class ChainReader {
         result);
   }
 
-  /** A read stops at a lost range, so no later batch moves a consumer past compacted offsets. */
-  private ReadResult advanceToLostRange(ReadResult read, long endOffset) {
-    if (read.batches().isReadable()
-        || partition.getLostRanges().stream()
-            .noneMatch(range -> range.startOffset() == endOffset)) {
-      return read;
-    }
-    read.batches().release();
+  /**
+ * Moves a consumer past compacted offsets at the end of a read, such as those before the last stable offset or a lost range. It would otherwise repeat the same Fetch.
+ */
+private static ReadResult replaceEmptyResult(ReadResult read) {
+if (read.batches().isReadable()) { return read; }
+long endOffset = read.nextOffset();
+read.batches().release();
     return new ReadResult(
         RecordBatches.createEmptyBatch(
             endOffset - 1, endOffset, RecordBatch.NO_PARTITION_LEADER_EPOCH),

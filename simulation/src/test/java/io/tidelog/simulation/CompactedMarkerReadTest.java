@@ -1,5 +1,7 @@
 package io.tidelog.simulation;
 
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.metadata.protocol.HistoryCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.netty.buffer.ByteBuf;
@@ -44,8 +46,8 @@ class CompactedMarkerReadTest {
     cluster.getObjects().setLatencyMs(1, 2);
     scenario.movePartition(1);
     scenario.runUntil(() -> scenario.isServedBy(1));
-    appendTransaction(0, ControlRecordType.ABORT);
-    appendTransaction(1, ControlRecordType.COMMIT);
+    appendTransaction(1, 0, ControlRecordType.ABORT);
+    appendTransaction(1, 1, ControlRecordType.COMMIT);
     scenario.runUntil(() -> scenario.getPartition().tails().getLast().startOffset() == 5);
     assertEquals(0, scenario.getPartition().tails().getFirst().startOffset());
     cluster.getScheduler().runFor(500);
@@ -73,13 +75,28 @@ class CompactedMarkerReadTest {
     assertEquals(List.of(), read.join().abortedTransactions());
   }
 
-  private void appendTransaction(int sequence, ControlRecordType outcome) {
-    appendBatch(
-        1,
+  /** A read_committed consumer's read ends at the last stable offset, which is 1 here. */
+@Test
+void advancesAConsumerOverARangeThatCompactionHasEmptied() {
+  appendTransaction(0, 0, ControlRecordType.ABORT);
+  appendTransaction(0, 1, ControlRecordType.COMMIT);
+  scenario.runUntil(() -> scenario.getPartition().tails().getLast().startOffset() == 4);
+  cluster.submitCommand(new TopicCommand.AlterTopicConfigs(scenario.getReference().getTopic().topicId(),
+      Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1"), List.of()));
+  scenario.runUntilApplied(HistoryCommand.CommitKeyCompaction.class);
+  cluster.getScheduler().runFor(10_000);
+
+  ReadResult read = cluster.getScheduler().awaitResult(getPartition(0).readCold(0, 1, 1 << 20));
+
+  assertEquals(RecordBatches.createEmptyBatch(0, 1, -1), read.batches());
+  assertEquals(1, read.nextOffset());
+}
+
+private void appendTransaction(int brokerId, int sequence, ControlRecordType outcome) {
+    appendBatch(brokerId,
         MemoryRecords.withTransactionalRecords(
             Compression.NONE, PRODUCER_ID, EPOCH, sequence, createRecord(1 + sequence)));
-    appendBatch(
-        1,
+    appendBatch(brokerId,
         MemoryRecords.withEndTransactionMarker(
             cluster.getScheduler().getWallTimeMs(),
             PRODUCER_ID,
