@@ -33,10 +33,8 @@ public final class ExtentTrimmer {
     BitSet retained =
         rewriter.selectRecords(first, source, cursor -> cursor.getOffset() >= logStartOffset);
     ByteBuf trimmed =
-        Unpooled.buffer()
-            .writeBytes(rewriter.rewriteBatch(first, source, retained, OptionalLong.empty()))
-            .writeBytes(batches);
-    return output.addExtent(
+        Unpooled.wrappedBuffer(rewriter.rewriteBatch(first, source, retained, OptionalLong.empty()), batches.nioBuffer());
+return output.addExtent(
         new PendingExtent(
             partitionId,
             clipped.startOffset(),

@@ -1,5 +1,8 @@
 package io.tidelog.history.maintenance;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
+import io.tidelog.metadata.history.Extent;
 import io.tidelog.common.Completions;
 import io.tidelog.history.cleaner.CleanedOutput;
 import io.tidelog.history.context.AsyncLoops;
@@ -35,7 +38,9 @@ final class IndexUpdateJob {
   /** The partitions whose root pages are in memory at once. */
   private static final int PARTITION_BATCH_SIZE = 256;
 
-  private final JobContext context;
+  private static final int TRIM_GROUP_DIVISOR = 8;
+
+private final JobContext context;
   private final MaintenanceJob.IndexUpdate job;
 
   private final int pageExtentCount;
@@ -111,16 +116,30 @@ final class IndexUpdateJob {
   private CompletableFuture<Void> editRoots(List<RootEditor> editors) {
     Executor executor = context.getExecutor();
     List<RootEditor> unfinished = new ArrayList<>(editors);
-    List<RootEditor> trimmed = job.trims() ? editors : List.of();
+    Deque<RootEditor> untrimmed = new ArrayDeque<>(job.trims() ? editors : List.of());
     return AsyncLoops.repeatWhile(executor, () -> applyRetention(unfinished))
         .thenCompose(
             _ ->
-                AsyncLoops.runInParallel(
-                    executor, trimmed, editor -> editor.trimFirstExtent(context, cleanedOutput)))
+                AsyncLoops.repeatWhile(executor, () -> trimNextGroup(untrimmed)))
         .thenRunAsync(() -> editors.forEach(this::writePages), executor);
   }
 
-  /** Advances each editor to its next leaf page, reads those, and removes the finished editors. */
+  /** Trims one extent, or as many as fit in an eighth of an object, and writes a full output. */
+private CompletableFuture<Boolean> trimNextGroup(Deque<RootEditor> editors) {
+  List<RootEditor> group = new ArrayList<>();
+  long remainingBytes = context.getSetting(HistorySettings.OBJECT_BYTES) / TRIM_GROUP_DIVISOR;
+  while (!editors.isEmpty()) {
+    Extent extent = editors.getFirst().findExtentToTrim();
+    remainingBytes -= extent == null ? 0 : extent.dataSizeBytes();
+    if (remainingBytes < 0 && !group.isEmpty()) { break; }
+    group.add(editors.removeFirst());
+  }
+  return AsyncLoops.runInParallel(context.getExecutor(), group, editor -> editor.trimFirstExtent(context, cleanedOutput))
+      .thenComposeAsync(_ -> cleanedOutput.writeObjectIfFull(), context.getExecutor())
+      .thenApply(_ -> !editors.isEmpty());
+}
+
+/** Advances each editor to its next leaf page, reads those, and removes the finished editors. */
   private CompletableFuture<Boolean> applyRetention(List<RootEditor> editors) {
     List<PageReference> pages = new ArrayList<>();
     for (Iterator<RootEditor> iterator = editors.iterator(); iterator.hasNext(); ) {

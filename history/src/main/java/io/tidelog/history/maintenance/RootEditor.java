@@ -1,5 +1,8 @@
 package io.tidelog.history.maintenance;
 
+import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.Unpooled;
@@ -31,7 +34,9 @@ import org.jspecify.annotations.Nullable;
  * is written once and read once more, when its first extent is the next to expire.
  */
 final class RootEditor {
-  private final MaintenanceJob.IndexedPartition partition;
+  private static final Logger LOG = LoggerFactory.getLogger(RootEditor.class);
+
+private final MaintenanceJob.IndexedPartition partition;
   private final UsageChanges usageChanges;
   private final List<Extent> foldedExtents;
   private final List<Extent> unfoldedExtents;
@@ -137,43 +142,47 @@ final class RootEditor {
     return horizonAssigned;
   }
 
-  /**
-   * Replaces the first extent if it has records below the logStartOffset. An unreadable one stays
-   * until the next trim.
-   */
-  CompletableFuture<Void> trimFirstExtent(JobContext context, CleanedOutput output) {
-    if (erasedOffset >= logStartOffset
-        || entries.isEmpty()
-        || !(entries.getFirst() instanceof Extent first)
-        || first.endOffset() <= logStartOffset) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return ReadFailures.handleDamage(
-        context
-            .reader()
-            .readPages(List.of(first.location()))
-            .thenAccept(
-                payloads -> {
-                  // The editors of one job trim in parallel, and share output and usageChanges.
-                  synchronized (usageChanges) {
-                    Extent trimmed =
-                        ExtentTrimmer.trimExtent(
-                            getPartitionId(),
-                            first,
-                            Unpooled.wrappedBuffer(payloads.getFirst()),
-                            logStartOffset,
-                            output);
-                    if (!trimmed.equals(first)) {
-                      entries.set(0, trimmed);
-                      usageChanges.releaseBlock(first.location());
-                    }
-                    erasedOffset = logStartOffset;
-                  }
-                }),
-        _ -> {});
-  }
+  /** Returns the first extent if it may have records below the logStartOffset, or else null. */
+@Nullable Extent findExtentToTrim() {
+  return erasedOffset < logStartOffset && !entries.isEmpty() && entries.getFirst() instanceof Extent first && first.endOffset() > logStartOffset ? first : null;
+}
 
-  /** Returns whether the extent to trim was not folded, because a merge has reserved its object. */
+/**
+ * Adds the replacement of {@link #findExtentToTrim} to {@code output}, which the caller writes. An extent that cannot be read or rewritten stays until the next trim, and the root's erasedOffset shows that.
+ */
+CompletableFuture<Void> trimFirstExtent(JobContext context, CleanedOutput output) {
+  Extent first = findExtentToTrim();
+  if (first == null) {
+    return CompletableFuture.completedFuture(null);
+  }
+  return ReadFailures.handleDamage(
+      context.reader().readPages(List.of(first.location())).thenAccept(payloads -> replaceFirstExtent(first, payloads.getFirst(), output)),
+      this::logTrimFailure);
+}
+
+private void replaceFirstExtent(Extent first, byte[] payload, CleanedOutput output) {
+  // The editors of one job trim in parallel, and share output and usageChanges.
+  synchronized (usageChanges) {
+    Extent trimmed;
+    try {
+      trimmed = ExtentTrimmer.trimExtent(getPartitionId(), first, Unpooled.wrappedBuffer(payload), logStartOffset, output);
+    } catch (UncheckedIOException e) {
+      logTrimFailure(e);
+      return;
+    }
+    if (!trimmed.equals(first)) {
+      entries.set(0, trimmed);
+      usageChanges.releaseBlock(first.location());
+    }
+    erasedOffset = logStartOffset;
+  }
+}
+
+private void logTrimFailure(Throwable failure) {
+  LOG.warn("Cannot erase the records of partitionId={} below logStartOffset={}: {}", getPartitionId(), logStartOffset, failure.getMessage());
+}
+
+/** Returns whether the extent to trim was not folded, because a merge has reserved its object. */
   boolean hasUnfoldedDeletedRecords() {
     return erasedOffset < partition.index().logStartOffset()
         && unfoldedExtents.stream()
