@@ -12,6 +12,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -28,6 +29,7 @@ public final class Leadership implements AutoCloseable {
   private final JobTimeCheck jobTimes;
   private final Supervisor supervisor;
   private final BackupWriter backups;
+  private final TrimFailures trimFailures;
 
   public Leadership(
       Scheduler scheduler,
@@ -37,6 +39,7 @@ public final class Leadership implements AutoCloseable {
       Supervisor supervisor,
       BackupWriter backups) {
     this.backups = backups;
+    trimFailures = new TrimFailures(state);
     polls = new UpdatePolls(scheduler, state);
     clocks =
         new ClockAgreement(scheduler, hostId, followerIds, () -> state.getFleet().getBrokers());
@@ -58,6 +61,7 @@ public final class Leadership implements AutoCloseable {
 
   public void onCommandApplied(Command command, CommandResult result) {
     supervisor.onCommandApplied(command, result);
+    trimFailures.onCommandApplied(command, result);
     polls.onStateChanged();
   }
 
@@ -73,6 +77,15 @@ public final class Leadership implements AutoCloseable {
   public <R> R runQuery(Query<R> query) {
     if (query instanceof ClockQuery<R> clockQuery) {
       return clocks.answerQuery(clockQuery);
+    }
+    if (query instanceof HistoryQuery.DescribeIndexes request) {
+      return query.getResultType().cast(backups.describeIndexes(request));
+    }
+    if (query instanceof HistoryQuery.ListJobProblems request) {
+      List<String> problems = new ArrayList<>(supervisor.runQuery(request).problems());
+      problems.addAll(backups.listProblems());
+      problems.addAll(trimFailures.listProblems());
+      return query.getResultType().cast(new HistoryQuery.JobProblems(problems));
     }
     if (query instanceof HistoryQuery.FindJob request) {
       HistoryQuery.FoundJob found = backups.findJob(request);

@@ -1,49 +1,64 @@
 package io.tidelog.history;
 
-import io.tidelog.history.repair.IndexRepair;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.github.luben.zstd.ZstdOutputStream;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.ByteBufOutputStream;
-import io.netty.buffer.Unpooled;
-import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.ObjectKeys;
+import io.tidelog.history.repair.IndexRepair;
 import io.tidelog.metadata.history.Shards;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Key compaction leaves obsolete leaf pages in objects that another partition keeps alive. */
 class CompactedIndexRepairTest {
-  static LongStream listSeeds() { return LongStream.range(0, 24); }
+  static LongStream listSeeds() {
+    return LongStream.range(0, 24);
+  }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void rebuildsTheRootObject(long seed) {
-    var fixture = new HistoryFixture(seed, 1, Map.of("history.extent.bytes", "256", "history.small.extent.bytes", "0", "history.index.fold.extent.count", "4"));
-    PartitionModel compacted = fixture.createPartition(Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "" + (1 + seed % 3 * 10_000), "min.cleanable.dirty.ratio", "1"));
+    var fixture =
+        new HistoryFixture(
+            seed,
+            1,
+            Map.of(
+                "history.extent.bytes",
+                "256",
+                "history.small.extent.bytes",
+                "0",
+                "history.index.fold.extent.count",
+                "4"));
+    PartitionModel compacted =
+        fixture.createPartition(
+            Map.of(
+                "cleanup.policy",
+                "compact",
+                "max.compaction.lag.ms",
+                "" + (1 + seed % 3 * 10_000),
+                "min.cleanable.dirty.ratio",
+                "1"));
     int shard = Shards.getShard(compacted.partitionId, Shards.MIN_COUNT);
-    PartitionModel neighbor = fixture.createTopic(64, Map.of()).stream()
-        .filter(model -> Shards.getShard(model.partitionId, Shards.MIN_COUNT) == shard).findFirst().orElseThrow();
+    PartitionModel neighbor =
+        fixture.createTopic(64, Map.of()).stream()
+            .filter(model -> Shards.getShard(model.partitionId, Shards.MIN_COUNT) == shard)
+            .findFirst()
+            .orElseThrow();
     for (int round = 0; round < 100; round++) {
       for (int index = 0; index < 5; index++) {
         // The first key is never superseded, so the first extent ends below the obsolete pages.
         int key = compacted.endOffset == 0 ? -1 : fixture.random.nextInt(seed % 2 == 0 ? 20 : 120);
-        compacted.appendRecords(Compression.NONE, new SimpleRecord(fixture.scheduler.getWallTimeMs(), new byte[] {(byte) key}, fixture.createRecord(200).value().array()));
+        compacted.appendRecords(
+            Compression.NONE,
+            new SimpleRecord(
+                fixture.scheduler.getWallTimeMs(),
+                new byte[] {(byte) key},
+                fixture.createRecord(200).value().array()));
       }
       fixture.appendBatches(neighbor, 5, 200);
       fixture.uploadFlush();
@@ -54,7 +69,10 @@ class CompactedIndexRepairTest {
     fixture.appendBatches(neighbor, 10, 200);
     fixture.uploadFlush();
     fixture.scheduler.runFor(60_000);
-    String rootKey = ObjectKeys.formatKey("test-cluster", fixture.controller.createSnapshot().shards().get(shard).usageTable().objectId());
+    String rootKey =
+        ObjectKeys.formatKey(
+            "test-cluster",
+            fixture.controller.createSnapshot().shards().get(shard).usageTable().objectId());
     ObjectFooter expectedFooter = fixture.readFooter(rootKey);
     fixture.scheduler.awaitResult(fixture.store.deleteObjects(List.of(rootKey)));
 

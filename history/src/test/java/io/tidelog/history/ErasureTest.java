@@ -187,6 +187,24 @@ class ErasureTest {
     quick.verifyPartition(retained);
   }
 
+  /** The backup has the object's first release, which makes the erasure due, but not the second. */
+  @Test
+  void erasesNoBlockThatWasReleasedAfterTheLatestBackup() {
+    SimpleRecord secret = uploadSharedObject();
+    fixture.controller.deleteTopic(1);
+    fixture.scheduler.runFor(DEADLINE_MS / 8);
+
+    fixture.controller.setBackupsPaused(true);
+    fixture.controller.deleteTopic(2);
+    fixture.scheduler.runFor(DEADLINE_MS);
+    assertTrue(isStored(secret));
+
+    fixture.controller.setBackupsPaused(false);
+    fixture.scheduler.runFor(DEADLINE_MS / 4);
+    assertFalse(isStored(secret));
+    fixture.verifyPartition(after);
+  }
+
   /** Most groups have one object, and one group at a time would take three times the deadline. */
   @Test
   void runsSeveralGroupsAtOnceIfTheDeadlineRequiresIt() {

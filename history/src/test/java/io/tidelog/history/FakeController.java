@@ -60,6 +60,7 @@ final class FakeController implements ControllerClient, HistoryHost {
   private Consumer<Command> commandListener = _ -> {};
   private long lastEpoch;
   private long version;
+  private long maxBackupVersion = Long.MAX_VALUE;
   private double faultProbability;
   private int maxCommandSizeBytes;
   private long queryCount;
@@ -77,6 +78,11 @@ final class FakeController implements ControllerClient, HistoryHost {
   /** Makes every later request wait forever. */
   void stopLeading() {
     leaderless = true;
+  }
+
+  /** Unless backups are paused, the latest one always has the current state. */
+  void setBackupsPaused(boolean paused) {
+    maxBackupVersion = paused ? version : Long.MAX_VALUE;
   }
 
   void loadSnapshot(HistorySnapshot snapshot) {
@@ -198,7 +204,17 @@ final class FakeController implements ControllerClient, HistoryHost {
   @Override
   public <R> CompletableFuture<R> runQuery(Query<R> query) {
     queryCount++;
-    return scheduleResponse(() -> state.answerQuery((HistoryQuery<R>) query));
+    return scheduleResponse(
+        () -> {
+          R result = state.answerQuery((HistoryQuery<R>) query);
+          return result instanceof HistoryQuery.Indexes found
+              ? query
+                  .getResultType()
+                  .cast(
+                      new HistoryQuery.Indexes(
+                          found.indexes(), version, Math.min(version, maxBackupVersion)))
+              : result;
+        });
   }
 
   @Override

@@ -1,26 +1,26 @@
 package io.tidelog.history;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.concurrent.CompletionException;
-import io.tidelog.cloud.object.FakeObjectStore;
-import io.tidelog.cloud.object.ObjectStoreException;
-import io.tidelog.cloud.object.ByteArrayBody;
-import io.tidelog.metadata.history.BlockLocation;
-import io.tidelog.history.format.ObjectKeys;
-import io.tidelog.history.format.ObjectBuilder;
-import io.tidelog.history.io.BlockReader;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cloud.object.ByteArrayBody;
+import io.tidelog.cloud.object.FakeObjectStore;
+import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.history.api.TailSlice;
+import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.history.format.ObjectKeys;
+import io.tidelog.history.io.BlockReader;
 import io.tidelog.history.repair.IndexRepair;
+import io.tidelog.metadata.history.BlockLocation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,65 +101,97 @@ class IndexRepairTest {
   }
 
   @Test
-void overwritesNoObjectThatOnlyFailedRequestsReportAsMissing() {
-  Set<String> keys = new HashSet<>(fixture.listKeys(ObjectFooter.Kind.ROOT_PAGES));
-  fixture.members.forEach(member -> member.history().close());
-  fixture.scheduler.runFor(10_000);
-  long putCount = fixture.store.getCounters().putCount();
-  fixture.store.setErrorInjector((request, key) ->
-      request == FakeObjectStore.Request.READ_RANGE && keys.contains(key) ? ObjectStoreException.Kind.NOT_FOUND : null);
+  void overwritesNoObjectThatOnlyFailedRequestsReportAsMissing() {
+    Set<String> keys = new HashSet<>(fixture.listKeys(ObjectFooter.Kind.ROOT_PAGES));
+    fixture.members.forEach(member -> member.history().close());
+    fixture.scheduler.runFor(10_000);
+    long putCount = fixture.store.getCounters().putCount();
+    fixture.store.setErrorInjector(
+        (request, key) ->
+            request == FakeObjectStore.Request.READ_RANGE && keys.contains(key)
+                ? ObjectStoreException.Kind.NOT_FOUND
+                : null);
 
-  IndexRepair.Report report = repairIndex();
+    IndexRepair.Report report = repairIndex();
 
-  assertEquals(putCount, fixture.store.getCounters().putCount());
-  assertEquals(keys.size(), report.problems().size());
-}
+    assertEquals(putCount, fixture.store.getCounters().putCount());
+    assertEquals(keys.size(), report.problems().size());
+  }
 
-@Test
-void retainsTheLeafPagesOfARootThatItCannotRebuild() {
-  String leafKey = fixture.listKeys(ObjectFooter.Kind.LEAF_PAGES).stream()
-      .filter(key -> listRetainedPartitions(key).size() > 1).findFirst().orElseThrow();
-  PartitionModel unreachable = listRetainedPartitions(leafKey).getFirst();
-  PartitionModel neighbor = listRetainedPartitions(leafKey).getLast();
-  BlockLocation root = fixture.controller.createSnapshot().partitions().stream()
-      .filter(history -> history.partitionId() == unreachable.partitionId).findFirst().orElseThrow().root().location();
-  String rootKey = ObjectKeys.formatKey("test-cluster", root.objectId());
-  fixture.store.corruptObject(leafKey,
-      fixture.readFooter(leafKey).entriesByPartitionId().get(neighbor.partitionId).getFirst().location().position());
-  fixture.store.corruptObject(leafKey, fixture.store.getContent(leafKey).length - 10);
-  fixture.store.corruptObject(rootKey, root.position());
+  @Test
+  void retainsTheLeafPagesOfARootThatItCannotRebuild() {
+    String leafKey =
+        fixture.listKeys(ObjectFooter.Kind.LEAF_PAGES).stream()
+            .filter(key -> listRetainedPartitions(key).size() > 1)
+            .findFirst()
+            .orElseThrow();
+    PartitionModel unreachable = listRetainedPartitions(leafKey).getFirst();
+    PartitionModel neighbor = listRetainedPartitions(leafKey).getLast();
+    BlockLocation root =
+        fixture.controller.createSnapshot().partitions().stream()
+            .filter(history -> history.partitionId() == unreachable.partitionId)
+            .findFirst()
+            .orElseThrow()
+            .root()
+            .location();
+    String rootKey = ObjectKeys.formatKey("test-cluster", root.objectId());
+    fixture.store.corruptObject(
+        leafKey,
+        fixture
+            .readFooter(leafKey)
+            .entriesByPartitionId()
+            .get(neighbor.partitionId)
+            .getFirst()
+            .location()
+            .position());
+    fixture.store.corruptObject(leafKey, fixture.store.getContent(leafKey).length - 10);
+    fixture.store.corruptObject(rootKey, root.position());
 
-  assertEquals(List.of(leafKey), repairIndex().repairedKeys());
-  fixture.store.corruptObject(rootKey, root.position());
+    assertEquals(List.of(leafKey), repairIndex().repairedKeys());
+    fixture.store.corruptObject(rootKey, root.position());
 
-  fixture.verifyBucket();
-  fixture.verifyPartition(unreachable);
-  fixture.verifyPartition(neighbor);
-}
+    fixture.verifyBucket();
+    fixture.verifyPartition(unreachable);
+    fixture.verifyPartition(neighbor);
+  }
 
-@Test
-void readsABlockAgainOnceItsObjectIsRestoredWithoutTheHole() {
-  String key = fixture.listKeys(ObjectFooter.Kind.LEAF_PAGES).getFirst();
-  byte[] replica = fixture.store.getContent(key);
-  BlockLocation page = fixture.readFooter(key).entriesByPartitionId().values().iterator().next().getFirst().location();
-  var builder = new ObjectBuilder(page.objectId(), ObjectFooter.Kind.LEAF_PAGES);
-  builder.skipTo(replica.length);
-  var reader = new BlockReader(fixture.createContext(), fixture.store, "test");
-  fixture.scheduler.awaitResult(fixture.store.putObject(key, builder.finishObject().openBody()));
-  assertThrows(CompletionException.class, () -> fixture.scheduler.awaitResult(reader.readPages(List.of(page))));
+  @Test
+  void readsABlockAgainOnceItsObjectIsRestoredWithoutTheHole() {
+    String key = fixture.listKeys(ObjectFooter.Kind.LEAF_PAGES).getFirst();
+    byte[] replica = fixture.store.getContent(key);
+    BlockLocation page =
+        fixture
+            .readFooter(key)
+            .entriesByPartitionId()
+            .values()
+            .iterator()
+            .next()
+            .getFirst()
+            .location();
+    var builder = new ObjectBuilder(page.objectId(), ObjectFooter.Kind.LEAF_PAGES);
+    builder.skipTo(replica.length);
+    var reader = new BlockReader(fixture.createContext(), fixture.store, "test");
+    fixture.scheduler.awaitResult(fixture.store.putObject(key, builder.finishObject().openBody()));
+    assertThrows(
+        CompletionException.class,
+        () -> fixture.scheduler.awaitResult(reader.readPages(List.of(page))));
 
-  fixture.scheduler.awaitResult(fixture.store.putObject(key, new ByteArrayBody(replica)));
+    fixture.scheduler.awaitResult(fixture.store.putObject(key, new ByteArrayBody(replica)));
 
-  assertEquals(page.getPayloadSizeBytes(), fixture.scheduler.awaitResult(reader.readPages(List.of(page))).getFirst().length);
-}
+    assertEquals(
+        page.getPayloadSizeBytes(),
+        fixture.scheduler.awaitResult(reader.readPages(List.of(page))).getFirst().length);
+  }
 
-/** Returns the partitions without retention.bytes that have a page in the object. */
-private List<PartitionModel> listRetainedPartitions(String key) {
-  Set<Long> partitionIds = fixture.readFooter(key).entriesByPartitionId().keySet();
-  return models.subList(0, 40).stream().filter(model -> partitionIds.contains(model.partitionId)).toList();
-}
+  /** Returns the partitions without retention.bytes that have a page in the object. */
+  private List<PartitionModel> listRetainedPartitions(String key) {
+    Set<Long> partitionIds = fixture.readFooter(key).entriesByPartitionId().keySet();
+    return models.subList(0, 40).stream()
+        .filter(model -> partitionIds.contains(model.partitionId))
+        .toList();
+  }
 
-private IndexRepair.Report repairIndex() {
+  private IndexRepair.Report repairIndex() {
     return fixture.scheduler.awaitResult(
         IndexRepair.repairIndex(fixture.createContext(), fixture.store));
   }

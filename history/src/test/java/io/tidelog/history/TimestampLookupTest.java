@@ -1,27 +1,27 @@
 package io.tidelog.history;
 
-import java.util.Arrays;
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
-import io.netty.buffer.Unpooled;
-import io.tidelog.history.api.RecordBatches;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
+import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,41 +76,62 @@ class TimestampLookupTest {
   }
 
   /** The searches may retain 8 KiB of pages at a time, and read far more than that in total. */
-@Test
-void keepsAnsweringAfterManyReadsOfIndexPages() {
-  var small = new HistoryFixture(1, 1, Map.of());
-  List<PartitionModel> indexed = small.createTopic(20, Map.of());
-  for (int round = 0; round < 20; round++) {
-    indexed.forEach(model -> small.appendBatches(model, 10, 1500));
-    small.uploadFlush();
-    small.scheduler.runFor(20_000);
+  @Test
+  void keepsAnsweringAfterManyReadsOfIndexPages() {
+    var small = new HistoryFixture(1, 1, Map.of());
+    List<PartitionModel> indexed = small.createTopic(20, Map.of());
+    for (int round = 0; round < 20; round++) {
+      indexed.forEach(model -> small.appendBatches(model, 10, 1500));
+      small.uploadFlush();
+      small.scheduler.runFor(20_000);
 
-    for (PartitionModel model : indexed) {
-      assertEquals(model.findOffset(round, 0, model.endOffset),
-          small.scheduler.awaitResult(small.members.getFirst().history().findOffset(model.partitionId, round, 0, model.endOffset)));
+      for (PartitionModel model : indexed) {
+        assertEquals(
+            model.findOffset(round, 0, model.endOffset),
+            small.scheduler.awaitResult(
+                small
+                    .members
+                    .getFirst()
+                    .history()
+                    .findOffset(model.partitionId, round, 0, model.endOffset)));
+      }
     }
   }
-}
 
-@ParameterizedTest
-@CsvSource({"none, CREATE_TIME", "gzip, CREATE_TIME", "snappy, CREATE_TIME", "lz4, CREATE_TIME", "zstd, CREATE_TIME", "zstd, LOG_APPEND_TIME"})
-void allocatesNoHeadersOfTheSearchedRecords(String codec, TimestampType timestampType) {
-  var headers = new Header[500_000];
-  Arrays.fill(headers, new RecordHeader("", new byte[0]));
-  MemoryRecords records = MemoryRecords.withRecords(0, Compression.of(codec).build(), 0,
-      new SimpleRecord(1000, new byte[1], new byte[1], headers), new SimpleRecord(2000, new byte[1]));
-  records.batches().iterator().next().setMaxTimestamp(timestampType, 2000);
-  var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  long startBytes = threads.getCurrentThreadAllocatedBytes();
+  @ParameterizedTest
+  @CsvSource({
+    "none, CREATE_TIME",
+    "gzip, CREATE_TIME",
+    "snappy, CREATE_TIME",
+    "lz4, CREATE_TIME",
+    "zstd, CREATE_TIME",
+    "zstd, LOG_APPEND_TIME"
+  })
+  void allocatesNoHeadersOfTheSearchedRecords(String codec, TimestampType timestampType) {
+    var headers = new Header[500_000];
+    Arrays.fill(headers, new RecordHeader("", new byte[0]));
+    MemoryRecords records =
+        MemoryRecords.withRecords(
+            0,
+            Compression.of(codec).build(),
+            0,
+            new SimpleRecord(1000, new byte[1], new byte[1], headers),
+            new SimpleRecord(2000, new byte[1]));
+    records.batches().iterator().next().setMaxTimestamp(timestampType, 2000);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-  var found = RecordBatches.findOffset(Unpooled.wrappedBuffer(records.buffer()), 0, 1500, 0);
+    var found = RecordBatches.findOffset(Unpooled.wrappedBuffer(records.buffer()), 0, 1500, 0);
 
-  long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
-  assertTrue(allocatedBytes < 16 << 20, "allocatedBytes=" + allocatedBytes);
-  assertEquals(Optional.of(new TimestampedOffset(timestampType == TimestampType.CREATE_TIME ? 1 : 0, 2000, 0)), found);
-}
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+    assertTrue(allocatedBytes < 16 << 20, "allocatedBytes=" + allocatedBytes);
+    assertEquals(
+        Optional.of(
+            new TimestampedOffset(timestampType == TimestampType.CREATE_TIME ? 1 : 0, 2000, 0)),
+        found);
+  }
 
-private CompletableFuture<Optional<TimestampedOffset>> startLookup(PartitionModel model) {
+  private CompletableFuture<Optional<TimestampedOffset>> startLookup(PartitionModel model) {
     return member.history().findOffset(model.partitionId, 0, 0, 4);
   }
 }

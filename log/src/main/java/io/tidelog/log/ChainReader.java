@@ -111,12 +111,15 @@ final class ChainReader {
   }
 
   /**
- * Moves a consumer past compacted offsets at the end of a read, such as those before the last stable offset or a lost range. It would otherwise repeat the same Fetch.
- */
-private static ReadResult replaceEmptyResult(ReadResult read) {
-if (read.batches().isReadable()) { return read; }
-long endOffset = read.nextOffset();
-read.batches().release();
+   * Moves a consumer past compacted offsets at the end of a read, such as those before the last
+   * stable offset or a lost range. It would otherwise repeat the same Fetch.
+   */
+  private static ReadResult replaceEmptyResult(ReadResult read) {
+    if (read.batches().isReadable()) {
+      return read;
+    }
+    long endOffset = read.nextOffset();
+    read.batches().release();
     return new ReadResult(
         RecordBatches.createEmptyBatch(
             endOffset - 1, endOffset, RecordBatch.NO_PARTITION_LEADER_EPOCH),

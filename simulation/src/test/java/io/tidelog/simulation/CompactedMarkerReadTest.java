@@ -1,14 +1,14 @@
 package io.tidelog.simulation;
 
-import io.tidelog.history.api.ReadResult;
-import io.tidelog.metadata.protocol.HistoryCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,27 +76,32 @@ class CompactedMarkerReadTest {
   }
 
   /** A read_committed consumer's read ends at the last stable offset, which is 1 here. */
-@Test
-void advancesAConsumerOverARangeThatCompactionHasEmptied() {
-  appendTransaction(0, 0, ControlRecordType.ABORT);
-  appendTransaction(0, 1, ControlRecordType.COMMIT);
-  scenario.runUntil(() -> scenario.getPartition().tails().getLast().startOffset() == 4);
-  cluster.submitCommand(new TopicCommand.AlterTopicConfigs(scenario.getReference().getTopic().topicId(),
-      Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1"), List.of()));
-  scenario.runUntilApplied(HistoryCommand.CommitKeyCompaction.class);
-  cluster.getScheduler().runFor(10_000);
+  @Test
+  void advancesAConsumerOverARangeThatCompactionHasEmptied() {
+    appendTransaction(0, 0, ControlRecordType.ABORT);
+    appendTransaction(0, 1, ControlRecordType.COMMIT);
+    scenario.runUntil(() -> scenario.getPartition().tails().getLast().startOffset() == 4);
+    cluster.submitCommand(
+        new TopicCommand.AlterTopicConfigs(
+            scenario.getReference().getTopic().topicId(),
+            Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1"),
+            List.of()));
+    scenario.runUntilApplied(HistoryCommand.CommitKeyCompaction.class);
+    cluster.getScheduler().runFor(10_000);
 
-  ReadResult read = cluster.getScheduler().awaitResult(getPartition(0).readCold(0, 1, 1 << 20));
+    ReadResult read = cluster.getScheduler().awaitResult(getPartition(0).readCold(0, 1, 1 << 20));
 
-  assertEquals(RecordBatches.createEmptyBatch(0, 1, -1), read.batches());
-  assertEquals(1, read.nextOffset());
-}
+    assertEquals(RecordBatches.createEmptyBatch(0, 1, -1), read.batches());
+    assertEquals(1, read.nextOffset());
+  }
 
-private void appendTransaction(int brokerId, int sequence, ControlRecordType outcome) {
-    appendBatch(brokerId,
+  private void appendTransaction(int brokerId, int sequence, ControlRecordType outcome) {
+    appendBatch(
+        brokerId,
         MemoryRecords.withTransactionalRecords(
             Compression.NONE, PRODUCER_ID, EPOCH, sequence, createRecord(1 + sequence)));
-    appendBatch(brokerId,
+    appendBatch(
+        brokerId,
         MemoryRecords.withEndTransactionMarker(
             cluster.getScheduler().getWallTimeMs(),
             PRODUCER_ID,

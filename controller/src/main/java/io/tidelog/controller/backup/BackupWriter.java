@@ -1,10 +1,13 @@
 package io.tidelog.controller.backup;
 
 import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.protocol.HistoryQuery.DescribeIndexes;
 import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
 import io.tidelog.metadata.protocol.HistoryQuery.FoundJob;
+import io.tidelog.metadata.protocol.HistoryQuery.Indexes;
 import io.tidelog.metadata.state.ClusterState;
 import java.util.List;
 import java.util.Set;
@@ -16,12 +19,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Backs up the state during one term as the leader, and keeps the latest backup restorable: an
- * object may be deleted only once it is dead in a stored backup. Confined to the state's scheduler.
+ * object may be deleted, or a block erased, only once it is dead in a stored backup. Confined to
+ * the state's scheduler.
  */
 public final class BackupWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BackupWriter.class);
   private static final long CHECK_INTERVAL_MS = 1_000;
   private static final long RETRY_DELAY_MS = 10_000;
+  private static final int MIN_REPORTED_FAILURE_COUNT = 2;
 
   private final Scheduler scheduler;
   private final ClusterState state;
@@ -31,6 +36,9 @@ public final class BackupWriter implements AutoCloseable {
   private final LongConsumer onBackupCurrent;
   private Set<ObjectId> deletableObjectIds = Set.of();
   private long storedVersion;
+  private long requiredVersion;
+  private int failureCount;
+  private String lastFailure = "";
   private long dueTimeNs;
   private boolean deletionWithheld;
   private boolean closed;
@@ -53,8 +61,38 @@ public final class BackupWriter implements AutoCloseable {
     scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
   }
 
-  /** Answers the query, without the deletion of any object that the latest backup may need. */
+  /** Answers the query, and adds the versions by which an erasure waits for a backup. */
+  public Indexes describeIndexes(DescribeIndexes request) {
+    long version = source.getAppliedIndex();
+    requiredVersion = Math.max(requiredVersion, Math.min(version, request.requiredBackupVersion()));
+    return new Indexes(state.runQuery(request).indexes(), version, storedVersion);
+  }
+
+  public List<String> listProblems() {
+    return failureCount < MIN_REPORTED_FAILURE_COUNT
+        ? List.of()
+        : List.of(
+            "The controller's backup has failed %d times, so deleted records stay in the bucket: %s"
+                .formatted(failureCount, lastFailure));
+  }
+
+  /**
+   * Answers the query, without the deletion of any object that the latest backup may need, and
+   * without any erasure while backups fail.
+   */
   public FoundJob findJob(FindJob request) {
+    return findJobOfKinds(
+        new FindJob(
+            request.brokerEpoch(),
+            request.timeMs(),
+            request.policy(),
+            request.excludedKeys(),
+            request.kinds().stream()
+                .filter(kind -> failureCount == 0 || kind != JobKey.Kind.ERASURE)
+                .toList()));
+  }
+
+  private FoundJob findJobOfKinds(FindJob request) {
     FoundJob found = state.runQuery(request);
     if (!(found.job() instanceof MaintenanceJob.Deletion deletion)) {
       return found;
@@ -92,7 +130,11 @@ public final class BackupWriter implements AutoCloseable {
       onBackupCurrent.accept(timeMs);
     }
     boolean intervalElapsed = intervalMs > 0 && scheduler.getTimeNs() - dueTimeNs >= 0;
-    if (current || !(intervalElapsed || deletionWithheld || source.isBackupRequired())) {
+    if (current
+        || !(intervalElapsed
+            || deletionWithheld
+            || storedVersion < requiredVersion
+            || source.isBackupRequired())) {
       scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
       return;
     }
@@ -104,12 +146,15 @@ public final class BackupWriter implements AutoCloseable {
           deletableObjectIds = unlinkedObjectIds;
           deletionWithheld = false;
           storedVersion = version;
+          failureCount = 0;
           source.onBackupStored(version);
           dueTimeNs = scheduler.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
           onBackupCurrent.accept(timeMs);
           scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
         },
         error -> {
+          failureCount++;
+          lastFailure = error.toString();
           LOG.warn(
               "Cannot back up version={}, so no object is deleted: {}", version, error.toString());
           scheduler.scheduleMs(RETRY_DELAY_MS, this::writeBackupIfDue);

@@ -1,18 +1,16 @@
 package io.tidelog.history.api;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /// Reads the header of a Kafka record batch of format 2 that starts at `index` in a buffer.
 ///
@@ -146,19 +144,25 @@ public final class RecordBatches {
       ByteBuf buffer, int index, long timestamp, long startOffset) {
     TimestampedOffset best = null;
     RecordBatch batch = wrapBatch(buffer, index);
-boolean hasAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
-try (var cursor = new StreamingRecordReader()) {
-  cursor.openBatch(batch, buffer.nioBuffer(index, batch.sizeInBytes()).slice());
-  while (cursor.advanceRecord()) {
-    long recordTimestamp = hasAppendTime ? batch.maxTimestamp() : cursor.getTimestamp();
-    if (cursor.getOffset() >= startOffset && recordTimestamp >= timestamp && (best == null || recordTimestamp > best.timestamp())) {
-      best = new TimestampedOffset(cursor.getOffset(), recordTimestamp, getLeaderEpoch(buffer, index));
-      if (timestamp != HIGHEST_TIMESTAMP) { break; }
+    boolean hasAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
+    try (var cursor = new StreamingRecordReader()) {
+      cursor.openBatch(batch, buffer.nioBuffer(index, batch.sizeInBytes()).slice());
+      while (cursor.advanceRecord()) {
+        long recordTimestamp = hasAppendTime ? batch.maxTimestamp() : cursor.getTimestamp();
+        if (cursor.getOffset() >= startOffset
+            && recordTimestamp >= timestamp
+            && (best == null || recordTimestamp > best.timestamp())) {
+          best =
+              new TimestampedOffset(
+                  cursor.getOffset(), recordTimestamp, getLeaderEpoch(buffer, index));
+          if (timestamp != HIGHEST_TIMESTAMP) {
+            break;
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-  }
-} catch (IOException e) {
-  throw new UncheckedIOException(e);
-}
-return Optional.ofNullable(best);
+    return Optional.ofNullable(best);
   }
 }

@@ -1,14 +1,13 @@
 package io.tidelog.history.cleaner;
 
-import java.io.OutputStream;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
-import org.apache.kafka.common.record.internal.CompressionType;
-import io.tidelog.history.api.StreamingRecordReader;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.history.api.StreamingRecordReader;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -16,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
@@ -34,12 +34,12 @@ final class BatchRewriter {
   private static final int BUFFER_BYTES = 1024;
 
   private static final int MAX_ZSTD_HEADER_BYTES = 18;
-private static final int DEFAULT_ZSTD_WINDOW_LOG = 21;
+  private static final int DEFAULT_ZSTD_WINDOW_LOG = 21;
 
-/** Decoders refuse a larger window by default. */
-private static final int MAX_ZSTD_WINDOW_LOG = 27;
+  /** Decoders refuse a larger window by default. */
+  private static final int MAX_ZSTD_WINDOW_LOG = 27;
 
-/** A batch can grow if its producer compressed it with other parameters. */
+  /** A batch can grow if its producer compressed it with other parameters. */
   private static final int MAX_GROWTH_BYTES = 32 << 20;
 
   private final StreamingRecordReader cursor = new StreamingRecordReader();
@@ -103,27 +103,33 @@ private static final int MAX_ZSTD_WINDOW_LOG = 27;
   }
 
   /** Keeps a zstd window that exceeds the default, without which the batch could grow a lot. */
-private static OutputStream openCompressor(RecordBatch batch, ByteBuffer source, ByteBufferOutputStream output) throws IOException {
-  int windowLog = batch.compressionType() == CompressionType.ZSTD ? readZstdWindowLog(source) : 0;
-  return windowLog > DEFAULT_ZSTD_WINDOW_LOG
-      ? new ZstdOutputStreamNoFinalizer(output).setLong(Math.min(windowLog, MAX_ZSTD_WINDOW_LOG))
-      : Compression.of(batch.compressionType()).build().wrapForOutput(output, batch.magic());
-}
-
-/** Returns log2 of the first frame's window, rounded up. See RFC 8878, section 3.1.1.1. */
-private static int readZstdWindowLog(ByteBuffer source) {
-  var header = new byte[MAX_ZSTD_HEADER_BYTES];
-  source.get(RecordBatches.HEADER_SIZE_BYTES, header, 0, Math.min(header.length, source.limit() - RecordBatches.HEADER_SIZE_BYTES));
-  boolean singleSegment = (header[4] & 0x20) != 0;
-  if (singleSegment) {
-    return Long.SIZE - Long.numberOfLeadingZeros(Math.max(1, Zstd.getFrameContentSize(header)) - 1);
+  private static OutputStream openCompressor(
+      RecordBatch batch, ByteBuffer source, ByteBufferOutputStream output) throws IOException {
+    int windowLog = batch.compressionType() == CompressionType.ZSTD ? readZstdWindowLog(source) : 0;
+    return windowLog > DEFAULT_ZSTD_WINDOW_LOG
+        ? new ZstdOutputStreamNoFinalizer(output).setLong(Math.min(windowLog, MAX_ZSTD_WINDOW_LOG))
+        : Compression.of(batch.compressionType()).build().wrapForOutput(output, batch.magic());
   }
-  int exponent = (header[5] & 0xFF) >> 3;
-  int mantissa = header[5] & 0x07;
-  return 10 + exponent + Integer.signum(mantissa);
-}
 
-/** Returns the highest timestamp of the copied records. */
+  /** Returns log2 of the first frame's window, rounded up. See RFC 8878, section 3.1.1.1. */
+  private static int readZstdWindowLog(ByteBuffer source) {
+    var header = new byte[MAX_ZSTD_HEADER_BYTES];
+    source.get(
+        RecordBatches.HEADER_SIZE_BYTES,
+        header,
+        0,
+        Math.min(header.length, source.limit() - RecordBatches.HEADER_SIZE_BYTES));
+    boolean singleSegment = (header[4] & 0x20) != 0;
+    if (singleSegment) {
+      return Long.SIZE
+          - Long.numberOfLeadingZeros(Math.max(1, Zstd.getFrameContentSize(header)) - 1);
+    }
+    int exponent = (header[5] & 0xFF) >> 3;
+    int mantissa = header[5] & 0x07;
+    return 10 + exponent + Integer.signum(mantissa);
+  }
+
+  /** Returns the highest timestamp of the copied records. */
   private long copyRecords(
       RecordBatch batch,
       ByteBuffer source,
@@ -134,9 +140,7 @@ private static int readZstdWindowLog(ByteBuffer source) {
     try (cursor;
         var records =
             new DataOutputStream(
-                new BufferedOutputStream(
-                    openCompressor(batch, source, output),
-                    BUFFER_BYTES))) {
+                new BufferedOutputStream(openCompressor(batch, source, output), BUFFER_BYTES))) {
       cursor.openBatch(batch, source);
       for (int index = 0; index < retained.length() && cursor.advanceRecord(); index++) {
         if (retained.get(index)) {

@@ -33,8 +33,10 @@ public final class ExtentTrimmer {
     BitSet retained =
         rewriter.selectRecords(first, source, cursor -> cursor.getOffset() >= logStartOffset);
     ByteBuf trimmed =
-        Unpooled.wrappedBuffer(rewriter.rewriteBatch(first, source, retained, OptionalLong.empty()), batches.nioBuffer());
-return output.addExtent(
+        Unpooled.wrappedBuffer(
+            rewriter.rewriteBatch(first, source, retained, OptionalLong.empty()),
+            batches.nioBuffer());
+    return output.addExtent(
         new PendingExtent(
             partitionId,
             clipped.startOffset(),

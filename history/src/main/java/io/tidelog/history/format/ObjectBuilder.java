@@ -86,12 +86,12 @@ public final class ObjectBuilder {
   }
 
   /** Appends bytes of the object's previous content, whatever blocks they belong to. */
-public void addStoredBytes(byte[] bytes) {
-  sizeBytes = Math.addExact(sizeBytes, bytes.length);
-  blocks.add(new ObjectContent.Block(null, BlockPayload.wrapBytes(bytes)));
-}
+  public void addStoredBytes(byte[] bytes) {
+    sizeBytes = Math.addExact(sizeBytes, bytes.length);
+    blocks.add(new ObjectContent.Block(null, BlockPayload.wrapBytes(bytes)));
+  }
 
-/** Appends the footer. Throws if a partition's entries were added out of order. */
+  /** Appends the footer. Throws if a partition's entries were added out of order. */
   public ObjectContent finishObject() {
     int liveBytes = sizeBytes;
     BlockLocation footer =
@@ -110,7 +110,7 @@ public void addStoredBytes(byte[] bytes) {
   }
 
   /** Lists a block in the footer, after the partition's earlier ones. */
-public void listEntry(long partitionId, IndexEntry entry) {
+  public void listEntry(long partitionId, IndexEntry entry) {
     entriesByPartitionId.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(entry);
   }
 }

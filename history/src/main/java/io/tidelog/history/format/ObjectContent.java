@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A finished object, whose bytes are generated from its payloads for each attempt to write it. */
 public final class ObjectContent {
   /** A null {@code location} marks stored bytes that are copied without a new trailer. */
-record Block(@Nullable BlockLocation location, BlockPayload payload) {}
+  record Block(@Nullable BlockLocation location, BlockPayload payload) {}
 
   private final UsageEntry usage;
   private final ObjectFooter.Kind kind;

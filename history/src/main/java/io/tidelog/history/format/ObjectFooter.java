@@ -33,7 +33,7 @@ public record ObjectFooter(Kind kind, Map<Long, List<IndexEntry>> entriesByParti
   public static final int SUFFIX_SIZE_BYTES = 8;
   private static final int MAGIC = 0x544C4F42; // "TLOB"
 
-  byte[] encodeFooter() {
+  public byte[] encodeFooter() {
     var writer = new VarintWriter();
     writer.writeUnsigned(kind.ordinal());
     entriesByPartitionId.forEach(

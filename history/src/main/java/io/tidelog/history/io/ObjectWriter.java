@@ -68,16 +68,16 @@ public final class ObjectWriter {
   }
 
   /** Replaces a damaged object, whatever its content. */
-public CompletableFuture<Void> overwriteObject(ObjectContent content) {
-  return sendObject(content, store::putObject, Set.of());
-}
+  public CompletableFuture<Void> overwriteObject(ObjectContent content) {
+    return sendObject(content, store::putObject, Set.of());
+  }
 
-/** Writes a committed object that is missing, or fails if its key exists. */
-public CompletableFuture<Void> restoreObject(ObjectContent content) {
-  return sendObject(content, store::putObjectIfAbsent, Set.of(Kind.ALREADY_EXISTS));
-}
+  /** Writes a committed object that is missing, or fails if its key exists. */
+  public CompletableFuture<Void> restoreObject(ObjectContent content) {
+    return sendObject(content, store::putObjectIfAbsent, Set.of(Kind.ALREADY_EXISTS));
+  }
 
-/** Replaces what a failed attempt may have stored: an existing key does not prove its content. */
+  /** Replaces what a failed attempt may have stored: an existing key does not prove its content. */
   private CompletableFuture<Void> repeatPut(String key, ObjectStore.ObjectBody body) {
     return context
         .trackRequest(purpose, "get", 0, store.readEntityTag(key))

@@ -54,12 +54,18 @@ final class RangeReader {
     ObjectLayout assumed = layouts.getOrDefault(objectId, ObjectLayout.DENSE);
     if (range.stream().anyMatch(location -> assumed.translatePosition(location.position()) < 0)) {
       // An object that was restored from a replica has the block again.
-return loadLayout(objectId).thenCompose(current -> current.equals(assumed)
-  ? CompletableFuture.failedFuture(new ObjectStoreException(ObjectStoreException.Kind.NOT_FOUND,
-      "A block was erased from key=" + context.formatKey(objectId), null))
-  : readRange(range, decompresses));
-}
-int position = assumed.translatePosition(range.getFirst().position());
+      return loadLayout(objectId)
+          .thenCompose(
+              current ->
+                  current.equals(assumed)
+                      ? CompletableFuture.failedFuture(
+                          new ObjectStoreException(
+                              ObjectStoreException.Kind.NOT_FOUND,
+                              "A block was erased from key=" + context.formatKey(objectId),
+                              null))
+                      : readRange(range, decompresses));
+    }
+    int position = assumed.translatePosition(range.getFirst().position());
     int sizeBytes =
         assumed.translatePosition(range.getLast().position())
             + range.getLast().sizeBytes()

@@ -1,8 +1,5 @@
 package io.tidelog.history.maintenance;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
-import io.tidelog.metadata.history.Extent;
 import io.tidelog.common.Completions;
 import io.tidelog.history.cleaner.CleanedOutput;
 import io.tidelog.history.context.AsyncLoops;
@@ -12,6 +9,7 @@ import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.UsageTable;
 import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.IndexRoot;
 import io.tidelog.metadata.history.MaintenanceJob;
@@ -20,7 +18,9 @@ import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.PageReference;
 import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.protocol.HistoryCommand;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +40,7 @@ final class IndexUpdateJob {
 
   private static final int TRIM_GROUP_DIVISOR = 8;
 
-private final JobContext context;
+  private final JobContext context;
   private final MaintenanceJob.IndexUpdate job;
 
   private final int pageExtentCount;
@@ -118,28 +118,29 @@ private final JobContext context;
     List<RootEditor> unfinished = new ArrayList<>(editors);
     Deque<RootEditor> untrimmed = new ArrayDeque<>(job.trims() ? editors : List.of());
     return AsyncLoops.repeatWhile(executor, () -> applyRetention(unfinished))
-        .thenCompose(
-            _ ->
-                AsyncLoops.repeatWhile(executor, () -> trimNextGroup(untrimmed)))
+        .thenCompose(_ -> AsyncLoops.repeatWhile(executor, () -> trimNextGroup(untrimmed)))
         .thenRunAsync(() -> editors.forEach(this::writePages), executor);
   }
 
   /** Trims one extent, or as many as fit in an eighth of an object, and writes a full output. */
-private CompletableFuture<Boolean> trimNextGroup(Deque<RootEditor> editors) {
-  List<RootEditor> group = new ArrayList<>();
-  long remainingBytes = context.getSetting(HistorySettings.OBJECT_BYTES) / TRIM_GROUP_DIVISOR;
-  while (!editors.isEmpty()) {
-    Extent extent = editors.getFirst().findExtentToTrim();
-    remainingBytes -= extent == null ? 0 : extent.dataSizeBytes();
-    if (remainingBytes < 0 && !group.isEmpty()) { break; }
-    group.add(editors.removeFirst());
+  private CompletableFuture<Boolean> trimNextGroup(Deque<RootEditor> editors) {
+    List<RootEditor> group = new ArrayList<>();
+    long remainingBytes = context.getSetting(HistorySettings.OBJECT_BYTES) / TRIM_GROUP_DIVISOR;
+    while (!editors.isEmpty()) {
+      Extent extent = editors.getFirst().findExtentToTrim();
+      remainingBytes -= extent == null ? 0 : extent.dataSizeBytes();
+      if (remainingBytes < 0 && !group.isEmpty()) {
+        break;
+      }
+      group.add(editors.removeFirst());
+    }
+    return AsyncLoops.runInParallel(
+            context.getExecutor(), group, editor -> editor.trimFirstExtent(context, cleanedOutput))
+        .thenComposeAsync(_ -> cleanedOutput.writeObjectIfFull(), context.getExecutor())
+        .thenApply(_ -> !editors.isEmpty());
   }
-  return AsyncLoops.runInParallel(context.getExecutor(), group, editor -> editor.trimFirstExtent(context, cleanedOutput))
-      .thenComposeAsync(_ -> cleanedOutput.writeObjectIfFull(), context.getExecutor())
-      .thenApply(_ -> !editors.isEmpty());
-}
 
-/** Advances each editor to its next leaf page, reads those, and removes the finished editors. */
+  /** Advances each editor to its next leaf page, reads those, and removes the finished editors. */
   private CompletableFuture<Boolean> applyRetention(List<RootEditor> editors) {
     List<PageReference> pages = new ArrayList<>();
     for (Iterator<RootEditor> iterator = editors.iterator(); iterator.hasNext(); ) {

@@ -28,10 +28,13 @@ final class ReferenceFinder {
   private final JobContext context;
   private final Map<Long, List<IndexEntry>> extentsByPartitionId;
   private final long liveBytes;
+  private final BackupBarrier backupBarrier;
   private final List<PartitionHistory> histories = new ArrayList<>();
   private final Set<BlockLocation> referenced = ConcurrentHashMap.newKeySet();
 
-  ReferenceFinder(JobContext context, ObjectFooter footer, long liveBytes) {
+  ReferenceFinder(
+      JobContext context, ObjectFooter footer, long liveBytes, BackupBarrier backupBarrier) {
+    this.backupBarrier = backupBarrier;
     this.context = context;
     extentsByPartitionId = footer.entriesByPartitionId();
     this.liveBytes = liveBytes;
@@ -66,7 +69,11 @@ final class ReferenceFinder {
         .history()
         .controller()
         .runQuery(new HistoryQuery.DescribeIndexes(partitionIds))
-        .thenAccept(result -> result.indexes().forEach(index -> histories.add(index.history())));
+        .thenAccept(
+            result -> {
+              backupBarrier.recordIndexes(result);
+              result.indexes().forEach(index -> histories.add(index.history()));
+            });
   }
 
   private List<IndexEntry> listUnexpiredExtents(PartitionHistory history) {

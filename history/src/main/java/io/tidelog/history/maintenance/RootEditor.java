@@ -1,8 +1,5 @@
 package io.tidelog.history.maintenance;
 
-import java.io.UncheckedIOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.Unpooled;
@@ -22,11 +19,14 @@ import io.tidelog.metadata.history.IndexRoot.FirstExtent;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.PageReference;
 import io.tidelog.metadata.protocol.HistoryCommand;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Builds the next root page of one partition. A root lists its oldest extents, then references to
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class RootEditor {
   private static final Logger LOG = LoggerFactory.getLogger(RootEditor.class);
 
-private final MaintenanceJob.IndexedPartition partition;
+  private final MaintenanceJob.IndexedPartition partition;
   private final UsageChanges usageChanges;
   private final List<Extent> foldedExtents;
   private final List<Extent> unfoldedExtents;
@@ -143,46 +143,62 @@ private final MaintenanceJob.IndexedPartition partition;
   }
 
   /** Returns the first extent if it may have records below the logStartOffset, or else null. */
-@Nullable Extent findExtentToTrim() {
-  return erasedOffset < logStartOffset && !entries.isEmpty() && entries.getFirst() instanceof Extent first && first.endOffset() > logStartOffset ? first : null;
-}
-
-/**
- * Adds the replacement of {@link #findExtentToTrim} to {@code output}, which the caller writes. An extent that cannot be read or rewritten stays until the next trim, and the root's erasedOffset shows that.
- */
-CompletableFuture<Void> trimFirstExtent(JobContext context, CleanedOutput output) {
-  Extent first = findExtentToTrim();
-  if (first == null) {
-    return CompletableFuture.completedFuture(null);
+  @Nullable Extent findExtentToTrim() {
+    return erasedOffset < logStartOffset
+            && !entries.isEmpty()
+            && entries.getFirst() instanceof Extent first
+            && first.endOffset() > logStartOffset
+        ? first
+        : null;
   }
-  return ReadFailures.handleDamage(
-      context.reader().readPages(List.of(first.location())).thenAccept(payloads -> replaceFirstExtent(first, payloads.getFirst(), output)),
-      this::logTrimFailure);
-}
 
-private void replaceFirstExtent(Extent first, byte[] payload, CleanedOutput output) {
-  // The editors of one job trim in parallel, and share output and usageChanges.
-  synchronized (usageChanges) {
-    Extent trimmed;
-    try {
-      trimmed = ExtentTrimmer.trimExtent(getPartitionId(), first, Unpooled.wrappedBuffer(payload), logStartOffset, output);
-    } catch (UncheckedIOException e) {
-      logTrimFailure(e);
-      return;
+  /**
+   * Adds the replacement of {@link #findExtentToTrim} to {@code output}, which the caller writes.
+   * An extent that cannot be read or rewritten stays until the next trim, and the root's
+   * erasedOffset shows that.
+   */
+  CompletableFuture<Void> trimFirstExtent(JobContext context, CleanedOutput output) {
+    Extent first = findExtentToTrim();
+    if (first == null) {
+      return CompletableFuture.completedFuture(null);
     }
-    if (!trimmed.equals(first)) {
-      entries.set(0, trimmed);
-      usageChanges.releaseBlock(first.location());
-    }
-    erasedOffset = logStartOffset;
+    return ReadFailures.handleDamage(
+        context
+            .reader()
+            .readPages(List.of(first.location()))
+            .thenAccept(payloads -> replaceFirstExtent(first, payloads.getFirst(), output)),
+        this::logTrimFailure);
   }
-}
 
-private void logTrimFailure(Throwable failure) {
-  LOG.warn("Cannot erase the records of partitionId={} below logStartOffset={}: {}", getPartitionId(), logStartOffset, failure.getMessage());
-}
+  private void replaceFirstExtent(Extent first, byte[] payload, CleanedOutput output) {
+    // The editors of one job trim in parallel, and share output and usageChanges.
+    synchronized (usageChanges) {
+      Extent trimmed;
+      try {
+        trimmed =
+            ExtentTrimmer.trimExtent(
+                getPartitionId(), first, Unpooled.wrappedBuffer(payload), logStartOffset, output);
+      } catch (UncheckedIOException e) {
+        logTrimFailure(e);
+        return;
+      }
+      if (!trimmed.equals(first)) {
+        entries.set(0, trimmed);
+        usageChanges.releaseBlock(first.location());
+      }
+      erasedOffset = logStartOffset;
+    }
+  }
 
-/** Returns whether the extent to trim was not folded, because a merge has reserved its object. */
+  private void logTrimFailure(Throwable failure) {
+    LOG.warn(
+        "Cannot erase the records of partitionId={} below logStartOffset={}: {}",
+        getPartitionId(),
+        logStartOffset,
+        failure.getMessage());
+  }
+
+  /** Returns whether the extent to trim was not folded, because a merge has reserved its object. */
   boolean hasUnfoldedDeletedRecords() {
     return erasedOffset < partition.index().logStartOffset()
         && unfoldedExtents.stream()

@@ -472,16 +472,16 @@ final class BlockCache {
     entry.waiters.clear();
     // A waiter may evict the entry, so all references are taken first.
     List<Runnable> completions = new ArrayList<>();
-for (Waiter waiter : waiters) {
-  try {
-    ByteBuf retained = retainPayload(entry, waiter.requester());
-    completions.add(() -> waiter.payload().complete(retained));
-  } catch (CorruptDataException | OutOfMemoryError e) {
-    completions.add(() -> waiter.payload().completeExceptionally(e));
-  }
-}
-completions.forEach(Runnable::run);
-if (closed) {
+    for (Waiter waiter : waiters) {
+      try {
+        ByteBuf retained = retainPayload(entry, waiter.requester());
+        completions.add(() -> waiter.payload().complete(retained));
+      } catch (CorruptDataException | OutOfMemoryError e) {
+        completions.add(() -> waiter.payload().completeExceptionally(e));
+      }
+    }
+    completions.forEach(Runnable::run);
+    if (closed) {
       close();
     }
   }

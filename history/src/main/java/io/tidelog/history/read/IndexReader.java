@@ -159,10 +159,13 @@ final class IndexReader {
   private CompletableFuture<byte[]> readPage(BlockLocation location, Requester requester) {
     return pages
         .readPayload(location, location.getPayloadSizeBytes(), requester)
-        .thenApply(payload -> {
-  if (requester.search()) { pages.finishSearch(location); }
-  return BlockReader.consumeBytes(payload);
-});
+        .thenApply(
+            payload -> {
+              if (requester.search()) {
+                pages.finishSearch(location);
+              }
+              return BlockReader.consumeBytes(payload);
+            });
   }
 
   private <T> CompletableFuture<T> retryIfReplaced(

@@ -1,13 +1,5 @@
 package io.tidelog.history.repair;
 
-import java.util.HashSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
-import io.tidelog.history.format.ObjectContent;
-import io.tidelog.metadata.history.IndexRoot;
-import io.tidelog.metadata.history.PartitionHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.object.ObjectStore;
@@ -15,6 +7,7 @@ import io.tidelog.history.context.AsyncLoops;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.format.BlockPayload;
 import io.tidelog.history.format.ObjectBuilder;
+import io.tidelog.history.format.ObjectContent;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.UsageTable;
 import io.tidelog.history.inspect.BucketListing;
@@ -30,8 +23,10 @@ import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.IndexEntries;
 import io.tidelog.metadata.history.IndexEntry;
+import io.tidelog.metadata.history.IndexRoot;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.PageReference;
+import io.tidelog.metadata.history.PartitionHistory;
 import io.tidelog.metadata.history.ShardHeader;
 import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.protocol.HistoryCommand;
@@ -39,6 +34,7 @@ import io.tidelog.metadata.protocol.HistoryQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -46,12 +42,16 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds damaged or missing index pages and usage tables from the footers of the other objects.
@@ -64,24 +64,32 @@ public final class IndexRepair {
   public record Report(List<String> repairedKeys, List<String> problems) {}
 
   /** An object's new content, and the commands to commit once it is stored. */
-private record Replacement(ObjectContent content, List<HistoryCommand> commands) {}
+  private record Replacement(ObjectContent content, List<HistoryCommand> commands) {}
 
-/**
- * How one pass resolves ambiguities.
- *
- * @param preference orders the copies of the same offsets
- * @param mayHaveObsoleteLeaves selects the roots whose candidate leaves are compared with the data objects
- */
-private record Strategy(Comparator<ObjectId> preference, Predicate<IndexRoot> mayHaveObsoleteLeaves) {}
+  /**
+   * How one pass resolves ambiguities.
+   *
+   * @param preference orders the copies of the same offsets
+   * @param mayHaveObsoleteLeaves selects the roots whose candidate leaves are compared with the
+   *     data objects
+   */
+  private record Strategy(
+      Comparator<ObjectId> preference, Predicate<IndexRoot> mayHaveObsoleteLeaves) {}
 
-/**
- * After a merge the later copy is the live one, and after a repeated upload the earlier one. Key compaction leaves obsolete leaves, also in a topic that is no longer compacted.
- */
-private static final List<Strategy> STRATEGIES =
-    Stream.<Predicate<IndexRoot>>of(root -> root.cleanerState() != null, _ -> false, _ -> true)
-        .flatMap(roots -> Stream.of(new Strategy(Comparator.reverseOrder(), roots), new Strategy(Comparator.naturalOrder(), roots))).toList();
+  /**
+   * After a merge the later copy is the live one, and after a repeated upload the earlier one. Key
+   * compaction leaves obsolete leaves, also in a topic that is no longer compacted.
+   */
+  private static final List<Strategy> STRATEGIES =
+      Stream.<Predicate<IndexRoot>>of(root -> root.cleanerState() != null, _ -> false, _ -> true)
+          .flatMap(
+              roots ->
+                  Stream.of(
+                      new Strategy(Comparator.reverseOrder(), roots),
+                      new Strategy(Comparator.naturalOrder(), roots)))
+          .toList();
 
-private static final String PURPOSE = "repair";
+  private static final String PURPOSE = "repair";
   private static final int MAX_PUT_ATTEMPT_COUNT = 5;
 
   private final HistoryContext context;
@@ -100,10 +108,8 @@ private static final String PURPOSE = "repair";
   private final Map<Long, List<IndexEntry>> leavesByPartitionId = new HashMap<>();
 
   private IndexRepair(
-      HistoryContext context,
-      ObjectStore store,
-      HistorySnapshot snapshot,
-      Strategy strategy) { this.strategy = strategy;
+      HistoryContext context, ObjectStore store, HistorySnapshot snapshot, Strategy strategy) {
+    this.strategy = strategy;
     this.context = context;
     this.store = store;
     reader = new BlockReader(context, store, PURPOSE);
@@ -115,19 +121,28 @@ private static final String PURPOSE = "repair";
 
   public static CompletableFuture<Report> repairIndex(HistoryContext context, ObjectStore store) {
     var total = new Report(new ArrayList<>(), new ArrayList<>());
-Iterator<Strategy> strategies = STRATEGIES.iterator();
-return AsyncLoops.repeatWhile(context.executor(), () -> context.controller()
-    .runQuery(new HistoryQuery.DescribeHistory())
-    .thenCompose(snapshot -> new IndexRepair(context, store, snapshot, strategies.next()).runRepair())
-    .thenApply(pass -> {
-      total.repairedKeys.addAll(pass.repairedKeys);
-      total.problems.clear();
-      total.problems.addAll(pass.problems);
-      return !pass.problems.isEmpty() && strategies.hasNext();
-    })).thenApply(_ -> total);
-}
+    Iterator<Strategy> strategies = STRATEGIES.iterator();
+    return AsyncLoops.repeatWhile(
+            context.executor(),
+            () ->
+                context
+                    .controller()
+                    .runQuery(new HistoryQuery.DescribeHistory())
+                    .thenCompose(
+                        snapshot ->
+                            new IndexRepair(context, store, snapshot, strategies.next())
+                                .runRepair())
+                    .thenApply(
+                        pass -> {
+                          total.repairedKeys.addAll(pass.repairedKeys);
+                          total.problems.clear();
+                          total.problems.addAll(pass.problems);
+                          return !pass.problems.isEmpty() && strategies.hasNext();
+                        }))
+        .thenApply(_ -> total);
+  }
 
-private CompletableFuture<Report> runRepair() {
+  private CompletableFuture<Report> runRepair() {
     Executor executor = context.executor();
     return survey
         .readIndex()
@@ -139,69 +154,113 @@ private CompletableFuture<Report> runRepair() {
                     List.copyOf(sizesById.entrySet()),
                     object -> readCandidates(object.getKey(), object.getValue())))
         .thenCompose(_ -> selectLeaves())
-.thenApply(_ -> selectBlocks(block -> block.entry() instanceof Extent))
-.thenCompose(_ -> AsyncLoops.runForEach(executor, listDamagedObjects(), this::confirmDamage))
-// A page that is rebuilt only in memory would put wrong counts into a usage table.
-.thenCompose(_ -> AsyncLoops.runForEach(executor, report.problems.isEmpty() ? listDamagedObjects() : List.of(), this::rebuildObject))
-.thenApply(_ -> report);
-}
-
-/** Selects and reads the leaf pages of the damaged roots. */
-private CompletableFuture<Void> selectLeaves() {
-  Set<Long> comparedIds = survey.getSnapshot().partitions().stream()
-      .filter(history -> history.root() != null && strategy.mayHaveObsoleteLeaves.test(history.root()))
-      .map(PartitionHistory::partitionId).collect(Collectors.toCollection(HashSet::new));
-  comparedIds.retainAll(survey.listDamagedPages().stream().filter(DamagedPage::root).map(DamagedPage::partitionId).collect(Collectors.toSet()));
-  return readLeaves(partitionId -> !comparedIds.contains(partitionId))
-      .thenCompose(_ -> removeObsoleteLeaves(comparedIds))
-      .thenCompose(_ -> readLeaves(comparedIds::contains));
-}
-
-private CompletableFuture<Void> readLeaves(LongPredicate partitionFilter) {
-  return AsyncLoops.runInParallel(context.executor(),
-      selectBlocks(block -> block.entry() instanceof PageReference && partitionFilter.test(block.partitionId())),
-      leaf -> survey.readLeaf(leaf.partitionId(), leaf.entry()));
-}
-
-/**
- * Selects the partitions' extents from the data objects alone, and removes each candidate leaf that lists another one. A root can list extents itself, so even the only leaf of some offsets may be obsolete.
- */
-private CompletableFuture<Void> removeObsoleteLeaves(Set<Long> partitionIds) {
-  List<Candidate> leaves = candidates.stream()
-      .filter(block -> block.entry() instanceof PageReference && partitionIds.contains(block.partitionId())).toList();
-  if (leaves.isEmpty()) {
-    return CompletableFuture.completedFuture(null);
+        .thenApply(_ -> selectBlocks(block -> block.entry() instanceof Extent))
+        .thenCompose(
+            _ -> AsyncLoops.runForEach(executor, listDamagedObjects(), this::confirmDamage))
+        // A page that is rebuilt only in memory would put wrong counts into a usage table.
+        .thenCompose(
+            _ ->
+                AsyncLoops.runForEach(
+                    executor,
+                    report.problems.isEmpty() ? listDamagedObjects() : List.of(),
+                    this::rebuildObject))
+        .thenApply(_ -> report);
   }
-  Set<BlockLocation> liveExtents = selectBlocks(block -> block.entry() instanceof Extent).stream()
-      .map(block -> block.entry().location()).collect(Collectors.toSet());
-  liveExtents.forEach(survey::removeReference);
-  extentsByPartitionId.clear();
-  Set<Candidate> obsoleteLeaves = ConcurrentHashMap.newKeySet();
-  return AsyncLoops.runInParallel(context.executor(), leaves, leaf -> ReadFailures.handleDamage(
-      reader.readPages(List.of(leaf.entry().location())).thenAccept(pages -> {
-        if (IndexCodec.decodeExtents(pages.getFirst()).stream().anyMatch(extent -> !liveExtents.contains(extent.location()))) {
-          obsoleteLeaves.add(leaf);
-        }
-      }), _ -> {}))
-      .thenRun(() -> candidates.removeAll(obsoleteLeaves));
-}
 
-/** Reports a problem unless a listing or the object's content confirms its failed reads. */
-private CompletableFuture<Void> confirmDamage(ObjectId objectId) {
-  return ReadFailures.handleDamage(
-      StoredIndexObject.loadObject(store, context.formatKey(objectId), objectId).thenAccept(stored -> {
-        if (stored.isPresent() && listDamagedBlocks().anyMatch(block -> block.objectId().equals(objectId) && stored.get().hasIntactBlock(block))) {
-          addProblem(objectId, "The reads of an intact block failed. Run the repair again");
-        }
-      }),
-      failure -> addProblem(objectId, "It is listed, but unreadable: " + failure.getMessage()));
-}
+  /** Selects and reads the leaf pages of the damaged roots. */
+  private CompletableFuture<Void> selectLeaves() {
+    Set<Long> comparedIds =
+        survey.getSnapshot().partitions().stream()
+            .filter(
+                history ->
+                    history.root() != null && strategy.mayHaveObsoleteLeaves.test(history.root()))
+            .map(PartitionHistory::partitionId)
+            .collect(Collectors.toCollection(HashSet::new));
+    comparedIds.retainAll(
+        survey.listDamagedPages().stream()
+            .filter(DamagedPage::root)
+            .map(DamagedPage::partitionId)
+            .collect(Collectors.toSet()));
+    return readLeaves(partitionId -> !comparedIds.contains(partitionId))
+        .thenCompose(_ -> removeObsoleteLeaves(comparedIds))
+        .thenCompose(_ -> readLeaves(comparedIds::contains));
+  }
 
-private void addProblem(ObjectId objectId, @Nullable String cause) {
-  report.problems.add("Cannot rebuild key=" + context.formatKey(objectId) + ": " + cause);
-}
+  private CompletableFuture<Void> readLeaves(LongPredicate partitionFilter) {
+    return AsyncLoops.runInParallel(
+        context.executor(),
+        selectBlocks(
+            block ->
+                block.entry() instanceof PageReference
+                    && partitionFilter.test(block.partitionId())),
+        leaf -> survey.readLeaf(leaf.partitionId(), leaf.entry()));
+  }
 
-private CompletableFuture<Void> listCandidateObjects() {
+  /**
+   * Selects the partitions' extents from the data objects alone, and removes each candidate leaf
+   * that lists another one. A root can list extents itself, so even the only leaf of some offsets
+   * may be obsolete.
+   */
+  private CompletableFuture<Void> removeObsoleteLeaves(Set<Long> partitionIds) {
+    List<Candidate> leaves =
+        candidates.stream()
+            .filter(
+                block ->
+                    block.entry() instanceof PageReference
+                        && partitionIds.contains(block.partitionId()))
+            .toList();
+    if (leaves.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Set<BlockLocation> liveExtents =
+        selectBlocks(block -> block.entry() instanceof Extent).stream()
+            .map(block -> block.entry().location())
+            .collect(Collectors.toSet());
+    liveExtents.forEach(survey::removeReference);
+    extentsByPartitionId.clear();
+    Set<Candidate> obsoleteLeaves = ConcurrentHashMap.newKeySet();
+    return AsyncLoops.runInParallel(
+            context.executor(),
+            leaves,
+            leaf ->
+                ReadFailures.handleDamage(
+                    reader
+                        .readPages(List.of(leaf.entry().location()))
+                        .thenAccept(
+                            pages -> {
+                              if (IndexCodec.decodeExtents(pages.getFirst()).stream()
+                                  .anyMatch(extent -> !liveExtents.contains(extent.location()))) {
+                                obsoleteLeaves.add(leaf);
+                              }
+                            }),
+                    _ -> {}))
+        .thenRun(() -> candidates.removeAll(obsoleteLeaves));
+  }
+
+  /** Reports a problem unless a listing or the object's content confirms its failed reads. */
+  private CompletableFuture<Void> confirmDamage(ObjectId objectId) {
+    return ReadFailures.handleDamage(
+        StoredIndexObject.loadObject(store, context.formatKey(objectId), objectId)
+            .thenAccept(
+                stored -> {
+                  if (stored.isPresent()
+                      && listDamagedBlocks()
+                          .anyMatch(
+                              block ->
+                                  block.objectId().equals(objectId)
+                                      && stored.get().hasIntactBlock(block))) {
+                    addProblem(
+                        objectId, "The reads of an intact block failed. Run the repair again");
+                  }
+                }),
+        failure -> addProblem(objectId, "It is listed, but unreadable: " + failure.getMessage()));
+  }
+
+  private void addProblem(ObjectId objectId, @Nullable String cause) {
+    report.problems.add("Cannot rebuild key=" + context.formatKey(objectId) + ": " + cause);
+  }
+
+  private CompletableFuture<Void> listCandidateObjects() {
     survey
         .listUnexplainedObjects()
         .forEach(usage -> sizesById.put(usage.objectId(), usage.sizeBytes()));
@@ -265,7 +324,8 @@ private CompletableFuture<Void> listCandidateObjects() {
                                     .getOrDefault(block.partitionId(), List.of())
                                     .stream()
                                     .anyMatch(page -> belongsToPage(block.entry(), page)))
-                    .toList(), strategy.preference)
+                    .toList(),
+                strategy.preference)
             .selectBlocks();
     selected.forEach(
         block ->
@@ -287,71 +347,97 @@ private CompletableFuture<Void> listCandidateObjects() {
   }
 
   private Stream<BlockLocation> listDamagedBlocks() {
-  return Stream.concat(survey.listDamagedPages().stream().map(DamagedPage::location),
-      survey.getDamagedShards().stream().map(shard -> requireNonNull(survey.getSnapshot().shards().get(shard).usageTable())));
-}
+    return Stream.concat(
+        survey.listDamagedPages().stream().map(DamagedPage::location),
+        survey.getDamagedShards().stream()
+            .map(shard -> requireNonNull(survey.getSnapshot().shards().get(shard).usageTable())));
+  }
 
-private List<ObjectId> listDamagedObjects() {
-  return listDamagedBlocks().map(BlockLocation::objectId).distinct().sorted().toList();
-}
+  private List<ObjectId> listDamagedObjects() {
+    return listDamagedBlocks().map(BlockLocation::objectId).distinct().sorted().toList();
+  }
 
-/** Reports an object that cannot be rebuilt as a problem. A failed write fails the repair. */
-private CompletableFuture<Void> rebuildObject(ObjectId objectId) {
-  String key = context.formatKey(objectId);
-  return StoredIndexObject.loadObject(store, key, objectId).thenComposeAsync(stored -> {
-    Replacement replacement;
-    try {
-      replacement = buildReplacement(objectId, stored.orElseGet(() -> new StoredIndexObject(objectId, new byte[0])));
-    } catch (CorruptDataException e) {
-      addProblem(objectId, e.getMessage());
-      return CompletableFuture.completedFuture(null);
+  /** Reports an object that cannot be rebuilt as a problem. A failed write fails the repair. */
+  private CompletableFuture<Void> rebuildObject(ObjectId objectId) {
+    String key = context.formatKey(objectId);
+    return StoredIndexObject.loadObject(store, key, objectId)
+        .thenComposeAsync(
+            stored -> {
+              Replacement replacement;
+              try {
+                replacement =
+                    buildReplacement(
+                        objectId,
+                        stored.orElseGet(() -> new StoredIndexObject(objectId, new byte[0])));
+              } catch (CorruptDataException e) {
+                addProblem(objectId, e.getMessage());
+                return CompletableFuture.completedFuture(null);
+              }
+              return (stored.isPresent()
+                      ? writer.overwriteObject(replacement.content)
+                      : writer.restoreObject(replacement.content))
+                  .thenCompose(
+                      _ ->
+                          AsyncLoops.runForEach(
+                              context.executor(), replacement.commands, writer::commitCommand))
+                  .thenRun(() -> report.repairedKeys.add(key));
+            },
+            context.executor());
+  }
+
+  private Replacement buildReplacement(ObjectId objectId, StoredIndexObject stored) {
+    List<ShardHeader> headers = survey.getSnapshot().shards();
+    int shard =
+        IntStream.range(0, headers.size())
+            .filter(index -> headers.get(index).containsBlock(new BlockLocation(objectId, 0, 0)))
+            .findFirst()
+            .orElse(-1);
+    List<IndexSurvey.Page> pages = survey.listPages(objectId);
+    Map<BlockLocation, DamagedPage> damaged =
+        survey.listDamagedPages().stream()
+            .collect(Collectors.toMap(DamagedPage::location, page -> page));
+    ObjectFooter.Kind kind =
+        shard >= 0
+            ? ObjectFooter.Kind.ROOT_PAGES
+            : pages.getFirst().root()
+                ? ObjectFooter.Kind.PARTITION_ROOT
+                : ObjectFooter.Kind.LEAF_PAGES;
+    var builder = new ObjectBuilder(objectId, kind);
+    for (IndexSurvey.Page page : pages) {
+      DamagedPage damage = damaged.get(page.location());
+      if (kind == ObjectFooter.Kind.LEAF_PAGES) {
+        // The survey does not reach the leaves of a root that cannot be rebuilt.
+        stored.copyRange(builder, page.location().position());
+      }
+      builder.skipTo(page.location().position());
+      var _ =
+          builder.addPage(
+              page.partitionId(),
+              damage == null
+                  ? requireSize(
+                      IndexCodec.decodeEntries(stored.readPayload(page.location())),
+                      page.location())
+                  : rebuildPage(damage));
     }
-    return (stored.isPresent() ? writer.overwriteObject(replacement.content) : writer.restoreObject(replacement.content))
-        .thenCompose(_ -> AsyncLoops.runForEach(context.executor(), replacement.commands, writer::commitCommand))
-        .thenRun(() -> report.repairedKeys.add(key));
-  }, context.executor());
-}
-
-private Replacement buildReplacement(ObjectId objectId, StoredIndexObject stored) {
-  List<ShardHeader> headers = survey.getSnapshot().shards();
-  int shard = IntStream.range(0, headers.size())
-          .filter(index -> headers.get(index).containsBlock(new BlockLocation(objectId, 0, 0)))
-          .findFirst().orElse(-1);
-  List<IndexSurvey.Page> pages = survey.listPages(objectId);
-  Map<BlockLocation, DamagedPage> damaged = survey.listDamagedPages().stream()
-          .collect(Collectors.toMap(DamagedPage::location, page -> page));
-  ObjectFooter.Kind kind = shard >= 0 ? ObjectFooter.Kind.ROOT_PAGES
-      : pages.getFirst().root() ? ObjectFooter.Kind.PARTITION_ROOT : ObjectFooter.Kind.LEAF_PAGES;
-  var builder = new ObjectBuilder(objectId, kind);
-  for (IndexSurvey.Page page : pages) {
-    DamagedPage damage = damaged.get(page.location());
+    if (shard >= 0) {
+      return addUsageTable(builder, shard, stored);
+    }
     if (kind == ObjectFooter.Kind.LEAF_PAGES) {
-      // The survey does not reach the leaves of a root that cannot be rebuilt.
-      stored.copyRange(builder, page.location().position());
+      stored.copyRange(builder, Integer.MAX_VALUE);
     }
-    builder.skipTo(page.location().position());
-    var _ = builder.addPage(page.partitionId(),
-        damage == null ? requireSize(IndexCodec.decodeEntries(stored.readPayload(page.location())), page.location()) : rebuildPage(damage));
+    // The hole gives the object a header with its size, which differs from the recorded one.
+    builder.skipTo(builder.getSizeBytes() + 1);
+    return new Replacement(builder.finishObject(), List.of());
   }
-  if (shard >= 0) {
-    return addUsageTable(builder, shard, stored);
-  }
-  if (kind == ObjectFooter.Kind.LEAF_PAGES) {
-    stored.copyRange(builder, Integer.MAX_VALUE);
-  }
-  // The hole gives the object a header with its size, which differs from the recorded one.
-  builder.skipTo(builder.getSizeBytes() + 1);
-  return new Replacement(builder.finishObject(), List.of());
-}
 
-private static List<IndexEntry> requireSize(List<IndexEntry> entries, BlockLocation location) {
-  if (IndexCodec.encodeEntries(entries).length != location.getPayloadSizeBytes()) {
-    throw new CorruptDataException("The rebuilt page differs in size from " + location);
+  private static List<IndexEntry> requireSize(List<IndexEntry> entries, BlockLocation location) {
+    if (IndexCodec.encodeEntries(entries).length != location.getPayloadSizeBytes()) {
+      throw new CorruptDataException("The rebuilt page differs in size from " + location);
+    }
+    return entries;
   }
-  return entries;
-}
 
-private List<IndexEntry> rebuildPage(DamagedPage page) {
+  private List<IndexEntry> rebuildPage(DamagedPage page) {
     List<IndexEntry> entries = new ArrayList<>();
     long offset = page.startOffset();
     for (IndexEntry entry :
@@ -373,21 +459,27 @@ private List<IndexEntry> rebuildPage(DamagedPage page) {
     if (offset != page.endOffset()
         || IndexEntries.sumDataSizeBytes(entries) != page.dataSizeBytes()) {
       throw new CorruptDataException("The extents in the bucket do not add up to " + page);
-}
-return requireSize(entries, page.location());
-}
+    }
+    return requireSize(entries, page.location());
+  }
 
-private Replacement addUsageTable(ObjectBuilder builder, int shard, StoredIndexObject stored) {
-  ShardHeader header = survey.getSnapshot().shards().get(shard);
-  BlockLocation recorded = requireNonNull(header.usageTable());
-  boolean rebuildsTable = survey.getDamagedShards().contains(shard);
-  builder.skipTo(recorded.position());
-  BlockLocation location = builder.addBlock(BlockPayload.wrapBytes(rebuildsTable ? rebuildUsageTable(shard).payload() : stored.readPayload(recorded)));
-  return new Replacement(builder.finishObject(),
-      rebuildsTable ? List.of(new HistoryCommand.ReplaceUsageTable(shard, header.generation(), location)) : List.of());
-}
+  private Replacement addUsageTable(ObjectBuilder builder, int shard, StoredIndexObject stored) {
+    ShardHeader header = survey.getSnapshot().shards().get(shard);
+    BlockLocation recorded = requireNonNull(header.usageTable());
+    boolean rebuildsTable = survey.getDamagedShards().contains(shard);
+    builder.skipTo(recorded.position());
+    BlockLocation location =
+        builder.addBlock(
+            BlockPayload.wrapBytes(
+                rebuildsTable ? rebuildUsageTable(shard).payload() : stored.readPayload(recorded)));
+    return new Replacement(
+        builder.finishObject(),
+        rebuildsTable
+            ? List.of(new HistoryCommand.ReplaceUsageTable(shard, header.generation(), location))
+            : List.of());
+  }
 
-/**
+  /**
    * Needs every page, since a count that is too low would delete live data. Each row is marked for
    * a check by the erasure job.
    */

@@ -193,10 +193,10 @@ final class IndexSurvey {
   }
 
   void removeReference(BlockLocation location) {
-  referencedBytes.merge(location.objectId(), (long) -location.sizeBytes(), Long::sum);
-}
+    referencedBytes.merge(location.objectId(), (long) -location.sizeBytes(), Long::sum);
+  }
 
-private void addUsage(UsageEntry usage) {
+  private void addUsage(UsageEntry usage) {
     usageById.merge(usage.objectId(), usage, UsageEntry::addChange);
   }
 

@@ -31,45 +31,65 @@ final class StoredIndexObject {
     pagesByPartitionId = decodeFooter(objectId, content);
   }
 
-  /** Returns empty if a listing omits {@code key}. Reads the content twice, because damaged ranges have no checksum that could reveal damage in transit. */
-  static CompletableFuture<Optional<StoredIndexObject>> loadObject(ObjectStore store, String key, ObjectId objectId) {
-    return store.listObjects(key, null).thenCompose(page -> {
-      if (page.objects().isEmpty() || !page.objects().getFirst().key().equals(key)) {
-        return CompletableFuture.completedFuture(Optional.empty());
-      }
-      int sizeBytes = Math.toIntExact(page.objects().getFirst().sizeBytes());
-      return readContent(store, key, sizeBytes).thenCombine(readContent(store, key, sizeBytes), (first, second) -> {
-        if (!Arrays.equals(first, second)) {
-          throw new CorruptDataException("Two reads returned different bytes");
-        }
-        return Optional.of(new StoredIndexObject(objectId, first));
-      });
-    });
+  /**
+   * Returns empty if a listing omits {@code key}. Reads the content twice, because damaged ranges
+   * have no checksum that could reveal damage in transit.
+   */
+  static CompletableFuture<Optional<StoredIndexObject>> loadObject(
+      ObjectStore store, String key, ObjectId objectId) {
+    return store
+        .listObjects(key, null)
+        .thenCompose(
+            page -> {
+              if (page.objects().isEmpty() || !page.objects().getFirst().key().equals(key)) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              int sizeBytes = Math.toIntExact(page.objects().getFirst().sizeBytes());
+              return readContent(store, key, sizeBytes)
+                  .thenCombine(
+                      readContent(store, key, sizeBytes),
+                      (first, second) -> {
+                        if (!Arrays.equals(first, second)) {
+                          throw new CorruptDataException("Two reads returned different bytes");
+                        }
+                        return Optional.of(new StoredIndexObject(objectId, first));
+                      });
+            });
   }
 
   /** Returns the payload of a plain block, or throws {@link CorruptDataException}. */
-byte[] readPayload(BlockLocation location) {
-  int index = layout.translatePosition(location.position());
-  if (index < 0 || location.sizeBytes() > content.length - index) {
-    throw new CorruptDataException("The object lacks " + location);
+  byte[] readPayload(BlockLocation location) {
+    int index = layout.translatePosition(location.position());
+    if (index < 0 || location.sizeBytes() > content.length - index) {
+      throw new CorruptDataException("The object lacks " + location);
+    }
+    return ByteBufUtil.getBytes(
+        Blocks.verifyBlock(Unpooled.wrappedBuffer(content), index, location));
   }
-  return ByteBufUtil.getBytes(Blocks.verifyBlock(Unpooled.wrappedBuffer(content), index, location));
-}
 
-boolean hasIntactBlock(BlockLocation location) {
-try { var _ = readPayload(location);
-return true;
+  boolean hasIntactBlock(BlockLocation location) {
+    try {
+      var _ = readPayload(location);
+      return true;
     } catch (CorruptDataException e) {
       return false;
     }
   }
 
-  /** Copies the bytes from the end of {@code builder} to {@code endPosition}, with their footer entries. */
+  /**
+   * Copies the bytes from the end of {@code builder} to {@code endPosition}, with their footer
+   * entries.
+   */
   void copyRange(ObjectBuilder builder, int endPosition) {
     int startPosition = builder.getSizeBytes();
-    pagesByPartitionId.forEach((partitionId, pages) -> pages.stream()
-        .filter(page -> page.location().position() >= startPosition && page.location().getEndPosition() <= endPosition)
-        .forEach(page -> builder.listEntry(partitionId, page)));
+    pagesByPartitionId.forEach(
+        (partitionId, pages) ->
+            pages.stream()
+                .filter(
+                    page ->
+                        page.location().position() >= startPosition
+                            && page.location().getEndPosition() <= endPosition)
+                .forEach(page -> builder.listEntry(partitionId, page)));
     int limitPosition = Math.min(endPosition, layout.computeEndPosition(content.length));
     int position = startPosition;
     for (ObjectLayout.Hole hole : layout.holes()) {
@@ -89,11 +109,14 @@ return true;
     }
   }
 
-  private static CompletableFuture<byte[]> readContent(ObjectStore store, String key, int sizeBytes) {
-  return sizeBytes == 0 ? CompletableFuture.completedFuture(new byte[0]) : store.readRange(key, 0, sizeBytes).thenApply(BlockReader::consumeBytes);
-}
+  private static CompletableFuture<byte[]> readContent(
+      ObjectStore store, String key, int sizeBytes) {
+    return sizeBytes == 0
+        ? CompletableFuture.completedFuture(new byte[0])
+        : store.readRange(key, 0, sizeBytes).thenApply(BlockReader::consumeBytes);
+  }
 
-private static ObjectLayout decodeLayout(byte[] content) {
+  private static ObjectLayout decodeLayout(byte[] content) {
     try {
       return ObjectLayout.decodeHeader(ByteBuffer.wrap(content));
     } catch (CorruptDataException e) {
@@ -103,7 +126,9 @@ private static ObjectLayout decodeLayout(byte[] content) {
 
   private static Map<Long, List<IndexEntry>> decodeFooter(ObjectId objectId, byte[] content) {
     try {
-      return ObjectInspection.inspectObject(objectId, Unpooled.wrappedBuffer(content)).footer().entriesByPartitionId();
+      return ObjectInspection.inspectObject(objectId, Unpooled.wrappedBuffer(content))
+          .footer()
+          .entriesByPartitionId();
     } catch (CorruptDataException e) {
       return Map.of();
     }

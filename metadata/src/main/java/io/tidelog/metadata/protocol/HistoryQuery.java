@@ -23,16 +23,30 @@ public sealed interface HistoryQuery<R> extends Query<R> {
 
   record Sizes(Map<Long, Long> sizeBytesByPartitionId) {}
 
-  /** Returns the index of each partition, in the same order. */
+  /**
+   * Returns the index of each partition, in the same order.
+   *
+   * @param requiredBackupVersion makes the leader write a backup if its latest has a lower version
+   */
   @Tag(202)
-  record DescribeIndexes(List<Long> partitionIds) implements HistoryQuery<Indexes> {
+  record DescribeIndexes(List<Long> partitionIds, long requiredBackupVersion)
+      implements HistoryQuery<Indexes> {
+    public DescribeIndexes(List<Long> partitionIds) {
+      this(partitionIds, 0);
+    }
+
     @Override
     public Class<Indexes> getResultType() {
       return Indexes.class;
     }
   }
 
-  record Indexes(List<PartitionIndex> indexes) {}
+  /**
+   * The indexes at one version of the state.
+   *
+   * @param backupVersion of the latest backup that this leader has stored, or 0
+   */
+  record Indexes(List<PartitionIndex> indexes, long stateVersion, long backupVersion) {}
 
   /**
    * Returns a broker's job of one of {@code kinds} that is due at the cluster time {@code timeMs}.

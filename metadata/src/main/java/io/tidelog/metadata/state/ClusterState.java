@@ -22,6 +22,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The controller's replicated state machine. Deterministic, without I/O or a clock, and not
@@ -57,6 +58,10 @@ public final class ClusterState {
   /** Returns a view, valid until the next {@link #loadSnapshot}. */
   public AdmissionRules getAdmissionRules() {
     return new AdmissionRules(tables);
+  }
+
+  public @Nullable Topic findTopic(int topicNumber) {
+    return tables.findTopic(topicNumber);
   }
 
   /** Returns the topics whose deletion has begun. */

@@ -67,9 +67,9 @@ public final class HistoryState {
                 id -> sizes.put(id, indexes.getHistory(id).computeDataSizeBytes()));
             yield new HistoryQuery.Sizes(sizes);
           }
-          case HistoryQuery.DescribeIndexes(List<Long> partitionIds) ->
+          case HistoryQuery.DescribeIndexes(List<Long> partitionIds, long _) ->
               new HistoryQuery.Indexes(
-                  partitionIds.stream().map(indexes::describePartition).toList());
+                  partitionIds.stream().map(indexes::describePartition).toList(), 0, 0);
           case HistoryQuery.DescribeHistory _ -> createSnapshot();
           case HistoryQuery.ListJobProblems _ -> new HistoryQuery.JobProblems(jobs.listProblems());
           case HistoryQuery.FindJob request -> new HistoryQuery.FoundJob(planner.findJob(request));
