@@ -71,7 +71,7 @@ public final class AbandonWalCommand implements Runnable {
         return;
       }
       if (!forced) {
-        requireMissingVolume(settings, wal);
+        requireMissingVolume(settings, wal, admin.fetchView().clusterId());
       }
       admin.submitCommand(
           new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)));
@@ -142,7 +142,7 @@ public final class AbandonWalCommand implements Runnable {
             tail.startOffset() + Wal.LOST_OFFSET_COUNT);
   }
 
-  private static void requireMissingVolume(Settings settings, Wal wal) {
+  private static void requireMissingVolume(Settings settings, Wal wal, String clusterId) {
     EventLoopGroup group = Transport.createGroup("volumes", 1);
     try (VolumeManager manager =
         VolumeBackend.loadBackend(settings).openManager(settings, group.next())) {
@@ -150,6 +150,17 @@ public final class AbandonWalCommand implements Runnable {
         throw new OperationException(
             "Volume %s still exists, so WAL %d may be recovered. Add --force to delete both."
                 .formatted(wal.volumeId(), wal.walEpoch()));
+      }
+      // A wrong pool, region or address also reports that the volume does not exist.
+      String serviceId = manager.getServiceId(wal.volumeId());
+      if (manager.listVolumes().orTimeout(1, TimeUnit.MINUTES).join().stream()
+          .noneMatch(
+              volume ->
+                  volume.clientToken().contains(clusterId)
+                      && manager.getServiceId(volume.volumeId()).equals(serviceId))) {
+        throw new OperationException(
+            "The storage that lacks volume %s has no other volume of cluster %s either. Check the volume.* settings. If they are right, add --force."
+                .formatted(wal.volumeId(), clusterId));
       }
     } catch (CompletionException e) {
       throw new OperationException(

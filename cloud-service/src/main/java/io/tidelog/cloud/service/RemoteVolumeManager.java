@@ -1,8 +1,10 @@
 package io.tidelog.cloud.service;
 
+import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumePlacement;
 import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcClient;
 import java.util.List;
@@ -67,23 +69,17 @@ public class RemoteVolumeManager implements VolumeManager {
 
   @Override
   public CompletableFuture<Void> attachVolume(String volumeId, String hostId) {
-    return router
-        .getChannel(volumeId)
-        .callService(new VolumeRequest.AttachVolume(volumeId, hostId));
+    return callOwningNode(volumeId, new VolumeRequest.AttachVolume(volumeId, hostId));
   }
 
   @Override
   public CompletableFuture<Void> detachVolume(String volumeId, String hostId) {
-    return router
-        .getChannel(volumeId)
-        .callService(new VolumeRequest.DetachVolume(volumeId, hostId, false));
+    return callOwningNode(volumeId, new VolumeRequest.DetachVolume(volumeId, hostId, false));
   }
 
   @Override
   public CompletableFuture<Void> forceDetachVolume(String volumeId, String hostId) {
-    return router
-        .getChannel(volumeId)
-        .callService(new VolumeRequest.DetachVolume(volumeId, hostId, true));
+    return callOwningNode(volumeId, new VolumeRequest.DetachVolume(volumeId, hostId, true));
   }
 
   @Override
@@ -104,12 +100,62 @@ public class RemoteVolumeManager implements VolumeManager {
     for (VolumeChannel channel : router.getChannels()) {
       result =
           result.thenCombine(
-              channel.callService(
-                  new VolumeRequest.ListVolumes(),
-                  VolumeResponse.Listed.class,
-                  VolumeResponse.Listed::volumes),
+              listNodeVolumes(channel),
               (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
     }
     return result;
+  }
+
+  private static CompletableFuture<List<VolumeDescription>> listNodeVolumes(VolumeChannel channel) {
+    return channel.callService(
+        new VolumeRequest.ListVolumes(),
+        VolumeResponse.Listed.class,
+        VolumeResponse.Listed::volumes);
+  }
+
+  private CompletableFuture<Void> callOwningNode(String volumeId, VolumeRequest request) {
+    CompletableFuture<Void> call = router.getChannel(volumeId).callService(request);
+    return call.exceptionallyCompose(
+        error ->
+            VolumeException.hasKind(
+                    Completions.unwrapFailure(error), VolumeException.Kind.NOT_FOUND)
+                ? verifyAbsence(volumeId).thenCompose(_ -> call)
+                : call);
+  }
+
+  /**
+   * Fails if NOT_FOUND may have come from the wrong node. No other node may list the volume, and
+   * all must answer unless the asked node has other volumes of the same index.
+   */
+  private CompletableFuture<Void> verifyAbsence(String volumeId) {
+    if (router.getChannels().size() == 1) {
+      return CompletableFuture.completedFuture(null);
+    }
+    int nodeIndex = router.getNodeIndex(volumeId);
+    List<CompletableFuture<List<VolumeDescription>>> listings =
+        router.getChannels().stream().map(RemoteVolumeManager::listNodeVolumes).toList();
+    return Completions.awaitAll(listings)
+        .handle((_, _) -> listings.stream().map(RemoteVolumeManager::getListedIds).toList())
+        .thenCompose(
+            idsByNode -> {
+              for (int index = 0; index < idsByNode.size(); index++) {
+                if (index != nodeIndex && idsByNode.get(index).contains(volumeId)) {
+                  throw new VolumeException(
+                      VolumeException.Kind.UNAVAILABLE,
+                      "volume.service.addresses has the node of volumeId=%s at index %d, expected %d"
+                          .formatted(volumeId, index, nodeIndex));
+                }
+              }
+              return idsByNode.get(nodeIndex).stream()
+                      .anyMatch(id -> router.getNodeIndex(id) == nodeIndex)
+                  ? CompletableFuture.completedFuture(null)
+                  : Completions.awaitAll(listings);
+            });
+  }
+
+  private static List<String> getListedIds(CompletableFuture<List<VolumeDescription>> listing) {
+    return listing.isCompletedExceptionally()
+        ? List.of()
+        : listing.join().stream().map(VolumeDescription::volumeId).toList();
   }
 }
