@@ -84,6 +84,8 @@ class MirrorTest {
   @Test
   void emptyControllersStartNoSecondCluster() {
     controller.replaceDisks(null);
+    // A call of the previous leader may still create a volume.
+    cluster.getScheduler().runFor(1_000);
     int volumeCount = cluster.getVolumes().getVolumes().size();
 
     assertRefusal("the bucket belongs to a cluster");

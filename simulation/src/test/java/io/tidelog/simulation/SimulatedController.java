@@ -203,6 +203,12 @@ final class SimulatedController {
     return logVerified && processes.contains(leader);
   }
 
+  /** Returns whether {@code leader} belongs to this quorum, and another leader of it is running. */
+  boolean hasOtherProcess(SimulatedLeader leader) {
+    return processes.contains(leader)
+        && processes.stream().anyMatch(other -> other != leader && !other.process.isKilled());
+  }
+
   /** Checks that a leader that starts to serve has exactly the commands that were revealed. */
   void checkServingLeader(SimulatedLeader leader) {
     ClusterState leaderState = leader.log.getClusterState();

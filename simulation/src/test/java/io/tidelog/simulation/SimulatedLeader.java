@@ -145,6 +145,13 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
         : CompletableFuture.failedFuture(new IOException("A majority has restarted"));
   }
 
+  @Override
+  public CompletableFuture<Void> confirmNoPeerLeads() {
+    return controller.hasOtherProcess(this)
+        ? CompletableFuture.failedFuture(new IOException("A former leader is still running"))
+        : CompletableFuture.completedFuture(null);
+  }
+
   /** The simulation has no follower that could reach the mirror instead. */
   @Override
   public void requestStepDown() {}

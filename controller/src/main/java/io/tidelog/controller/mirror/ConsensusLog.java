@@ -20,6 +20,11 @@ public interface ConsensusLog {
    */
   CompletableFuture<Void> confirmVerifiedMajority();
 
+  /**
+   * Completes if every other controller has answered that it does not lead, and fails otherwise.
+   */
+  CompletableFuture<Void> confirmNoPeerLeads();
+
   /** Ends the term if another controller reaches the mirror. */
   void requestStepDown();
 }

@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
 import java.util.ArrayList;
@@ -10,24 +11,73 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks, for a leader whose disks may be old or copied, that no other leader uses the current pair
- * and that the log has every frame on it. Confined to the scheduler.
+ * and that the log has every frame on it, and then takes the pair over with a {@link FrameClaim}.
+ * Confined to the scheduler.
  */
 final class MirrorCheck implements AutoCloseable {
+  static final String OTHER_LEADER_PROBLEM =
+      "Another leader writes to the mirror, so data.directory is a copy from a running cluster. Stop these controllers.";
+
   private static final long OBSERVATION_MS = 4 * MirroredLog.CHECK_INTERVAL_MS;
+
+  /** Exceeds the heartbeats that the former leaders of one quorum can have in flight. */
+  private static final int FOREIGN_HEARTBEAT_COUNT = 5;
 
   private final TaskScope scope;
   private final MirroredState state;
+  private final ConsensusLog consensus;
+  private final Proposer proposer;
+  private final long leaderTerm;
+  private final CompletableFuture<MirrorFrame> firstOwnFrame = new CompletableFuture<>();
   private boolean otherLeaderActive;
 
-  MirrorCheck(Scheduler scheduler, MirroredState state) {
+  MirrorCheck(
+      Scheduler scheduler,
+      MirroredState state,
+      ConsensusLog consensus,
+      Proposer proposer,
+      long leaderTerm) {
     scope = new TaskScope(scheduler);
     this.state = state;
+    this.consensus = consensus;
+    this.proposer = proposer;
+    this.leaderTerm = leaderTerm;
   }
 
   /** Completes once all volumes have passed, and fails as soon as one shows a conflict. */
   CompletableFuture<Void> checkVolumes(List<MirrorVolume> volumes) {
+    return awaitChecks(volumes.stream().map(this::checkVolume).toList())
+        .thenCompose(_ -> claimVolumes(volumes));
+  }
+
+  void onFrameCommitted(MirrorFrame frame) {
+    if (!scope.isClosed() && LogEntry.decodeEntry(frame.entry()).leaderTerm() == leaderTerm) {
+      firstOwnFrame.complete(frame);
+    }
+  }
+
+  /** Claims a frame that no other log has, and then repeats the comparison. */
+  private CompletableFuture<Void> claimVolumes(List<MirrorVolume> volumes) {
+    MirrorCursor end = state.getCommittedCursor();
+    // After a committed switch the next pair is claimed, and a full pair accepts only a switch.
+    if (!end.pair().equals(state.getAppliedCursor().pair())
+        || end.position() + 2L * BlockVolume.BLOCK_SIZE_BYTES > end.pair().getFrameLimit()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var _ = proposer.submitAction(new LogEntry.PublishConfirmedIndex());
+    return firstOwnFrame
+        .thenApplyAsync(frame -> FrameClaim.of(frame, state), scope)
+        .thenCompose(
+            claim ->
+                Completions.awaitAll(
+                    volumes.stream()
+                        .map(volume -> volume.writeClaim(FrameClaim.Slot.TAKEOVER, claim))
+                        .toList()))
+        .thenCompose(_ -> awaitChecks(volumes.stream().map(this::compareFrames).toList()));
+  }
+
+  private CompletableFuture<Void> awaitChecks(List<CompletableFuture<Void>> checks) {
     var result = new CompletableFuture<Void>();
-    List<CompletableFuture<Void>> checks = volumes.stream().map(this::checkVolume).toList();
     checks.forEach(check -> scope.onCompletion(check, _ -> {}, result::completeExceptionally));
     scope.onCompletion(Completions.awaitAll(checks), result::complete, _ -> {});
     return result;
@@ -45,17 +95,25 @@ final class MirrorCheck implements AutoCloseable {
   private CompletableFuture<Void> checkVolume(MirrorVolume volume) {
     var idle = new CompletableFuture<Void>();
     scope.onSuccess(
-        volume.readLeaderHeartbeat(), heartbeat -> waitUntilIdle(volume, heartbeat, idle));
+        volume.readLeaderHeartbeat(), heartbeat -> waitUntilIdle(volume, heartbeat, 0, idle));
     return idle.thenCompose(_ -> compareFrames(volume));
   }
 
+  /** {@code foreignCount} counts the successive heartbeats that no peer can have written. */
   private void waitUntilIdle(
-      MirrorVolume volume, long previousHeartbeat, CompletableFuture<Void> idle) {
+      MirrorVolume volume, long previousHeartbeat, int foreignCount, CompletableFuture<Void> idle) {
+    if (foreignCount == FOREIGN_HEARTBEAT_COUNT) {
+      idle.completeExceptionally(new MirrorConflictException(OTHER_LEADER_PROBLEM));
+      return;
+    }
     Consumer<Long> compareHeartbeat =
         heartbeat -> {
           otherLeaderActive = heartbeat != previousHeartbeat;
           if (otherLeaderActive) {
-            waitUntilIdle(volume, heartbeat, idle);
+            scope.onCompletion(
+                consensus.confirmNoPeerLeads(),
+                _ -> waitUntilIdle(volume, heartbeat, foreignCount + 1, idle),
+                _ -> waitUntilIdle(volume, heartbeat, 0, idle));
           } else {
             idle.complete(null);
           }
@@ -74,6 +132,7 @@ final class MirrorCheck implements AutoCloseable {
     if (end.pair().equals(state.getAppliedCursor().pair())) {
       checks.add(compareFrame(volume, end, null));
     }
+    checks.add(compareWriteClaim(volume));
     checks.addFirst(
         volume
             .readFence()
@@ -84,6 +143,20 @@ final class MirrorCheck implements AutoCloseable {
                   }
                 }));
     return Completions.awaitAll(checks);
+  }
+
+  /** Fails if a write of a frame that the log lacks may still be in flight. */
+  private CompletableFuture<Void> compareWriteClaim(MirrorVolume volume) {
+    return volume
+        .readClaim(FrameClaim.Slot.WRITE)
+        .thenAccept(
+            claim -> {
+              if (claim.isPresent() && claim.get().conflictsWith(state)) {
+                throw MirrorConflictException.requireRestore(
+                    "The controllers' log is damaged or older than the mirror: it lacks the entry for position=%d on volumeId=%s."
+                        .formatted(claim.get().position(), volume.getVolumeId()));
+              }
+            });
   }
 
   private static CompletableFuture<Void> compareFrame(

@@ -12,6 +12,11 @@ public final class MirrorConflictException extends RuntimeException {
     return requireRestore("A restore has fenced the mirror of these controllers.");
   }
 
+  static MirrorConflictException reportTakeover() {
+    return requireRestore(
+        "Another leader has taken over the mirror. Unless it is one of these controllers, it runs on a copy of data.directory: stop it.");
+  }
+
   /** Returns an exception whose message is {@code cause}, followed by the steps of a restore. */
   static MirrorConflictException requireRestore(String cause) {
     return new MirrorConflictException(

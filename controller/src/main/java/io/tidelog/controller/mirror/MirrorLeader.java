@@ -100,6 +100,9 @@ public final class MirrorLeader implements AutoCloseable {
 
   void onFrameCommitted(MirrorFrame frame) {
     writers.forEach(writer -> writer.addFrame(frame));
+    if (check != null) {
+      check.onFrameCommitted(frame);
+    }
   }
 
   void onEntryApplied(MirroredState.AppliedEntry applied) {
@@ -126,6 +129,9 @@ public final class MirrorLeader implements AutoCloseable {
     } else if (rotation != null) {
       heartbeatVolumeIndex = (heartbeatVolumeIndex + 1) % MirrorPair.VOLUME_COUNT;
       pair.getVolumes().get(heartbeatVolumeIndex).sendLeaderHeartbeat();
+      if (!writers.isEmpty()) {
+        writers.get(heartbeatVolumeIndex).checkForTakeover();
+      }
       rotation.reconcilePairs();
     }
   }
@@ -140,11 +146,10 @@ public final class MirrorLeader implements AutoCloseable {
         !creatingPair && !otherLeaderActive && !pair.getMissingVolumeIds().isEmpty();
     String problem;
     if (otherLeaderActive) {
-      problem =
-          "Another leader writes to the mirror, so data.directory is a copy from a running cluster. Stop these controllers.";
+      problem = MirrorCheck.OTHER_LEADER_PROBLEM;
     } else if (volumeMissing) {
       problem =
-          "The mirror's volumes %s do not exist. If the controllers kept their disks, run `tidelog quorum open-gate --confirm`. If the disks are older copies, run `tidelog quorum restore`."
+          "The mirror's volumes %s do not exist. First check that the volume.* settings name this cluster's storage. If they do and the controllers kept their disks, run `tidelog quorum open-gate --confirm`. If the disks are older copies, run `tidelog quorum restore`."
               .formatted(pair.getMissingVolumeIds());
     } else {
       problem = scope.getLastFailure().isEmpty() ? pair.describeFailures() : scope.getLastFailure();
@@ -221,7 +226,7 @@ public final class MirrorLeader implements AutoCloseable {
         consensus.confirmVerifiedMajority(),
         _ -> verified |= first.complete(null),
         error -> LOG.debug("The mirror's volumes must be checked: {}", error.toString()));
-    var newCheck = new MirrorCheck(scope, state);
+    var newCheck = new MirrorCheck(scope, state, consensus, proposer, leaderTerm);
     check = newCheck;
     scope.onCompletion(
         newCheck.checkVolumes(pair.getVolumes()), first::complete, first::completeExceptionally);
@@ -234,7 +239,12 @@ public final class MirrorLeader implements AutoCloseable {
         pair.getVolumes().stream()
             .map(
                 volume ->
-                    new MirrorWriter(scope, volume, index -> confirmEntries(writtenPair, index)))
+                    new MirrorWriter(
+                        scope,
+                        volume,
+                        state,
+                        index -> confirmEntries(writtenPair, index),
+                        () -> reportConflict(MirrorConflictException.reportTakeover())))
             .toList();
     state.getUnconfirmedFrames().forEach(this::onFrameCommitted);
     serveIfConfirmed();

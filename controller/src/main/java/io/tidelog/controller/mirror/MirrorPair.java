@@ -12,6 +12,11 @@ import java.util.UUID;
 record MirrorPair(long number, List<String> volumeIds, long capacityBytes) {
   static final int VOLUME_COUNT = 2;
 
+  /** Returns the end of the space for frames, which the blocks of the claims follow. */
+  long getFrameLimit() {
+    return FrameClaim.Slot.TAKEOVER.getPosition(this);
+  }
+
   /** The volume ids start the hash chain, so no frame of another pair is valid on this one. */
   MirrorCursor getStartCursor() {
     return new MirrorCursor(

@@ -14,12 +14,23 @@ final class MirrorReader {
     COMPLETE,
     /** A volume does not exist, so the state may lack confirmed entries. */
     VOLUME_MISSING,
+    /** The frames end before an entry that had taken effect. */
+    DAMAGED,
+    /** Another process of this host has a volume open, so the mirror cannot be read. */
+    LOCKED,
     /** A controller still writes to the mirror. */
-    IN_USE
+    IN_USE;
+
+    boolean isIncomplete() {
+      return this == VOLUME_MISSING || this == DAMAGED;
+    }
   }
 
   private static final long OBSERVATION_MS = 3 * MirrorVolume.HEARTBEAT_INTERVAL_MS;
   private static final long MISSING_CHECK_INTERVAL_MS = 250;
+
+  /** A process that is exiting may still hold its lock. */
+  private static final long LOCK_TIMEOUT_MS = 5_000;
 
   private final MirrorContext context;
   private final MirroredState state;
@@ -28,6 +39,7 @@ final class MirrorReader {
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private List<MirrorVolume> volumes = List.of();
   private boolean volumeMissing;
+  private long lockedDurationMs;
 
   private MirrorReader(MirrorContext context, MirroredState state, boolean fences) {
     this.context = context;
@@ -90,6 +102,14 @@ final class MirrorReader {
 
   /** Continues without a missing volume, whose operations never complete. */
   private void checkMissingVolumes() {
+    lockedDurationMs =
+        volumes.stream().anyMatch(MirrorVolume::isLocked)
+            ? lockedDurationMs + MISSING_CHECK_INTERVAL_MS
+            : 0;
+    if (lockedDurationMs > LOCK_TIMEOUT_MS) {
+      reportOutcome(Outcome.LOCKED);
+      return;
+    }
     if (volumes.stream().anyMatch(MirrorVolume::isMissing)) {
       volumes.stream().filter(MirrorVolume::isMissing).forEach(MirrorVolume::close);
       volumes = volumes.stream().filter(volume -> !volume.isMissing()).toList();
@@ -100,7 +120,22 @@ final class MirrorReader {
   }
 
   private void finishReplay() {
-    Outcome result = volumeMissing ? Outcome.VOLUME_MISSING : Outcome.COMPLETE;
+    if (volumeMissing) {
+      reportUnlessInUse(Outcome.VOLUME_MISSING);
+      return;
+    }
+    scope.onSuccess(
+        readEachVolume(volume -> volume.readClaim(FrameClaim.Slot.WRITE)),
+        claims ->
+            reportUnlessInUse(
+                claims.stream()
+                        .flatMap(Optional::stream)
+                        .anyMatch(claim -> claim.confirmedIndex() > state.getAppliedIndex())
+                    ? Outcome.DAMAGED
+                    : Outcome.COMPLETE));
+  }
+
+  private void reportUnlessInUse(Outcome result) {
     if (fences) {
       reportOutcome(result);
       return;

@@ -34,14 +34,20 @@ public final class MirrorRestore {
    * @param backupTimeMs when the snapshot from which the replay started was taken
    * @param lossless whether the mirror was complete; otherwise every WAL has been abandoned
    * @param inUse whether a controller still writes to the mirror
+   * @param locked whether a process of this host prevented the replay of the mirror
    */
   public record Replay(
-      ClusterState clusterState, long backupTimeMs, boolean lossless, boolean inUse) {}
+      ClusterState clusterState,
+      long backupTimeMs,
+      boolean lossless,
+      boolean inUse,
+      boolean locked) {}
 
   /** The first snapshot of a new generation, for an empty data directory. */
   public record RestoredSnapshot(Replay replay, long term, long index, byte[] snapshot) {}
 
-  private record Attempt(String sourceKey, MirroredState state, Replay replay) {}
+  private record Attempt(
+      String sourceKey, MirroredState state, Replay replay, MirrorReader.Outcome outcome) {}
 
   /**
    * Puts the new generation above any index that the controllers of the old one may still reach.
@@ -115,12 +121,21 @@ public final class MirrorRestore {
     }
     if (!attempt.replay().lossless() && !acceptsDataLoss) {
       throw new MirrorConflictException(
-          (state.getGeneration() == null
-                  ? "The backup " + attempt.sourceKey() + " names no mirror."
-                  : "One of the mirror's volumes %s does not exist."
-                      .formatted(state.getAppliedCursor().pair().volumeIds()))
+          describeLoss(attempt)
               + " Add --accept-data-loss to restore only the records that are in objects.");
     }
+  }
+
+  private static String describeLoss(Attempt attempt) {
+    if (attempt.state().getGeneration() == null) {
+      return "The backup " + attempt.sourceKey() + " names no mirror.";
+    }
+    MirrorCursor end = attempt.state().getAppliedCursor();
+    return attempt.outcome() == MirrorReader.Outcome.DAMAGED
+        ? "The mirror's volumes %s lack a confirmed entry at position=%d."
+            .formatted(end.pair().volumeIds(), end.position())
+        : "One of the mirror's volumes %s does not exist. First check that the volume.* settings name this cluster's storage."
+            .formatted(end.pair().volumeIds());
   }
 
   private CompletableFuture<Boolean> startGeneration(MirroredState state) {
@@ -161,7 +176,7 @@ public final class MirrorRestore {
     return MirrorReader.replayMirror(context, source.state(), fences)
         .thenCompose(
             outcome -> {
-              if (outcome != MirrorReader.Outcome.VOLUME_MISSING) {
+              if (!outcome.isIncomplete()) {
                 return CompletableFuture.completedFuture(source.createAttempt(outcome));
               }
               // A leader deletes a pair only after it has stored a newer backup.
@@ -322,7 +337,8 @@ public final class MirrorRestore {
 
   private record Source(String key, long timeMs, MirroredState state) {
     Attempt createAttempt(MirrorReader.Outcome outcome) {
-      boolean lossless = outcome != MirrorReader.Outcome.VOLUME_MISSING;
+      boolean lossless = !outcome.isIncomplete();
+      boolean locked = outcome == MirrorReader.Outcome.LOCKED;
       if (!lossless) {
         state.abandonWals();
       }
@@ -330,7 +346,12 @@ public final class MirrorRestore {
           key,
           state,
           new Replay(
-              state.getClusterState(), timeMs, lossless, outcome == MirrorReader.Outcome.IN_USE));
+              state.getClusterState(),
+              timeMs,
+              lossless,
+              locked || outcome == MirrorReader.Outcome.IN_USE,
+              locked),
+          outcome);
     }
   }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 ///         1  leader heartbeat: random bytes that only a serving leader rewrites
 ///         2  fence: written by a restore
 ///         3  the first frame
+///    last 2  one [FrameClaim] each
 final class MirrorVolume implements AutoCloseable {
   static final long FIRST_FRAME_POSITION = 3L * BlockVolume.BLOCK_SIZE_BYTES;
   static final long HEARTBEAT_INTERVAL_MS = 1_000;
@@ -41,26 +42,32 @@ final class MirrorVolume implements AutoCloseable {
 
   private final MirrorContext context;
   private final TaskScope scope;
+  private final MirrorPair pair;
   private final String volumeId;
   private final FenceBlock fence;
   private @Nullable CompletableFuture<BlockVolume> handle;
   private OptionalLong firstNotFoundTimeNs = OptionalLong.empty();
   private boolean missing;
+  private boolean locked;
+  private int pendingOpenCount;
   private boolean fenced;
   private boolean heartbeatInFlight;
   private CompletableFuture<Void> leaderHeartbeat = CompletableFuture.completedFuture(null);
   private boolean everAnswered;
   private int missedHeartbeatCount;
 
-  private MirrorVolume(MirrorContext context, String volumeId) {
+  private MirrorVolume(MirrorContext context, MirrorPair pair, String volumeId) {
     this.context = context;
+    this.pair = pair;
     this.volumeId = volumeId;
     scope = new TaskScope(context.scheduler());
     fence = new FenceBlock(volumeId, FENCE_POSITION, 1);
   }
 
   static List<MirrorVolume> openPair(MirrorContext context, MirrorPair pair) {
-    return pair.volumeIds().stream().map(volumeId -> new MirrorVolume(context, volumeId)).toList();
+    return pair.volumeIds().stream()
+        .map(volumeId -> new MirrorVolume(context, pair, volumeId))
+        .toList();
   }
 
   String getVolumeId() {
@@ -74,6 +81,11 @@ final class MirrorVolume implements AutoCloseable {
   /** Returns whether the cloud keeps reporting that the volume does not exist. */
   boolean isMissing() {
     return missing;
+  }
+
+  /** Returns whether another process of this host had the volume open at the last attempt. */
+  boolean isLocked() {
+    return locked;
   }
 
   /** Returns whether any read has found the fence. */
@@ -131,6 +143,15 @@ final class MirrorVolume implements AutoCloseable {
 
   CompletableFuture<Void> writeFence() {
     return runOperation(fence::writeFence);
+  }
+
+  CompletableFuture<Void> writeClaim(FrameClaim.Slot slot, FrameClaim claim) {
+    return writeBytes(slot.getPosition(pair), claim.encodeClaim(volumeId));
+  }
+
+  CompletableFuture<Optional<FrameClaim>> readClaim(FrameClaim.Slot slot) {
+    return readBytes(slot.getPosition(pair), BlockVolume.BLOCK_SIZE_BYTES)
+        .thenApply(block -> FrameClaim.decodeClaim(volumeId, block));
   }
 
   CompletableFuture<Void> writeBytes(long position, byte[] bytes) {
@@ -208,11 +229,14 @@ final class MirrorVolume implements AutoCloseable {
   private void recordSuccess() {
     everAnswered = true;
     missing = false;
+    locked = false;
     firstNotFoundTimeNs = OptionalLong.empty();
   }
 
   @SuppressWarnings("ReferenceEquality") // Only a failure of the current handle replaces it.
   private void recordFailure(CompletableFuture<BlockVolume> usedHandle, Throwable error) {
+    // An open of this process that has timed out holds the lock too.
+    locked = pendingOpenCount == 0 && VolumeException.hasKind(error, VolumeException.Kind.LOCKED);
     if (VolumeException.hasKind(error, VolumeException.Kind.NOT_FOUND)) {
       firstNotFoundTimeNs = OptionalLong.of(firstNotFoundTimeNs.orElse(scope.getTimeNs()));
       missing = scope.getTimeNs() - firstNotFoundTimeNs.getAsLong() >= MISSING_DELAY_NS;
@@ -231,17 +255,22 @@ final class MirrorVolume implements AutoCloseable {
       scope.scheduleMs(
           OPERATION_TIMEOUT_MS,
           () -> opened.completeExceptionally(new TimeoutException("The attachment timed out")));
+      pendingOpenCount++;
       // Runs outside the scope, so that a volume that opens too late is closed.
       context
           .scheduler()
           .onCompletion(
               attachAndOpenVolume(),
               volume -> {
+                pendingOpenCount--;
                 if (!opened.complete(volume)) {
                   volume.close();
                 }
               },
-              opened::completeExceptionally);
+              error -> {
+                pendingOpenCount--;
+                opened.completeExceptionally(error);
+              });
     }
     return handle;
   }

@@ -154,6 +154,13 @@ final class MirroredState {
         .toList();
   }
 
+  /** Returns false if an earlier release has filled the current pair up to its last blocks. */
+  boolean hasSpaceForClaims() {
+    List<MirrorFrame> frames = getUnconfirmedFrames();
+    MirrorCursor end = frames.isEmpty() ? getAppliedCursor() : frames.getLast().getEnd();
+    return end.position() <= end.pair().getFrameLimit();
+  }
+
   /** Adds the next committed entry, and returns its frame if that belongs on the current pair. */
   @CanIgnoreReturnValue
   Optional<MirrorFrame> addEntry(long index, LogEntry entry, byte[] data) {

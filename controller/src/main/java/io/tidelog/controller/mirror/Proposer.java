@@ -117,7 +117,7 @@ final class Proposer implements AutoCloseable {
     MirrorCursor cursor = state.getAppliedCursor();
     return Math.min(
         limitBytes,
-        cursor.pair().capacityBytes() - cursor.position() - BlockVolume.BLOCK_SIZE_BYTES);
+        cursor.pair().getFrameLimit() - cursor.position() - BlockVolume.BLOCK_SIZE_BYTES);
   }
 
   private void failProposal(long proposalId, Throwable error) {

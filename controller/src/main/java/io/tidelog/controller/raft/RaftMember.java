@@ -3,6 +3,7 @@ package io.tidelog.controller.raft;
 import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 
 import io.netty.channel.EventLoop;
+import io.tidelog.common.Completions;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
@@ -217,6 +218,22 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   public CompletableFuture<Void> confirmVerifiedMajority() {
     return peers.askMajority(
         RaftProtocol.CONFIRM_VERIFIED_LOG, getLeaderTerm(), monitor.isLogVerified());
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmNoPeerLeads() {
+    return Completions.awaitAll(peers.getRemoteIds().stream().map(this::confirmFollower).toList());
+  }
+
+  private CompletableFuture<Void> confirmFollower(int peerId) {
+    return peers
+        .callPeer(peerId, RaftProtocol.DESCRIBE_MEMBER, false, STEP_DOWN_TIMEOUT_MS)
+        .thenCompose(
+            status ->
+                status.leader()
+                    ? CompletableFuture.failedFuture(
+                        new IOException("Controller " + peerId + " leads"))
+                    : CompletableFuture.completedFuture(null));
   }
 
   @Override
