@@ -53,8 +53,7 @@ final class LostTails implements SegmentSource {
         WalTail.createOpen(
             new TailKey(partitionId, bounds.leaderEpoch()),
             PartitionState.createAfterLoss(bounds.startOffset(), internal, transactions));
-    transactions.forEach(
-        open -> appendBatch(tail, createAbortMarker(open, tail.state.getEndOffset())));
+    transactions.forEach(open -> appendBatch(tail, createMarker(open, tail.state.getEndOffset())));
     long endOffset = LostRange.of(bounds).endOffset();
     if (tail.state.getEndOffset() < endOffset) {
       appendBatch(
@@ -76,7 +75,7 @@ final class LostTails implements SegmentSource {
     tail.applyBatch(0, entries, batchIndex);
   }
 
-  private static ByteBuf createAbortMarker(OpenTransaction open, long offset) {
+  private static ByteBuf createMarker(OpenTransaction open, long offset) {
     return Unpooled.wrappedBuffer(
         MemoryRecords.withEndTransactionMarker(
                 offset,
@@ -84,7 +83,9 @@ final class LostTails implements SegmentSource {
                 RecordBatch.NO_PARTITION_LEADER_EPOCH,
                 open.producerId(),
                 open.producerEpoch(),
-                new EndTransactionMarker(ControlRecordType.ABORT, -1))
+                new EndTransactionMarker(
+                    open.committedIfLost() ? ControlRecordType.COMMIT : ControlRecordType.ABORT,
+                    -1))
             .buffer());
   }
 }

@@ -4,13 +4,19 @@ import static io.tidelog.system.CommandRun.runCommand;
 import static io.tidelog.system.QuorumRepairTest.waitForOutput;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cloud.s3.ObjectFault;
+import io.tidelog.cloud.volume.VolumeBackend;
+import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
+import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.volume.VolumeServiceAdmin;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -223,6 +230,52 @@ class QuorumRestoreTest {
   }
 
   @Test
+  void aRepeatedLossyRestoreReportsTheLossAndKeepsATransactionWithoutItsMarker()
+      throws IOException {
+    try (var cluster = TestCluster.startCluster(1, Map.of("flush.interval.ms", "200"));
+        var volumes = new VolumeServiceAdmin(cluster.getCluster().getClientSettings())) {
+      var producer = createTransactionalProducer(cluster, "writer");
+      try (Admin kafkaAdmin = cluster.createKafkaAdmin();
+          var admin = cluster.createClusterAdmin()) {
+        KafkaClients.getResult(
+            kafkaAdmin.createTopics(List.of(new NewTopic(PAYMENTS.topic(), 1, (short) 1))).all());
+        producer.initTransactions();
+        beginAndSend(producer, "without marker");
+        long walEpoch = admin.describeCluster().wals().getFirst().wal().walEpoch();
+        TestCluster.waitUntil(
+            "the transaction's record is uploaded",
+            () ->
+                admin.listWalPartitions(walEpoch).stream()
+                    .anyMatch(partition -> !partition.tails().getLast().openAtStart().isEmpty()));
+        cluster.getBroker(0).killProcess();
+      } finally {
+        producer.close(Duration.ZERO);
+      }
+      loseControllers(cluster);
+      assertTrue(volumes.destroyVolume(findMirrorVolumeId(cluster)));
+
+      for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+        loseControllers(cluster);
+        String report =
+            runCommand(0, createRestoreArguments(cluster, "--accept-data-loss")).getOutput();
+        assertFalse(report.contains("no acknowledged record is lost"), report);
+        assertTrue(
+            report.contains("payments-0 recovers offsets 0-0 and continues at offset 1073741825."),
+            report);
+        assertTrue(report.contains("from offset 0, which counts as committed"), report);
+      }
+      cluster.getCluster().startCluster();
+      try (var consumer =
+          KafkaClients.createConsumer(
+              cluster.getBootstrap(),
+              Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest"))) {
+        consumer.assign(List.of(PAYMENTS));
+        assertEquals("without marker", KafkaClients.pollRecords(consumer, 1).getFirst().value());
+      }
+    }
+  }
+
+  @Test
   void aRunningBrokerRefusesTheControllerOfAnotherCluster() throws IOException {
     try (var cluster = TestCluster.startCluster(1, Map.of())) {
       loseControllers(cluster);
@@ -250,6 +303,23 @@ class QuorumRestoreTest {
                 "quorum", "restore", "--into", dataDirectory, "--dir", cluster.getDirectory()),
             Stream.of(options))
         .toArray();
+  }
+
+  private static String findMirrorVolumeId(TestCluster cluster) {
+    Settings settings = cluster.getCluster().getClientSettings();
+    EventLoopGroup group = Transport.createGroup("volumes", 1);
+    try (var manager = VolumeBackend.loadBackend(settings).openManager(settings, group.next())) {
+      Supplier<Optional<String>> findId =
+          () ->
+              manager.listVolumes().join().stream()
+                  .filter(volume -> volume.clientToken().startsWith("mirror-"))
+                  .map(VolumeDescription::volumeId)
+                  .findFirst();
+      TestCluster.waitUntil("the mirror is listed", () -> findId.get().isPresent());
+      return findId.get().orElseThrow();
+    } finally {
+      Transport.closeGroup(group);
+    }
   }
 
   private static void loseControllers(TestCluster cluster) throws IOException {

@@ -10,17 +10,8 @@ import io.tidelog.controller.ControllerStorage;
 import io.tidelog.controller.mirror.MirrorContext;
 import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.controller.raft.RaftDirectory;
-import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.Partition;
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.model.Tail;
-import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.state.ClusterState;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -117,44 +108,6 @@ final class RestoreCommand implements Runnable {
   }
 
   private static void printReplay(MirrorRestore.Replay replay) {
-    ClusterState state = replay.clusterState();
-    List<Topic> topics = state.getUpdate(Broker.NO_BROKER, 0).topics();
-    System.out.printf(
-        "The backup of cluster %s was taken at %s.%n",
-        state.getFleet().getClusterId(), Instant.ofEpochMilli(replay.backupTimeMs()));
-    if (replay.lossless()) {
-      System.out.printf(
-          "The mirror has every later decision, so no acknowledged record is lost. Topics: %d. WALs: %d.%n",
-          topics.size(), state.getFleet().getWals().size());
-    } else {
-      System.out.println(
-          "The mirror is incomplete, so only the records in objects can be recovered.");
-      topics.forEach(topic -> printTopic(state, topic));
-    }
-  }
-
-  private static void printTopic(ClusterState state, Topic topic) {
-    if (topic.isInternal()) {
-      System.out.println(topic.name() + " restarts without its state.");
-      return;
-    }
-    for (int index = 0; index < topic.partitionCount(); index++) {
-      Partition partition =
-          state.getPartitions().getPartition(PartitionIds.of(topic.topicNumber(), index));
-      var recovered = new StringBuilder();
-      long offset = partition.logStartOffset();
-      for (Tail tail : partition.tails()) {
-        if (offset < tail.startOffset()) {
-          recovered.append(" %d-%d".formatted(offset, tail.startOffset() - 1));
-        }
-        offset = tail.endOffset();
-      }
-      System.out.printf(
-          "%s-%d recovers %s and continues at offset %d.%n",
-          topic.name(),
-          index,
-          recovered.isEmpty() ? "no record" : "offsets" + recovered,
-          partition.tails().getLast().startOffset() + Wal.LOST_OFFSET_COUNT);
-    }
+    RestoreReport.formatLines(replay).forEach(System.out::println);
   }
 }

@@ -3,8 +3,8 @@ package io.tidelog.metadata.model;
 import java.util.List;
 
 /**
- * The offsets of a tail whose WAL an operator has declared lost. They hold abort markers, and then
- * one batch without records.
+ * The offsets of a tail whose WAL an operator has declared lost. They hold transaction markers, and
+ * then one batch without records.
  */
 public record LostRange(int leaderEpoch, long startOffset, long endOffset) {
   public static LostRange of(Tail tail) {

@@ -189,6 +189,26 @@ public final class PartitionTable {
     }
   }
 
+  /** Makes the transactions whose markers may be in the WAL count as committed once it is lost. */
+  void commitTransactionsIfLost(long walEpoch) {
+    for (long partitionId : List.copyOf(getTailIds(walEpoch))) {
+      Partition partition = getPartition(partitionId);
+      List<Tail> tails = new ArrayList<>(partition.tails());
+      tails.replaceAll(
+          tail ->
+              tail.walEpoch() == walEpoch
+                  ? tail.withStart(
+                      tail.startOffset(),
+                      tail.openAtStart().stream().map(OpenTransaction::withCommitIfLost).toList())
+                  : tail);
+      replaceOffsets(
+          partition,
+          partition.logStartOffset(),
+          List.copyOf(tails),
+          partition.lostRanges().stream());
+    }
+  }
+
   private void raiseOffsets(
       Partition partition,
       long logStartOffset,

@@ -21,6 +21,9 @@ final class RestoreTransition {
       new BrokerTransitions(tables).fenceBroker(broker.brokerId(), broker.brokerEpoch());
     }
     for (Wal wal : List.copyOf(tables.fleet.getWals())) {
+      if (!wal.isLost()) {
+        tables.partitions.commitTransactionsIfLost(wal.walEpoch());
+      }
       new WalTransitions(tables).abandonWal(wal.walEpoch());
     }
     tables.partitions.skipLeaderEpochs(SKIPPED_LEADER_EPOCH_COUNT);
