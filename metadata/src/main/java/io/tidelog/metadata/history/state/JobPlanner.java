@@ -25,6 +25,7 @@ import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -257,7 +259,13 @@ final class JobPlanner {
 
     if (hasElapsed(policy.orphanScanIntervalMs(), header.orphanScanTimeMs(), request.timeMs())
         && isAssigned.test(new JobKey(JobKey.Kind.ORPHAN_SCAN, shard))) {
-      return planOrphanScan(shard);
+      // Otherwise a short interval would keep the lowest shards due, and starve the others.
+      return planOrphanScan(
+          IntStream.range(0, indexes.getShardCount())
+              .boxed()
+              .filter(other -> isAssigned.test(new JobKey(JobKey.Kind.ORPHAN_SCAN, other)))
+              .min(Comparator.comparingLong(other -> indexes.getHeader(other).orphanScanTimeMs()))
+              .orElse(shard));
     }
     return isAssigned.test(new JobKey(JobKey.Kind.INDEX_UPDATE, shard))
         ? indexJobPlanner.planJob(shard, policy, request.timeMs())
