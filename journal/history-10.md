@@ -12,6 +12,9 @@ timeout, 5 s and `delete.retention.ms`. `JobTimeCheck` refuses a result with a n
 The timeout grows with the partition's size and with each failure, so a slow pass commits eventually. Recording the commit's time
 in the state instead would have changed the effect of a stored command.
 
+Brokers keep their cached index while they reach no leader, so a controller outage just after a commit also prolongs the value's life.
+For `delete.retention.ms` after an outage, a pass therefore subtracts its duration from the time by which horizons expire.
+
 A worker's other times could wait through a controller outage too, which skipped `history.delete.delay.ms`. The leader now gives a job's
 report the present time before it appends it, and hands out no deletion for an outdated time.
 
@@ -19,7 +22,6 @@ report the present time before it appends it, and hands out no deletion for an o
 A pass that misses its timeout is repeated. The job and its result each have an appended component, which a leader of the previous
 release ignores.
 
-**Limit, by reading.** The check precedes the append, and brokers keep their cached index while they reach no leader. A controller
-outage that begins at the commit and outlasts the timeout therefore still shortens a scan's time by the excess.
+**Limit, by reading.** A worker that started during or after such an outage does not know of it.
 
 **Tests.** `DelayedKeyCompactionTest` and `JobTimeCheckTest`.

@@ -42,6 +42,7 @@
 - **Aged seed 51.** An idle group committed at 49.7 s, and its offsets were absent at 160.6 s, although the retention is two minutes.
   In between, two brokers' clocks were 120 s behind, at 71 s and 104 s, and a controller started three days behind at 116 s.
   The cluster's agreed time may have run ahead, or the commit's timestamp behind. It was not traced, and the logs were not kept.
+  [J1](J1.md) has its likely cause and the rerun.
 - **Aged seed 62.** The workload's one Java Admin client completed no call from 785 s to 905 s, after packet loss and a cut between
   all brokers and the clients. Other clients continued, and every broker restarted meanwhile. It resumed once the drains had ended.
   No record was lost. The cause is unknown, because the run has no log of Kafka's client.

@@ -24,6 +24,11 @@ public interface ClusterClock {
     return 0;
   }
 
+  /** Returns the total duration of the periods without a lower bound that ended within the last {@code windowMs}. */
+  default long getOutageDurationMs(long windowMs) {
+    return 0;
+  }
+
   /** Returns whether the upper bound is known, which it may be before the lower one. */
   default boolean isSynchronized() {
     return getAgreedTimeMs() > 0;

@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import io.tidelog.metadata.protocol.HistoryCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -17,7 +18,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A scan that has received a deleted key's value has delete.retention.ms to reach the tombstone.
@@ -37,8 +38,8 @@ class DelayedKeyCompactionTest {
   private final SimulatedCluster cluster = scenario.cluster;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 4000, 35_000})
-  void keepsATombstoneForItsRetentionAfterTheValueHasDisappeared(long delayMs) {
+  @CsvSource({"1, 0", "4000, 0", "35000, 0", "2500, 50000"})
+  void keepsATombstoneForItsRetentionAfterTheValueHasDisappeared(long delayMs, long controllerOutageMs) {
     cluster.getObjects().setLatencyMs(1, 2);
     appendRecord(1, new byte[1]);
     appendRecord(1, null);
@@ -60,6 +61,11 @@ class DelayedKeyCompactionTest {
     cluster.getScheduler().runFor(2000);
     cluster.getObjects().setLatencyMs(1, 2);
 
+    if (controllerOutageMs > 0) {
+      scenario.runUntilApplied(HistoryCommand.CommitKeyCompaction.class);
+      cluster.getController().deposeLeader(0);
+      cluster.getScheduler().scheduleMs(controllerOutageMs, cluster.getController()::electLeader);
+    }
     for (int step = 0; step < 1000; step++) {
       for (long offset : readOffsets()) {
         lastReadTimesMs[(int) offset] = cluster.getScheduler().getWallTimeMs();

@@ -1,5 +1,7 @@
 package io.tidelog.controller.client;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.SteadyClock;
@@ -23,6 +25,8 @@ public final class SynchronizedClock implements ClusterClock {
   /** Bounds the effect of a monotonic clock that jumps, as it may when a machine resumes. */
   private static final long MAX_EXTRAPOLATION_MS = 5000;
 
+  private static final int MAX_OUTAGE_COUNT = 64;
+
   private record Sample<T>(T value, long receiveTimeNs) {}
 
   private final int reporterId;
@@ -30,6 +34,7 @@ public final class SynchronizedClock implements ClusterClock {
   private final Scheduler scheduler;
   private final ControllerClient controller;
   private final CompletableFuture<Void> readiness = new CompletableFuture<>();
+  private final List<Sample<Long>> outageDurationsMs = new CopyOnWriteArrayList<>();
   private volatile @Nullable Sample<Long> upperBound;
   private volatile @Nullable Sample<Long> lowerBound;
   private volatile long uncertaintyMs;
@@ -78,6 +83,11 @@ public final class SynchronizedClock implements ClusterClock {
   @Override
   public long getUncertaintyMs() {
     return uncertaintyMs;
+  }
+
+  @Override
+  public long getOutageDurationMs(long windowMs) {
+    return outageDurationsMs.stream().filter(outage -> getAgeMs(outage) <= windowMs).mapToLong(Sample::value).sum();
   }
 
   @Override
@@ -148,6 +158,7 @@ public final class SynchronizedClock implements ClusterClock {
       reference = new Sample<>(new TimeBounds(bounds.lowerMs(), upperMs), timeNs);
     }
     if (answer.expiryTimeMs() > 0) {
+      recordOutage(timeNs);
       lowerBound = new Sample<>(answer.expiryTimeMs(), timeNs);
       if (steadyClock == null) {
         // This process may have started after a forward step that the cluster does not follow yet.
@@ -156,5 +167,15 @@ public final class SynchronizedClock implements ClusterClock {
       }
     }
     return lowerBound != null;
+  }
+
+  private void recordOutage(long endTimeNs) {
+    Sample<Long> previous = lowerBound;
+    if (previous != null && getAgeMs(previous) > MAX_EXTRAPOLATION_MS) {
+      outageDurationsMs.add(new Sample<>(getAgeMs(previous), endTimeNs));
+      if (outageDurationsMs.size() > MAX_OUTAGE_COUNT) {
+        outageDurationsMs.removeFirst();
+      }
+    }
   }
 }

@@ -44,7 +44,7 @@ final class KeyFilter {
       long endOffset,
       PassTimes times,
       long deleteRetentionMs) {
-    timeMs = times.lowerTimeMs();
+    timeMs = times.expiryTimeMs();
     newDeleteHorizonMs =
         times.visibleTimeMs() + Math.min(deleteRetentionMs, Long.MAX_VALUE - times.visibleTimeMs());
     this.offsets = offsets;

@@ -1,5 +1,6 @@
 package io.tidelog.history.maintenance;
 
+import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Completions;
 import io.tidelog.history.cleaner.CleanedOutput;
 import io.tidelog.history.cleaner.PassTimes;
@@ -26,11 +27,12 @@ final class KeyCompactionJob {
   private final long deadlineMs;
   private final PassTimes times;
 
-  /** {@code upperTimeMs} is the present upper bound of the cluster's time. */
-  KeyCompactionJob(JobContext context, MaintenanceJob.KeyCompaction job, long upperTimeMs) {
+  KeyCompactionJob(JobContext context, MaintenanceJob.KeyCompaction job, ClusterClock clock) {
+    long upperTimeMs = clock.getTimeMs();
+    long outageMs = clock.getOutageDurationMs(job.partition().policy().deleteRetentionMs());
     deadlineMs = upperTimeMs + job.timeoutMs();
     times =
-        new PassTimes(context.timeMs(), upperTimeMs, deadlineMs + PassTimes.INDEX_TIME_TO_LIVE_MS);
+        new PassTimes(context.timeMs(), context.timeMs() - outageMs, upperTimeMs, deadlineMs + PassTimes.INDEX_TIME_TO_LIVE_MS);
     this.context = context;
     partition = job.partition();
     output = context.createCleanedOutput(usageChanges);

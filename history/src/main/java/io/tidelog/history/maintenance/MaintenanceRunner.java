@@ -228,7 +228,7 @@ public final class MaintenanceRunner {
       case MaintenanceJob.ObjectMerge merge -> new ObjectMergeJob(context, merge).runJob();
       case MaintenanceJob.IndexUpdate update -> new IndexUpdateJob(context, update).runJob();
       case MaintenanceJob.KeyCompaction compaction ->
-          new KeyCompactionJob(context, compaction, clock.getTimeMs()).runJob();
+          new KeyCompactionJob(context, compaction, clock).runJob();
       case MaintenanceJob.Erasure erasure -> new ErasureJob(context, erasure).runJob();
       case MaintenanceJob.OrphanScan scan -> new OrphanScanJob(context, scan).runJob();
       case MaintenanceJob.Deletion(List<ObjectId> objectIds) ->
