@@ -29,7 +29,9 @@ not wait for reports if the other hosts' brokers were fenced. The seeded test sh
 **Cost.** Two clocks that never agreed delay expiry by their difference. A new leader with fewer than three reporting hosts gives no
 time for up to 3 s while another host is known. The exchange has appended components, and both releases accept each other's.
 
-**Limit.** A host that starts alone has no second clock and no reference, so its stored times follow its own clock.
+**Still open.** A host with the only controller that starts alone has no second clock and no reference. It reads the same values whether
+its clock is right or slow, so its stored times follow that clock; the only alternative is to serve nothing.
+`ClockAgreementTest.storesNoEarlyTimeIfASlowHostStartsAlone` shows this, and is expected to fail.
 
 **Tests.** `ClockAgreementTest`: `boundsTheTimeByTwoClocksAndRecoversOnceOneIsCorrected`, `ignoresAStepOfOneOfTwoClocks`,
 `ignoresAWrongClockAfterTheLeadersHostHasFailed` and the seeded `containsTheTrueTimeThroughDelaysElectionsAndRestarts`.

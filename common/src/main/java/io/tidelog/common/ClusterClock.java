@@ -24,7 +24,10 @@ public interface ClusterClock {
     return 0;
   }
 
-  /** Returns the total duration of the periods without a lower bound that ended within the last {@code windowMs}. */
+  /**
+   * Returns the total duration of the periods without a lower bound that ended within the last
+   * {@code windowMs}.
+   */
   default long getOutageDurationMs(long windowMs) {
     return 0;
   }

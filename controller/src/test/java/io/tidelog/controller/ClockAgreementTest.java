@@ -218,6 +218,16 @@ final class ClockAgreementTest {
     assertSafeBoundsFor(900_000, 0);
   }
 
+  @Test
+  @ExpectedFailure(bug = "coordinators-3")
+  void storesNoEarlyTimeIfASlowHostStartsAlone() {
+    fixture = new ClockFixture(1, 0, 1);
+    fixture.skewsMs[0] = -DAY_MS;
+    fixture.fenceBroker(1);
+
+    assertSafeBoundsFor(10_000, 0);
+  }
+
   static IntStream listSeeds() {
     return IntStream.range(0, 100);
   }

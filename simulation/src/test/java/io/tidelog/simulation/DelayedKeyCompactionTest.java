@@ -1,6 +1,5 @@
 package io.tidelog.simulation;
 
-import io.tidelog.metadata.protocol.HistoryCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +39,8 @@ class DelayedKeyCompactionTest {
 
   @ParameterizedTest
   @CsvSource({"1, 0", "4000, 0", "35000, 0", "2500, 50000"})
-  void keepsATombstoneForItsRetentionAfterTheValueHasDisappeared(long delayMs, long controllerOutageMs) {
+  void keepsATombstoneForItsRetentionAfterTheValueHasDisappeared(
+      long delayMs, long controllerOutageMs) {
     cluster.getObjects().setLatencyMs(1, 2);
     appendRecord(1, new byte[1]);
     appendRecord(1, null);

@@ -1,7 +1,5 @@
 package io.tidelog.controller.client;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.SteadyClock;
@@ -10,7 +8,9 @@ import io.tidelog.metadata.protocol.ClockQuery.AgreedTime;
 import io.tidelog.metadata.protocol.ClockQuery.LeaderTime;
 import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
 import io.tidelog.metadata.protocol.ControllerClient;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +87,10 @@ public final class SynchronizedClock implements ClusterClock {
 
   @Override
   public long getOutageDurationMs(long windowMs) {
-    return outageDurationsMs.stream().filter(outage -> getAgeMs(outage) <= windowMs).mapToLong(Sample::value).sum();
+    return outageDurationsMs.stream()
+        .filter(outage -> getAgeMs(outage) <= windowMs)
+        .mapToLong(Sample::value)
+        .sum();
   }
 
   @Override

@@ -96,7 +96,8 @@ public final class PartitionCleaner {
                   mappedOffset == cleanOffset
                       ? PassOutcome.NO_PROGRESS
                       : mapFull ? PassOutcome.MAP_FULL : PassOutcome.COMPLETE;
-              return outcome == PassOutcome.NO_PROGRESS && times.expiryTimeMs() < state.deleteHorizonMs()
+              return outcome == PassOutcome.NO_PROGRESS
+                      && times.expiryTimeMs() < state.deleteHorizonMs()
                   ? CompletableFuture.completedFuture(
                       createResult(
                           extents,

@@ -32,7 +32,11 @@ final class KeyCompactionJob {
     long outageMs = clock.getOutageDurationMs(job.partition().policy().deleteRetentionMs());
     deadlineMs = upperTimeMs + job.timeoutMs();
     times =
-        new PassTimes(context.timeMs(), context.timeMs() - outageMs, upperTimeMs, deadlineMs + PassTimes.INDEX_TIME_TO_LIVE_MS);
+        new PassTimes(
+            context.timeMs(),
+            context.timeMs() - outageMs,
+            upperTimeMs,
+            deadlineMs + PassTimes.INDEX_TIME_TO_LIVE_MS);
     this.context = context;
     partition = job.partition();
     output = context.createCleanedOutput(usageChanges);
