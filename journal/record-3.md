@@ -8,6 +8,10 @@ kept asking the former owner for Metadata.
 **Fix.** `StaleViewGuard` closes the connection if the view is over 3 s old and no fence read succeeds within 2 s. After an error
 response, the client would ask the same broker again. The evidence is that of [record-7](record-7.md).
 
-**Cost.** During a controller outage, a broker without a working WAL answers none of these requests.
+**Failed attempt.** With only that, all producers resumed, but 10 of 20 consumers did not. A Java consumer reconnects to its leader
+in order to fetch, and prefers an open or opening connection for Metadata. So ApiVersions is refused too, and without a wait once a fence
+read has failed or is overdue.
+
+**Cost.** During a controller outage, a broker without a working WAL accepts no new client.
 
 **Tests.** `IsolatedBrokerTest`, `FenceCheckTest`.

@@ -21,4 +21,6 @@ less than the default time to a takeover, or within 3 s if heartbeats arrive whi
 **Cost.** A broker that has lost both the controllers and its WAL serves no Fetch. Without a controller, it reads the fence up to
 four more times a second, and a Fetch after an idle period waits 10 ms.
 
-**Tests.** `IsolatedBrokerTest`, `FenceCheckTest`.
+**Tests.** `IsolatedBrokerTest`, `FenceCheckTest`. The finder's script `former-owner-fetch` gives kcat only the former owner's
+address, so kcat now fails to connect. Its replacement `former-owner-refuses-fetch` requires no stale record from that address, and the
+right records once kcat has a second one.

@@ -13,11 +13,12 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Closes a connection instead of answering from the view of a broker that may have been taken over.
- * After an error, a client would ask the same broker again.
+ * After an error, a client would ask the same broker again. A Java client also prefers any connection that is open or opening, so the handshake must fail too, and soon without a wait.
  */
 public final class StaleViewGuard implements EncodingHandler {
   private static final Set<ApiKeys> VIEW_APIS =
       Set.of(
+          ApiKeys.API_VERSIONS,
           ApiKeys.METADATA,
           ApiKeys.FIND_COORDINATOR,
           ApiKeys.DESCRIBE_CLUSTER,
@@ -54,7 +55,7 @@ public final class StaleViewGuard implements EncodingHandler {
     if (fenceCheck.checkView(startNs, nowNs)) {
       return handler.handleRequest(request, client);
     }
-    if (nowNs - startNs >= FenceCheck.TIMEOUT_NS) {
+    if (nowNs - startNs >= FenceCheck.TIMEOUT_NS || fenceCheck.isIsolated(nowNs)) {
       return CompletableFuture.failedFuture(
           new MalformedRequestException(
               request.body().apiKey()

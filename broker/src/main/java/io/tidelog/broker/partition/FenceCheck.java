@@ -3,7 +3,6 @@ package io.tidelog.broker.partition;
 import io.tidelog.controller.client.ViewFreshness;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
@@ -22,12 +21,15 @@ public final class FenceCheck {
 
   private final Supplier<ViewFreshness> viewFreshness;
   private final Supplier<CompletableFuture<Boolean>> confirmOwnership;
-  private final AtomicBoolean readPending = new AtomicBoolean();
+  private boolean readPending;
 
-  /** The start of the latest read that found no fence. */
-  private volatile long readTimeNs;
+  private long pendingTimeNs;
 
-  private volatile boolean hasRead;
+  /** The start of the latest completed read. */
+  private long readTimeNs;
+
+  private boolean hasRead;
+  private boolean hasFailed;
 
   public FenceCheck(
       Supplier<ViewFreshness> viewFreshness,
@@ -46,19 +48,24 @@ public final class FenceCheck {
     return viewFreshness.get().isRecent(nowNs) || checkFence(startNs, nowNs);
   }
 
+  /** Returns whether the view is old, and the fence read has just failed or is overdue. */
+  public synchronized boolean isIsolated(long nowNs) {
+    return !viewFreshness.get().isRecent(nowNs)
+        && ((readPending && nowNs - pendingTimeNs >= TIMEOUT_NS)
+            || (hasFailed && nowNs - readTimeNs < TIMEOUT_NS));
+  }
+
   /** Starts the next read before the last one is too old, so that steady traffic never waits. */
-  private boolean checkFence(long startNs, long nowNs) {
-    if (!hasReadSince(nowNs - MAX_READ_AGE_NS / 2) && readPending.compareAndSet(false, true)) {
+  private synchronized boolean checkFence(long startNs, long nowNs) {
+    if (!hasReadSince(nowNs - MAX_READ_AGE_NS / 2) && !readPending) {
+      pendingTimeNs = nowNs;
+      readPending = true;
       var _ =
           confirmOwnership
               .get()
               .thenAccept(
                   confirmed -> {
-                    if (confirmed) {
-                      readTimeNs = nowNs;
-                    }
-                    hasRead = confirmed;
-                    readPending.set(false);
+synchronized (this) { readTimeNs = nowNs; hasRead = confirmed; hasFailed = !confirmed; readPending = false; }
                   });
     }
     return hasReadSince(startNs - MAX_READ_AGE_NS);

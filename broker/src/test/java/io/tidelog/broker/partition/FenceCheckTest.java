@@ -51,6 +51,19 @@ class FenceCheckTest {
     assertFalse(checkOwnership(6500));
   }
 
+  @Test
+  void reportsIsolationOnceTheFenceReadIsOverdueOrHasFailed() {
+    assertFalse(checkOwnership(5000));
+    assertFalse(check.isIsolated(toNs(6000)));
+    assertTrue(check.isIsolated(toNs(7000)));
+    fenceRead.complete(true);
+    assertFalse(checkOwnership(8000));
+    assertFalse(check.isIsolated(toNs(8000)));
+    fenceRead.complete(false);
+    assertTrue(check.isIsolated(toNs(8010)));
+    assertFalse(check.isIsolated(toNs(60_000)));
+  }
+
   private boolean checkOwnership(long timeMs) {
     return check.checkOwnership(toNs(timeMs), toNs(timeMs));
   }

@@ -1,5 +1,6 @@
 package io.tidelog.system.protocol;
 
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static io.tidelog.system.protocol.ProtocolFixture.describePartition;
@@ -41,6 +42,10 @@ class IsolatedBrokerTest {
         assertError(Errors.NOT_LEADER_OR_FOLLOWER, fetchPartition(client, TOPIC, 0).errorCode());
         client.sendRequest(new MetadataRequestData(), 12);
         assertTrue(client.isClosedByServer());
+        try (WireClient reconnected = fixture.connectTo(0)) {
+          reconnected.sendRequest(new ApiVersionsRequestData(), 0);
+          assertTrue(reconnected.isClosedByServer());
+        }
       } finally {
         controller.resumeProcess();
       }
