@@ -13,8 +13,4 @@ object store, which is a new feature. The log is no substitute, since retention 
 The partition keeps the data in doubt. With default settings the retry must be at least 15 minutes late, and the default delivery
 timeouts of Java and librdkafka are 2 and 5 minutes.
 
-**A related case is fixed.** A producer that had resumed after an expiry got a sequence error for a retry before its last five batches,
-and Java then stored it again. The entry now has its first stored sequence, in the field that [clients-1](clients-1.md) describes.
-
-**Tests.** `DuplicateEvidenceTest.recognizesOldBatchesOfResumedProducerFromItsFirstStoredSequence`.
-`appendsNoRetryAfterTheProducersExpiry` is expected to fail.
+**Test.** `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` is expected to fail.

@@ -13,7 +13,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Closes a connection instead of answering from the view of a broker that may have been taken over.
- * After an error, a client would ask the same broker again. A Java client also prefers any connection that is open or opening, so the handshake must fail too, and soon without a wait.
+ * After an error, a client would ask the same broker again. A Java client also prefers any
+ * connection that is open or opening, so the handshake must fail too, and soon without a wait.
  */
 public final class StaleViewGuard implements EncodingHandler {
   private static final Set<ApiKeys> VIEW_APIS =

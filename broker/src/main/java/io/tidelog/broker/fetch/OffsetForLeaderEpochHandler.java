@@ -74,7 +74,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
         : new TimestampedOffset(
             leader.getLostRanges().stream()
                 .filter(range -> range.leaderEpoch() == leaderEpoch)
-                .mapToLong(LostRange::startOffset)
+                .mapToLong(LostRange::getEpochEndOffset)
                 .findFirst()
                 .orElse(leader.getHighWatermark()),
             -1,

@@ -65,7 +65,12 @@ public final class FenceCheck {
               .get()
               .thenAccept(
                   confirmed -> {
-synchronized (this) { readTimeNs = nowNs; hasRead = confirmed; hasFailed = !confirmed; readPending = false; }
+                    synchronized (this) {
+                      readTimeNs = nowNs;
+                      hasRead = confirmed;
+                      hasFailed = !confirmed;
+                      readPending = false;
+                    }
                   });
     }
     return hasReadSince(startNs - MAX_READ_AGE_NS);

@@ -26,6 +26,14 @@ public record LostRange(int leaderEpoch, long startOffset, long endOffset) {
     return offset;
   }
 
+  /**
+   * Returns the highest position of its leader epoch that needs no truncation. A consumer can have
+   * read a sealed tail to its end, and Fetch refuses the positions inside it.
+   */
+  public long getEpochEndOffset() {
+    return endOffset - startOffset == Wal.LOST_OFFSET_COUNT ? startOffset : endOffset;
+  }
+
   public boolean containsOffset(long offset) {
     return offset >= startOffset && offset < endOffset;
   }

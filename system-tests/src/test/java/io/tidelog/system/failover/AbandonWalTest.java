@@ -18,15 +18,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -115,6 +119,57 @@ class AbandonWalTest {
           } while (client.pollRecords(Duration.ofMillis(200)).isEmpty());
         }
       }
+    }
+  }
+
+  @Test
+  void keepsThePositionAtTheEndOfALostSealedTail() throws Exception {
+    try (var fixture = new FailoverFixture(3, Map.of());
+        var consumer =
+            KafkaClients.createConsumer(
+                fixture.cluster.getBootstrap(), Map.of("auto.offset.reset", "none"))) {
+      fixture.restoreBrokers();
+      var _ = fixture.createTopic(TOPIC, 1, 2);
+      fixture.setObjectStoreAvailable(false);
+      sendRecord(fixture, "lost");
+      int lostEpoch = fixture.getPartitions(TOPIC).getFirst().leaderEpoch();
+      fixture.moveTopic(TOPIC, 0);
+      sendRecord(fixture, "next");
+
+      abandonWalOfBroker2(fixture);
+
+      var partition = new TopicPartition(TOPIC, 0);
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, new OffsetAndMetadata(1, Optional.of(lostEpoch), ""));
+      assertEquals("next", KafkaClients.pollRecords(consumer, 1).getFirst().value());
+    }
+  }
+
+  @Test
+  void reportsNoLostEpochWithALaterLastStableOffset() throws Exception {
+    try (var fixture = new FailoverFixture(3, Map.of());
+        var admin = fixture.cluster.createKafkaAdmin();
+        var producer =
+            KafkaClients.createProducer(
+                fixture.cluster.getBootstrap(), Map.of("transactional.id", "open"))) {
+      fixture.restoreBrokers();
+      var _ = fixture.createTopic(TOPIC, 1, 2);
+      int lostEpoch = fixture.getPartitions(TOPIC).getFirst().leaderEpoch();
+      abandonWalOfBroker2(fixture);
+      producer.initTransactions();
+      producer.beginTransaction();
+      long offset = producer.send(new ProducerRecord<>(TOPIC, "open")).get().offset();
+
+      var partition = new TopicPartition(TOPIC, 0);
+      var result =
+          admin
+              .listOffsets(
+                  Map.of(partition, OffsetSpec.latest()),
+                  new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+              .partitionResult(partition)
+              .get();
+      assertEquals(offset, result.offset());
+      assertEquals(Optional.of(lostEpoch + 1), result.leaderEpoch());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tidelog.system.protocol;
 
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static io.tidelog.system.protocol.ProtocolFixture.describePartition;
@@ -14,6 +13,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.system.compatibility.WireClient;
 import java.time.Duration;
 import java.util.Map;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
