@@ -1,7 +1,9 @@
 package io.tidelog.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
@@ -17,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -67,6 +70,15 @@ class WalRecoveryFuzzTest {
     Map<Outcome, Integer> counts = runCases(damage, Target.LAST_FRAMES, CASE_COUNT / 10);
 
     assertTrue(counts.containsKey(Outcome.REPORTED_CORRUPT), counts::toString);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J38", deterministic = false)
+  @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void servesNoWrongContentUnderAValidChecksum() {
+    Map<Outcome, Integer> counts = runCases(Damage.VALID_CHECKSUM, Target.ANY_BLOCK, 50);
+
+    assertFalse(counts.containsKey(Outcome.WRONG_CONTENT), counts::toString);
   }
 
   private static Map<Outcome, Integer> runCases(Damage damage, Target target, int caseCount) {

@@ -62,6 +62,7 @@ final class FakeFleet implements ConsoleBackend {
   volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
   volatile boolean hasLeader = true;
+  volatile boolean brokersAnswer = true;
   volatile String additionalMetrics = "";
   volatile int failedBrokerId = Broker.NO_BROKER;
 
@@ -79,7 +80,7 @@ final class FakeFleet implements ConsoleBackend {
                 "Bucket tidelog", "https://object-service-0:9000", "available", null));
     return hasLeader
         ? new HealthSample(
-            describeCluster(), List.of(), services, fetchMetrics(view.brokers().values()))
+            describeCluster(), List.of(), services, fetchMetrics(brokersAnswer ? view.brokers().values() : List.of()))
         : new HealthSample(
             null,
             List.of(Problem.of(Problem.Kind.NO_CONTROLLER_LEADER, NO_LEADER_MESSAGE)),
@@ -191,7 +192,7 @@ final class FakeFleet implements ConsoleBackend {
                         committedOffsets);
               }
             });
-    return List.of(offsets);
+    return brokersAnswer ? List.of(offsets) : List.of();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tidelog.system.history;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
@@ -22,6 +23,24 @@ final class ColdFetchTest {
   @RegisterExtension
   private static final HistoryCluster HISTORY =
       new HistoryCluster(Map.of("balancer.enabled", "false"));
+
+  @Test
+  @ExpectedFailure(bug = "history-19", deterministic = false)
+  void waitsForMinBytesOfColdRecords() {
+    TopicPartition partition = HISTORY.createTopic("backlog", Map.of());
+    HISTORY.produceRecords(partition, 0, 300, System.currentTimeMillis());
+    HISTORY.evictFromHotCache(partition);
+    HISTORY.produceRecords(partition, 300, 1200, System.currentTimeMillis());
+
+    var request =
+        Batches.createFetchRequest("backlog", 0, 1).setMinBytes(800_000).setMaxWaitMs(20_000);
+    try (var client = new WireClient(HISTORY.cluster.getKafkaAddress(HISTORY.getOwnerId(partition)))) {
+      int sizeBytes =
+          Batches.getOnlyResult(client.<FetchResponseData>callBroker(request, 12)).records().sizeInBytes();
+
+      assertTrue(sizeBytes >= request.minBytes(), "sizeBytes=" + sizeBytes);
+    }
+  }
 
   @Test
   void servesEveryColdPartitionOfAClientWithoutASession() {
