@@ -80,7 +80,10 @@ final class FakeFleet implements ConsoleBackend {
                 "Bucket tidelog", "https://object-service-0:9000", "available", null));
     return hasLeader
         ? new HealthSample(
-            describeCluster(), List.of(), services, fetchMetrics(brokersAnswer ? view.brokers().values() : List.of()))
+            describeCluster(),
+            List.of(),
+            services,
+            fetchMetrics(brokersAnswer ? view.brokers().values() : List.of()))
         : new HealthSample(
             null,
             List.of(Problem.of(Problem.Kind.NO_CONTROLLER_LEADER, NO_LEADER_MESSAGE)),

@@ -34,9 +34,12 @@ final class ColdFetchTest {
 
     var request =
         Batches.createFetchRequest("backlog", 0, 1).setMinBytes(800_000).setMaxWaitMs(20_000);
-    try (var client = new WireClient(HISTORY.cluster.getKafkaAddress(HISTORY.getOwnerId(partition)))) {
+    try (var client =
+        new WireClient(HISTORY.cluster.getKafkaAddress(HISTORY.getOwnerId(partition)))) {
       int sizeBytes =
-          Batches.getOnlyResult(client.<FetchResponseData>callBroker(request, 12)).records().sizeInBytes();
+          Batches.getOnlyResult(client.<FetchResponseData>callBroker(request, 12))
+              .records()
+              .sizeInBytes();
 
       assertTrue(sizeBytes >= request.minBytes(), "sizeBytes=" + sizeBytes);
     }

@@ -1,0 +1,120 @@
+# Open bugs
+
+The README's "Known issues" describes each bug. Ids with a J come from this journal, the documents and the tests of `8f42828f`.
+The others come from independent tests, whose reports are in `findings/`. The README's ways to avoid a bug follow from its
+control run or its cause, and most were not tested separately.
+
+The scripts are the testers' own, with the same checks. Only the paths of their clients changed, because a script's namespace has no route
+for downloads. Those in `findings/limits` and `findings/console` are new. A bug with several scripts runs one of them in CI.
+
+| Bug | State | Expected-to-fail test |
+|---|---|---|
+| J34 | Not tried | See its file |
+| J35 | Not tried | See its file |
+| J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
+| J13 | Not tried | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
+| clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
+| J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
+| recovery-5 | Not tried | See its file |
+| J12 | Not tried | See its file |
+| J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
+| J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
+| coordinators-15 | See [coordinators-15.md](coordinators-15.md) | See its file |
+| J31 | See [J31.md](J31.md) | `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches` |
+| J38 | Not tried | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum` |
+| history-7 | Not tried | `findings/history/merge_extends_retention.py` |
+| history-8 | Not tried | `findings/history/merge_postpones_compaction.py` |
+| operator-17 | Not tried | `findings/operator/upgrade_never_erases.py` |
+| history-13 | Not tried | `findings/history/stale_prefetched_lookup.py` |
+| J44 | Not tried | `DeletedUserTest.refusesWritesOnAnOpenConnection`, for the deleted user only |
+| J43 | Not tried | None: it needs a Kubernetes cluster |
+| J54 | Not tried | `DuplicateTimestampTest.answersARetryWithTheStoredAppendTime`, for the append time only |
+| J37 | Not tried | None: it needs a later release that fixes such a command |
+| guards-7 | Not tried | `findings/coordinators/groups-exhaust-heap.py` |
+| guards-8 | Not tried | `findings/guards/consumer-assignments-exhaust-heap.py --min-memory` |
+| guards-9 | Not tried | `findings/guards/streams-topology-exhausts-heap.py` |
+| guards-10 | Not tried | `findings/guards/metadata-burst-exhausts-heap.py` |
+| guards-4 | Not tried | `findings/guards/recompression-exhausts-heap.py` |
+| core-6 | Not tried | `findings/core/large-batch-heap` |
+| storage-5 | Not tried | `findings/storage/small_fetches_retain_extents.py` |
+| core-10 | Not tried | `findings/core/retired-wal-memory` |
+| fleet-10 | Not tried | `findings/fleet/large-wal-exhausts-recoverer-heap` |
+| record-10 | Not tried | `findings/record/shutdown-halts` |
+| J18 | Not tried | Those of record-10 and core-10, which end in that halt |
+| J17 | Not tried | None: no input is known that makes a job end its broker |
+| record-11 | Not tried | `findings/record/cut-between-requests` |
+| record-9 | Not tried | `findings/record/unreachable-broker-refilled` |
+| J25 | Not tried | `findings/limits/peer_cut_stalls_transaction.py`, for the cut between two brokers only |
+| fleet-1 | Not tried | `findings/fleet/blocklisted-writer-stays-offline` |
+| fleet-5 | Not tried | `findings/operator/wal_waits_for_dead_volume_service.py` |
+| operator-9 | Not tried | `findings/operator/mirror_not_replaced.py` |
+| fleet-3 | Not tried | `findings/fleet/small-wal-restart-leaves-partitions-offline` |
+| trace-4 | Not tried | `findings/trace/transactional-ids-exceed-wal.py` |
+| J36 | Not tried | `findings/limits/restart_beside_dead_controller.py`, for the missing leader only |
+| core-7 | Not tried | `findings/core/move-without-controllers` |
+| fleet-4 | Not tried | `findings/fleet/stalled-takeover-blocks-drain` |
+| fleet-6 | Not tried | `findings/fleet/kill-during-scale-out` |
+| J51 | Not tried | `findings/limits/full_wal_blocks_producer.py`, for the full WAL only |
+| fleet-11 | Not tried | `findings/fleet/takeovers-stop-at-attachment-limit` |
+| fleet-9 | Not tried | `findings/fleet/autoscaler-shrinks-in-store-outage` |
+| fleet-2 | Not tried | `findings/fleet/interrupted-rbd-create` |
+| operator-5 | Not tried | `findings/operator/shared_host_id_blocks_restart.py` |
+| admin-8 | Not tried | `findings/admin/successor_unreachable_by_brokers.py` |
+| operator-22 | Not tried | `findings/operator/foreign_disk_blocks_quorum.py` |
+| fleet-12 | Not tried | `findings/fleet/coordinators-offline-beyond-capacity` |
+| fleet-13 | Not tried | `findings/fleet/healthy-broker-evacuated-after-burst` |
+| J16 | Not tried | That of fleet-13, which has the same symptom. The common cause is not proven |
+| record-2 | Not tried | `findings/record/rebootstrap-strands-producer` |
+| record-5 | Not tried | `findings/clients/admin-after-freeze` |
+| J5 | Not tried | `findings/limits/send_offsets_hangs.py` |
+| clients-8 | Not tried | `findings/clients/kafka-python-offsets` |
+| clients-3 | Not tried | `findings/clients/scheduled-poll` |
+| clients-6 | Not tried | `findings/clients/admin-after-scale-in` |
+| J9 | Not tried | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
+| J27 | Not tried | `findings/limits/moves_postpone_session_timeout.py` |
+| J19 | Not tried | None: it needs a stall inside librdkafka at a second point, for which there was no time |
+| J20 | Not tried | `findings/limits/timeout_after_purge_is_fatal.py` |
+| J10 | Not tried | None: the defect is in a client that CI does not install |
+| J28 | Not tried | None: it occurred only sometimes, and its trigger is unknown |
+| J11 | Not tried | None: CI does not install the Go clients |
+| J33 | Not tried | None: CI does not install franz-go, and the part about librdkafka was found by reading |
+| core-8 | Not tried | `findings/history/large_limit_blocks_tail_reads.py` |
+| history-9 | Not tried | `findings/history/waiting_partitions_block_others.py` |
+| core-9 | Not tried | `findings/core/commit-behind-full-wal` |
+| coordinators-14 | Not tried | `findings/coordinators/large-group-locks-out-others.py` |
+| trace-3 | Not tried | `findings/trace/large-transactions-evict-ids.py` |
+| storage-8 | Not tried | `findings/storage/slow_read_of_many_partitions.py` |
+| core-11 | Not tried | `findings/core/request-behind-moving-fetch` |
+| history-17 | Not tried | `findings/history/cold_response_exceeds_limit.py` |
+| history-19 | Not tried | `ColdFetchTest.waitsForMinBytesOfColdRecords` |
+| clients-9 | Not tried | `findings/clients/find-hanging` |
+| storage-3 | Not tried | `findings/storage/key_compaction_starves_shards.py` |
+| history-18 | Not tried | `findings/history/merge_result_too_large.py` |
+| operator-18 | Not tried | `findings/operator/certificate_not_reloaded.py` |
+| guards-5 | Not tried | `findings/guards/user-name-breaks-status.py` |
+| guards-16 | Not tried | `findings/guards/lag-scrapes-block-console.py` |
+| J29 | Not tried | None: no known fault produces such a range |
+| operator-7 | Not tried | `findings/operator/restore_hangs_with_host_id.py` |
+| operator-6 | Not tried | `findings/operator/inspect_wal_detached.py` |
+| operator-23 | Not tried | `findings/operator/comma_in_directory.py` |
+| history-16 | Not tried | `findings/history/late_object_deletion.py` |
+| J52 | Not tried | None: found by reading, and the window lies between two consecutive system calls |
+| console-1 | Not tried | `ConsoleAccuracyTest.showsNoLatencyWhileNoBrokerAnswers` |
+| console-2 | Not tried | `findings/console/failing_volume_service_available.py` |
+| console-3 | Not tried | `ConsoleAccuracyTest.stopsReportingTheDrainOfAFencedBroker` |
+| console-4 | Not tried | `ConsoleAccuracyTest.dropsNoGroupWithoutMarkingTheListAsIncomplete`, for the groups only |
+| console-5 | Not tried | `ConsoleAccuracyTest.showsTheFirstMatchesOfANewFilter`, `ConsoleAccuracyTest.rejectsAWrongTokenInALink` |
+| J4, J6, J7, J8, J21, J22, J24, J26, J39, J45, J46, J47, J48, J49, J50, J53, J55 | Not tried | None: speed figures, or not reproduced. The README names their commands |
+
+## Gaps in the tests
+
+These are defects of the tests and their reports, so no test of the product shows them. None was tried.
+
+| Id | Gap |
+|---|---|
+| J23 | The results in `docs/fault-test.md` omit the failures of aged seeds 51 and 62, which [open-findings.md](open-findings.md) has |
+| J56 | `COPIED_HISTORY` subtracts the broker's own count of maintenance reads, and allows a quarter of the stored bytes |
+| J57 | Below four cores, the aged run is skipped and the rate is quartered. Without user namespaces, the fault test is skipped |
+| J58 | The `load` profile has no retention and no stock clients, and two bounds on cost were loosened |
+| J59 | The 5 s bound is not checked for fetches, commits or transactions. Dense offsets are not checked with transactions or compaction. False fencing passes |
+| J60 | Amazon S3, EBS and the loss of a physical disk's write cache were never tested. The models and the takeover test on devices are outside CI |
