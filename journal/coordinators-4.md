@@ -14,7 +14,7 @@ Rejected: waiting for the tombstones in the load deadlocks, since they need that
 written needs state in three threads, and stops commits while the WAL is full.
 
 **Where the corrections live.** Kafka 4.4.1 was not released, and it would fix only coordinators-5. A check outside the coordinator's
-event races with other events, so `CorrectedShard` extends Kafka's state machine. Its constructors are package-private, so five classes
+event races with other events, so `CorrectedShard` extends Kafka's state machine. Its constructors are package-private, so its classes
 are in Kafka's package, and an upgrade of Kafka must compare `CoordinatorFactory` and `CorrectedShardBuilder` with Kafka's builders.
 
 **Tests.** `CorrectedShardTest.keepsAPendingOffsetOfARecreatedTopic` and `keepsACommittedOffsetBesideAPendingOneOfTheDeletedTopic`.

@@ -1,5 +1,10 @@
 package io.tidelog.simulation;
 
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
@@ -88,5 +93,26 @@ class GroupCoordinatorTest {
 
       assertFalse(groups.getService().getFailure().isDone());
     }
+  }
+
+  @Test
+  void expiresAMemberWhoseDepartureWasRolledBack() {
+    assertEquals(Errors.NONE, awaitHeartbeat(sendHeartbeat(0)));
+    groups.failNextAppend();
+    assertEquals(Errors.NOT_COORDINATOR, awaitHeartbeat(sendHeartbeat(-1)));
+
+    cluster.getScheduler().runFor(60_000);
+
+    assertEquals(Errors.GROUP_ID_NOT_FOUND, awaitHeartbeat(sendHeartbeat(-1)));
+  }
+
+  private CompletableFuture<ApiMessage> sendHeartbeat(int memberEpoch) {
+    return groups.handleRequest(new ConsumerGroupHeartbeatRequest(
+        new ConsumerGroupHeartbeatRequestData().setGroupId("group").setMemberId("member").setMemberEpoch(memberEpoch)
+            .setRebalanceTimeoutMs(1000).setSubscribedTopicNames(List.of("events")).setTopicPartitions(List.of()), (short) 1));
+  }
+
+  private Errors awaitHeartbeat(CompletableFuture<ApiMessage> response) {
+    return Errors.forCode(((ConsumerGroupHeartbeatResponseData) cluster.getScheduler().awaitResult(response)).errorCode());
   }
 }

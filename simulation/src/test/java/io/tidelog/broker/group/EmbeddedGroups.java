@@ -1,5 +1,6 @@
 package io.tidelog.broker.group;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiRegistry;
@@ -31,6 +32,7 @@ import org.apache.kafka.coordinator.group.ScheduledGroupCoordinator;
 public final class EmbeddedGroups {
   private final ApiRegistry registry = new ApiRegistry();
 
+  private final AtomicBoolean appendFails = new AtomicBoolean();
   private final Scheduler scheduler;
   private final GroupService service;
 
@@ -40,10 +42,15 @@ public final class EmbeddedGroups {
     var logAccess = new LogAccess(log, scheduler);
     service =
         new GroupService(
-            new GroupSettings(settings), logAccess, verifier, clock, new SingleThread(scheduler));
+            new GroupSettings(settings), logAccess, verifier, clock, new SingleThread(scheduler, appendFails));
     log.addListener(logAccess);
     log.addListener(service);
     GroupApis.registerHandlers(registry, service, logAccess);
+  }
+
+  /** Refuses the coordinator's next write, as a full WAL or a paused partition does. */
+  public void failNextAppend() {
+    appendFails.set(true);
   }
 
   public GroupService getService() {
@@ -74,7 +81,7 @@ public final class EmbeddedGroups {
                     : body.getErrorResponse(Errors.maybeUnwrapException(failure)).data());
   }
 
-  private record SingleThread(Scheduler scheduler) implements CoordinatorThreads {
+  private record SingleThread(Scheduler scheduler, AtomicBoolean appendFails) implements CoordinatorThreads {
     @Override
     public Executor getMetadataExecutor() {
       return scheduler;
@@ -98,6 +105,9 @@ public final class EmbeddedGroups {
     /** Only the wait for WAL space can be incomplete. It times out at once. */
     @Override
     public <T> T awaitLogOperation(Supplier<CompletableFuture<T>> operation) {
+      if (appendFails.getAndSet(false)) {
+ throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+}
       CompletableFuture<T> result;
       try {
         result = operation.get();

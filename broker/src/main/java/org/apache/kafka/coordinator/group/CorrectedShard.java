@@ -23,6 +23,7 @@ import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 final class CorrectedShard extends GroupCoordinatorShard {
   private final GroupMetadataManager groups;
   private final RetainingOffsetManager offsets;
+  private final SessionTimerRepair sessionTimers;
 
   CorrectedShard(
       LogContext logContext,
@@ -36,6 +37,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
     super(logContext, groups, offsets, time, timer, config, metrics, shardMetrics);
     this.groups = groups;
     this.offsets = offsets;
+    sessionTimers = new SessionTimerRepair(groups, timer);
   }
 
   /**
@@ -62,6 +64,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
   public void replay(long offset, long producerId, short producerEpoch, CoordinatorRecord record) {
     super.replay(offset, producerId, producerEpoch, record);
     offsets.getEmptyGroupTimes().replayRecord(record);
+    sessionTimers.replayRecord(record);
   }
 
   private boolean needsConversion(String groupId) {
