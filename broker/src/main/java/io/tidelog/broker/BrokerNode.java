@@ -225,7 +225,7 @@ public final class BrokerNode implements Node {
       return false;
     }
 
-    return listening && history.hasStoreAccess() && log.hasOpenWal() && isLogProgressing();
+    return listening && history.hasStoreAccess() && log.hasOpenWal() && !log.isWalStalled() && isLogProgressing();
   }
 
   /** Drains this broker. Completes at once if no other broker can take its partitions. */

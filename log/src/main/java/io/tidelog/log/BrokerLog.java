@@ -59,6 +59,7 @@ public final class BrokerLog implements Log {
   private volatile List<PartitionLoad> partitionLoads = List.of();
   private volatile long lastTickNs;
   private volatile boolean walOpen;
+  private volatile boolean walStalled;
   private long loadWindowStartNs;
   private long tickCount;
   private boolean closed;
@@ -128,6 +129,11 @@ public final class BrokerLog implements Log {
    */
   public boolean hasOpenWal() {
     return walOpen;
+  }
+
+  /** Returns whether a write to this broker's WAL has been overdue for seconds. Thread-safe. */
+  public boolean isWalStalled() {
+    return walStalled;
   }
 
   private boolean isWriterWalOpen() {
@@ -411,6 +417,7 @@ public final class BrokerLog implements Log {
           held.runTick();
         }
       }
+      walStalled = writerWal != null && writerWal.isStalled();
       publishStatistics();
     }
   }

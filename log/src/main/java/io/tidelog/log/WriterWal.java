@@ -36,6 +36,7 @@ final class WriterWal extends HeldWal {
   private @Nullable WalAppender appender;
   private @Nullable SegmentLoader segmentLoader;
   private boolean writable;
+  private long stalledTickCount;
   private boolean retired;
   private long tickCount;
 
@@ -198,7 +199,7 @@ final class WriterWal extends HeldWal {
    */
   private void detectStall() {
     long writeAgeTickCount = getAppender().getVolume().advanceTick();
-    long stalledTickCount = writeAgeTickCount - stallTickCount;
+    stalledTickCount = writeAgeTickCount - stallTickCount;
     if (stalledTickCount >= MAX_STALLED_TICK_COUNT && !hasOtherOpenWal()) {
       failWrites(
           new TimeoutException("A write is pending after ageMs=" + writeAgeTickCount * TICK_MS));
@@ -211,6 +212,11 @@ final class WriterWal extends HeldWal {
       context.countEvent(LogEvent.WAL_STALLED);
       context.submitCommand(new BrokerCommand.RetireSlowWal(wal.walEpoch()), _ -> {});
     }
+  }
+
+  /** Returns whether a stall has lasted longer than the WAL's replacement should take. */
+  boolean isStalled() {
+    return writable && stalledTickCount >= 3 * TICKS_PER_SECOND;
   }
 
   private boolean hasOtherOpenWal() {

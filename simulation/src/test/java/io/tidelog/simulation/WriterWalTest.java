@@ -1,5 +1,7 @@
 package io.tidelog.simulation;
 
+import java.util.function.BooleanSupplier;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -39,6 +41,26 @@ class WriterWalTest {
     assertNotEquals(wal.walEpoch(), scenario.getPartition().walEpoch());
     cluster.getVolumes().getFaults().clearFaults();
     FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
+  }
+
+  @Test
+  void reportsAWalOnlyWhileItStaysStalled() {
+    var scenario = new Scenario(1, 1);
+    SimulatedCluster cluster = scenario.cluster;
+    SimulatedProducer producer = scenario.createProducer(100);
+    BooleanSupplier hasWarning = () -> cluster.getScheduler().awaitResult(cluster.getOperator().runQuery(new ClusterQuery.DescribeCluster()))
+        .warnings().stream().anyMatch(warning -> warning.startsWith("Brokers [0] complete no write"));
+    cluster.getVolumes().getFaults().setProbability(VolumeFault.STALL, scenario.getOwningWal().volumeId(), 1);
+    producer.produceBatch(1_000);
+
+    cluster.getScheduler().runFor(10_000);
+    assertTrue(hasWarning.getAsBoolean());
+    assertTrue(cluster.getBroker(0).getLog().isWalStalled());
+
+    scenario.runUntil(producer::isIdle);
+    cluster.getScheduler().runFor(1_000);
+    assertFalse(hasWarning.getAsBoolean());
+    assertFalse(cluster.getBroker(0).getLog().isWalStalled());
   }
 
   /** Closing the first WAL reconciled the second with a view in which its tail was longer. */

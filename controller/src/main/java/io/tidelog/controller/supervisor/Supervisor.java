@@ -51,6 +51,7 @@ public final class Supervisor implements AutoCloseable {
   private final Autoscaler autoscaler;
   private final TopicDeletionMonitor deletions;
   private final CapacityEstimator capacities;
+  private final StallReports stalls;
   private final DegradationManager degradations;
   private long tickCount;
 
@@ -80,6 +81,7 @@ public final class Supervisor implements AutoCloseable {
     takeovers = new TakeoverPlanner(context, detector, symptoms, loads, attempts, capacities);
     recoveries = new RecoveryManager(context, detector, takeovers);
     var slowServices = new SlowVolumeServices(context, volumeManager);
+    stalls = new StallReports(context);
     degradations =
         new DegradationManager(context, detector, loads, symptoms, takeovers, slowServices);
     wals = new WalManager(context, detector, loads, takeovers, slowServices);
@@ -130,6 +132,7 @@ public final class Supervisor implements AutoCloseable {
     if (!(command instanceof BrokerCommand.RetireSlowWal(long walEpoch))) {
       return null;
     }
+    stalls.recordReport(walEpoch);
     degradations.onStallReported(walEpoch);
     return new CommandResult(
         CommandResult.Status.UNAVAILABLE,
@@ -245,7 +248,7 @@ public final class Supervisor implements AutoCloseable {
         status.volumes(),
         events.getEvents(),
         Stream.concat(
-                FleetWarnings.listWarnings(context, silentBrokers).stream(),
+                FleetWarnings.listWarnings(context, silentBrokers, stalls.listStalledBrokerIds()).stream(),
                 status.warnings().stream())
             .toList());
   }
