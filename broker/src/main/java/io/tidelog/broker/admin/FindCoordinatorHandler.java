@@ -9,8 +9,6 @@ import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.model.Topic;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -29,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class FindCoordinatorHandler implements ApiHandler {
   private final LogAccess logAccess;
   private final TopicCreator creator;
-  private final CommitRetryDelay retryDelay = new CommitRetryDelay();
 
   FindCoordinatorHandler(LogAccess logAccess, TopicCreator creator) {
     this.logAccess = logAccess;
@@ -55,11 +52,6 @@ final class FindCoordinatorHandler implements ApiHandler {
         .createIfAbsent(topic.getTopicName())
         .thenCompose(
             _ ->
-                mayRetryCommits(request, topic, indexes)
-                    ? retryDelay.awaitRetries(request.client())
-                    : CompletableFuture.<Void>completedFuture(null))
-        .thenCompose(
-            _ ->
                 logAccess.waitUntil(
                     () -> indexes.stream().allMatch(index -> findLeader(topic, index) != null),
                     LogAccess.MAX_WAIT_MS))
@@ -73,22 +65,6 @@ final class FindCoordinatorHandler implements ApiHandler {
                         .toList(),
                     batched),
             request.executor());
-  }
-
-  private boolean mayRetryCommits(
-      KafkaRequest request, CoordinatorTopic topic, List<Integer> indexes) {
-    ClusterView view = logAccess.getView();
-    Topic offsetsTopic = view.topicsByName().get(Topic.CONSUMER_OFFSETS);
-    return topic == CoordinatorTopic.GROUPS
-        && request.client().isLibrdkafkaClient()
-        && offsetsTopic != null
-        && indexes.stream()
-            .map(index -> view.findPartition(PartitionIds.of(offsetsTopic.topicNumber(), index)))
-            .anyMatch(
-                partition ->
-                    partition == null
-                        || view.getLeaderId(partition) == Broker.NO_BROKER
-                        || partition.leaderEpoch() > offsetsTopic.firstLeaderEpoch());
   }
 
   private @Nullable Broker findLeader(CoordinatorTopic topic, int partitionIndex) {

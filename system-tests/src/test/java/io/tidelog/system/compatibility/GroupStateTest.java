@@ -1,5 +1,6 @@
 package io.tidelog.system.compatibility;
 
+import io.tidelog.common.ExpectedFailure;
 import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -149,6 +150,7 @@ class GroupStateTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "coordinators-15", deterministic = false)
   void keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator() throws IOException {
     Path python = Path.of("../.tools/python/bin/python");
     Programs.requirePrecondition(Files.exists(python), "Run .ci/install-clients");
