@@ -10,4 +10,4 @@ The 3 s keep a stall that a replacement ends out of the alerts.
 
 **Cost.** A load balancer that checks `/health` stops sending new clients to such a broker, and so to all brokers if all stall.
 
-**Test.** `WriterWalTest.reportsAWalOnlyWhileItStaysStalled`.
+**Tests.** `DegradationTest.warnsWhileAllWalsStayStalled` and `WriterWalTest.reportsAWalOnlyWhileItStaysStalled`.

@@ -48,18 +48,14 @@ class WriterWalTest {
     var scenario = new Scenario(1, 1);
     SimulatedCluster cluster = scenario.cluster;
     SimulatedProducer producer = scenario.createProducer(100);
-    BooleanSupplier hasWarning = () -> cluster.getScheduler().awaitResult(cluster.getOperator().runQuery(new ClusterQuery.DescribeCluster()))
-        .warnings().stream().anyMatch(warning -> warning.startsWith("Brokers [0] complete no write"));
     cluster.getVolumes().getFaults().setProbability(VolumeFault.STALL, scenario.getOwningWal().volumeId(), 1);
     producer.produceBatch(1_000);
 
     cluster.getScheduler().runFor(10_000);
-    assertTrue(hasWarning.getAsBoolean());
     assertTrue(cluster.getBroker(0).getLog().isWalStalled());
 
     scenario.runUntil(producer::isIdle);
     cluster.getScheduler().runFor(1_000);
-    assertFalse(hasWarning.getAsBoolean());
     assertFalse(cluster.getBroker(0).getLog().isWalStalled());
   }
 

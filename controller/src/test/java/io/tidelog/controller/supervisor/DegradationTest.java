@@ -109,6 +109,21 @@ class DegradationTest {
   }
 
   @Test
+  void warnsWhileAllWalsStayStalled() {
+    SimulatedFleet fleet = createLoadedFleet(4);
+    fleet.volumesStalled = true;
+    fleet.scheduler.runFor(2_000);
+    assertEquals(List.of(), fleet.describeCluster().warnings());
+
+    fleet.scheduler.runFor(8_000);
+    assertTrue(fleet.describeCluster().warnings().toString().contains("Brokers [0, 1, 2, 3] complete no write"));
+
+    fleet.volumesStalled = false;
+    fleet.scheduler.runFor(5_000);
+    assertEquals(List.of(), fleet.describeCluster().warnings());
+  }
+
+  @Test
   void keepsTheWalThatIsFirstToReportACommonSlowdown() {
     SimulatedFleet fleet = createLoadedFleet(4);
     long moveCount = fleet.committedMoveCount;
