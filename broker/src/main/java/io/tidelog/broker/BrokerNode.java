@@ -225,7 +225,11 @@ public final class BrokerNode implements Node {
       return false;
     }
 
-    return listening && history.hasStoreAccess() && log.hasOpenWal() && !log.isWalStalled() && isLogProgressing();
+    return listening
+        && history.hasStoreAccess()
+        && log.hasOpenWal()
+        && !log.isWalStalled()
+        && isLogProgressing();
   }
 
   /** Drains this broker. Completes at once if no other broker can take its partitions. */
@@ -302,7 +306,7 @@ public final class BrokerNode implements Node {
     if (log.hasOpenWal()) {
       warmUp.close();
     }
-    retirement.onPhase(broker.phase());
+    retirement.onPhase(epoch, broker.phase());
     if (!listenerStarted && broker.isRunning()) {
       listenerStarted = true;
       scheduler.onCompletion(

@@ -1,10 +1,5 @@
 package io.tidelog.simulation;
 
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
@@ -18,11 +13,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,12 +107,21 @@ class GroupCoordinatorTest {
   }
 
   private CompletableFuture<ApiMessage> sendHeartbeat(int memberEpoch) {
-    return groups.handleRequest(new ConsumerGroupHeartbeatRequest(
-        new ConsumerGroupHeartbeatRequestData().setGroupId("group").setMemberId("member").setMemberEpoch(memberEpoch)
-            .setRebalanceTimeoutMs(1000).setSubscribedTopicNames(List.of("events")).setTopicPartitions(List.of()), (short) 1));
+    return groups.handleRequest(
+        new ConsumerGroupHeartbeatRequest(
+            new ConsumerGroupHeartbeatRequestData()
+                .setGroupId("group")
+                .setMemberId("member")
+                .setMemberEpoch(memberEpoch)
+                .setRebalanceTimeoutMs(1000)
+                .setSubscribedTopicNames(List.of("events"))
+                .setTopicPartitions(List.of()),
+            (short) 1));
   }
 
   private Errors awaitHeartbeat(CompletableFuture<ApiMessage> response) {
-    return Errors.forCode(((ConsumerGroupHeartbeatResponseData) cluster.getScheduler().awaitResult(response)).errorCode());
+    return Errors.forCode(
+        ((ConsumerGroupHeartbeatResponseData) cluster.getScheduler().awaitResult(response))
+            .errorCode());
   }
 }

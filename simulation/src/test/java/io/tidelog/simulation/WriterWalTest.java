@@ -1,7 +1,5 @@
 package io.tidelog.simulation;
 
-import java.util.function.BooleanSupplier;
-import io.tidelog.metadata.protocol.ClusterQuery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -48,7 +46,10 @@ class WriterWalTest {
     var scenario = new Scenario(1, 1);
     SimulatedCluster cluster = scenario.cluster;
     SimulatedProducer producer = scenario.createProducer(100);
-    cluster.getVolumes().getFaults().setProbability(VolumeFault.STALL, scenario.getOwningWal().volumeId(), 1);
+    cluster
+        .getVolumes()
+        .getFaults()
+        .setProbability(VolumeFault.STALL, scenario.getOwningWal().volumeId(), 1);
     producer.produceBatch(1_000);
 
     cluster.getScheduler().runFor(10_000);

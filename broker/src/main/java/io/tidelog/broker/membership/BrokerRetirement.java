@@ -10,7 +10,6 @@ import io.tidelog.metadata.protocol.OperatorCommand;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +23,8 @@ public final class BrokerRetirement {
   private final Runnable disconnectClients;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final CompletableFuture<Void> refusal = new CompletableFuture<>();
-  private final AtomicReference<Broker.Phase> phase = new AtomicReference<>(Broker.Phase.ACTIVE);
+  private volatile Broker.Phase phase = Broker.Phase.ACTIVE;
+  private volatile long brokerEpoch;
   private volatile boolean stopping;
 
   /** {@code disconnectClients} must not block. */
@@ -48,17 +48,21 @@ public final class BrokerRetirement {
     return completion.runAfterEither(refusal, () -> {});
   }
 
-  /** Must be called with the phase of this broker's registration after each update. */
-  public void onPhase(Broker.Phase newPhase) {
-    if (phase.getAndSet(newPhase) == newPhase) {
+  /** One thread must call this with this broker's registration after each update. */
+  public void onPhase(long newBrokerEpoch, Broker.Phase newPhase) {
+    if (brokerEpoch == newBrokerEpoch && phase == newPhase) {
       return;
     }
+    boolean drainInterrupted = brokerEpoch != newBrokerEpoch && phase == Broker.Phase.DRAINING;
+    brokerEpoch = newBrokerEpoch;
+    phase = newPhase;
     if (newPhase == Broker.Phase.DRAINED) {
       // A closed connection makes an idle client refresh its metadata, which this broker answers.
       disconnectClients.run();
       var _ = completion.completeOnTimeout(null, graceMs, TimeUnit.MILLISECONDS);
-    } else if (newPhase == Broker.Phase.ACTIVE && stopping) {
-      requestDrain(); // The drain was cancelled, but the process still stops.
+    } else if (newPhase == Broker.Phase.ACTIVE && (stopping || drainInterrupted)) {
+      // A fence does not cancel a drain, and nothing cancels that of a stopping process.
+      requestDrain();
     }
   }
 
@@ -68,7 +72,7 @@ public final class BrokerRetirement {
                 controller, new OperatorCommand.DrainBrokers(List.of(brokerId)))
             .thenAccept(
                 result -> {
-                  if (result.status() != CommandResult.Status.OK) {
+                  if (result.status() != CommandResult.Status.OK && stopping) {
                     LOG.info("Stopping without a drain: {}", result.message());
                     refusal.complete(null);
                   }

@@ -24,17 +24,18 @@ import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.rpc.Transport;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Blocking administrative operations on a cluster's controllers. Thread-safe. Failures are
@@ -107,33 +108,22 @@ public final class ClusterAdmin implements AutoCloseable {
    * Drains the brokers, and returns once their partitions have other owners and their WALs are
    * uploaded. For a failed broker, that is the end of its takeover.
    *
+   * @param awaitsExit whether a fenced broker must have exited; false if the caller ends it
    * @param checkCancellation runs between polls, and throws to stop waiting
    */
   public void drainBrokers(
       List<Integer> brokerIds,
       Duration timeout,
       Consumer<String> progress,
+      boolean awaitsExit,
       Runnable checkCancellation) {
     var reporter = new ProgressReporter(progress);
-    Set<Long> drainingEpochs = new HashSet<>();
+    var requests = new DrainRequests(this);
     BooleanSupplier advanceDrain =
         () -> {
           checkCancellation.run();
-          var drain = new DrainProgress(describeCluster(), brokerIds);
-          drain
-              .listBrokers(Broker.Phase.DRAINING)
-              .forEach(broker -> drainingEpochs.add(broker.brokerEpoch()));
-          // A broker that registers again is ACTIVE again, with a new brokerEpoch.
-          List<Broker> activeBrokers = drain.listBrokers(Broker.Phase.ACTIVE);
-          for (Broker broker : activeBrokers) {
-            if (!drainingEpochs.add(broker.brokerEpoch())) {
-              throw new OperationException(
-                  "The drain of broker " + broker.brokerId() + " was cancelled.");
-            }
-          }
-          if (!activeBrokers.isEmpty()) {
-            requestDrain(activeBrokers.stream().map(Broker::brokerId).toList());
-          }
+          var drain = new DrainProgress(describeCluster(), brokerIds, awaitsExit);
+          requests.requestDrains(drain);
           if (!drain.isComplete()) {
             reporter.reportLine("Draining: " + drain.describeRemainingWork());
           }
@@ -145,43 +135,52 @@ public final class ClusterAdmin implements AutoCloseable {
               .formatted(
                   timeout.toSeconds(),
                   brokerIds,
-                  new DrainProgress(describeCluster(), brokerIds).describeRemainingWork()));
+                  new DrainProgress(describeCluster(), brokerIds, awaitsExit)
+                      .describeRemainingWork()));
     }
   }
 
   /** Returns the ids of the ACTIVE brokers, in ascending order. */
   public List<Integer> listActiveBrokerIds() {
-    return listIds(describeCluster().brokers(), Broker.Phase.ACTIVE).stream().sorted().toList();
+    return listIds(broker -> broker.phase() == Broker.Phase.ACTIVE);
   }
 
-  /** Drains a broker, and returns once it has registered again and accepts partitions. */
+  /**
+   * Returns the ids of the ACTIVE brokers, followed by those of the fenced ones that may register
+   * again by themselves. Each part is in ascending order.
+   */
+  public List<Integer> listMemberIds() {
+    return listIds(
+        broker -> broker.phase() != Broker.Phase.DRAINING && !BrokerExits.hasExited(broker));
+  }
+
+  /** Drains a broker, and returns once a new process has registered and accepts partitions. */
   public void restartBroker(int brokerId, Duration timeout, Consumer<String> progress) {
-    long previousEpoch =
-        findBroker(brokerId)
-            .orElseThrow(
-                () -> new OperationException("The cluster has no broker " + brokerId + "."))
-            .broker()
-            .brokerEpoch();
-    requestDrain(List.of(brokerId));
+    if (findBroker(brokerId).isEmpty()) {
+      throw new OperationException("The cluster has no broker " + brokerId + ".");
+    }
     var reporter = new ProgressReporter(progress);
+    var requests = new DrainRequests(this);
+    var exited = new AtomicBoolean();
     Polling.waitUntil(
         "broker " + brokerId + " has drained and its process manager has started it again",
         timeout,
         () -> {
           Optional<BrokerStatus> status = findBroker(brokerId);
-          reporter.reportLine(
-              status
-                  .filter(current -> current.broker().phase() == Broker.Phase.DRAINING)
-                  .map(
-                      _ ->
-                          "Draining: "
-                              + new DrainProgress(describeCluster(), List.of(brokerId))
-                                  .describeRemainingWork())
-                  .orElse("Waiting for the new process"));
-          return status
-              .filter(
-                  current -> current.broker().brokerEpoch() > previousEpoch && current.hasOpenWal())
-              .isPresent();
+          if (exited.get()) {
+            reporter.reportLine("Waiting for the new process");
+            return status
+                .filter(current -> current.broker().isRunning() && current.hasOpenWal())
+                .isPresent();
+          }
+          // A new brokerEpoch proves no restart, because a fenced process registers again.
+          exited.set(status.filter(current -> BrokerExits.hasExited(current.broker())).isPresent());
+          if (!exited.get()) {
+            var drain = new DrainProgress(describeCluster(), List.of(brokerId), true);
+            requests.requestDrains(drain);
+            reporter.reportLine("Draining: " + drain.describeRemainingWork());
+          }
+          return false;
         });
   }
 
@@ -233,10 +232,11 @@ public final class ClusterAdmin implements AutoCloseable {
         .findFirst();
   }
 
-  private static List<Integer> listIds(List<BrokerStatus> brokers, Broker.Phase phase) {
-    return brokers.stream()
+  private List<Integer> listIds(Predicate<Broker> filter) {
+    return describeCluster().brokers().stream()
         .map(BrokerStatus::broker)
-        .filter(broker -> broker.phase() == phase)
+        .filter(filter)
+        .sorted(Comparator.comparing(Broker::phase).thenComparingInt(Broker::brokerId))
         .map(Broker::brokerId)
         .toList();
   }

@@ -20,11 +20,19 @@ final class DrainProgress {
   private final List<BrokerStatus> brokers;
   private final List<WalStatus> wals;
 
-  DrainProgress(ClusterStatus cluster, List<Integer> brokerIds) {
+  /** The fenced brokers that may register again, and would then get partitions. */
+  private final List<Integer> silentBrokerIds;
+
+  DrainProgress(ClusterStatus cluster, List<Integer> brokerIds, boolean awaitsExit) {
     this.cluster = cluster;
     brokers =
         cluster.brokers().stream()
             .filter(status -> brokerIds.contains(status.broker().brokerId()))
+            .toList();
+    silentBrokerIds =
+        listBrokers(Broker.Phase.FENCED).stream()
+            .filter(broker -> awaitsExit && !BrokerExits.hasExited(broker))
+            .map(Broker::brokerId)
             .toList();
     // The controller removes a failed broker after some minutes, even if its WAL remains.
     boolean hasRemovedBroker = brokers.size() < Set.copyOf(brokerIds).size();
@@ -57,7 +65,9 @@ final class DrainProgress {
   }
 
   boolean isComplete() {
-    return wals.isEmpty() && brokers.stream().noneMatch(status -> status.broker().isRunning());
+    return wals.isEmpty()
+        && silentBrokerIds.isEmpty()
+        && brokers.stream().noneMatch(status -> status.broker().isRunning());
   }
 
   /** Returns what an incomplete drain waits for. */
@@ -78,6 +88,12 @@ final class DrainProgress {
     }
     if (movingCount > 0) {
       reasons.add(movingCount + " partitions are " + describeHandoff());
+    }
+    if (wals.isEmpty() && !silentBrokerIds.isEmpty()) {
+      reasons.add(
+          "brokers "
+              + silentBrokerIds
+              + " are fenced, but may still run; waiting until they exit, return or are removed");
     }
     if (!reasons.isEmpty()) {
       return String.join("; ", reasons)

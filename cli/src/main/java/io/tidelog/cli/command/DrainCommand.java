@@ -42,7 +42,7 @@ public final class DrainCommand implements Runnable {
       try (var admin = new ClusterAdmin(target.loadSettings())) {
         // Fails for an unknown id.
         admin.requestDrain(brokerIds);
-        admin.drainBrokers(brokerIds, timeout, System.err::println, () -> {});
+        admin.drainBrokers(brokerIds, timeout, System.err::println, true, () -> {});
       }
     }
     System.out.println("Drained brokers " + brokerIds + ".");

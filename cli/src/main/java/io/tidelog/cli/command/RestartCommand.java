@@ -50,7 +50,7 @@ public final class RestartCommand implements Runnable {
     } else if (role == Role.BROKER) {
       try (var admin = new ClusterAdmin(target.loadSettings())) {
         restartNodes(
-            all ? admin.listActiveBrokerIds() : ids,
+            all ? admin.listMemberIds() : ids,
             id -> admin.restartBroker(id, timeout, System.err::println));
       }
     } else {

@@ -49,9 +49,10 @@ public final class ScaleCommand implements Runnable {
                 + ". To add one, run `tidelog broker` with a new node.id on its machine.");
       }
       admin.drainBrokers(
-          brokerIds.subList(brokerCount, brokerIds.size()),
+          admin.listMemberIds().stream().skip(brokerCount).toList(),
           timeoutOption.getTimeout(),
           System.err::println,
+          true,
           () -> {});
     }
   }

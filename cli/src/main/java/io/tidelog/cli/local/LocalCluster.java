@@ -265,7 +265,7 @@ public final class LocalCluster {
               + ": no broker would remain. `tidelog down` stops the cluster.");
     }
     try (var admin = new ClusterAdmin(getClientSettings())) {
-      admin.drainBrokers(brokerIds, timeout, progress, directory::requireStarted);
+      admin.drainBrokers(brokerIds, timeout, progress, false, directory::requireStarted);
     }
     // A drained broker holds nothing and exits by itself, unless it is paused or cut off.
     int graceMs =

@@ -12,10 +12,13 @@ final class FleetWarnings {
   private FleetWarnings() {}
 
   /** {@code silentBrokers} have exceeded their session timeout without being fenced. */
-  static List<String> listWarnings(LeaderContext context, List<Broker> silentBrokers, List<Integer> stalledBrokerIds) {
+  static List<String> listWarnings(
+      LeaderContext context, List<Broker> silentBrokers, List<Integer> stalledBrokerIds) {
     List<String> warnings = new ArrayList<>();
     if (!stalledBrokerIds.isEmpty()) {
-      warnings.add("Brokers %s complete no write to their WAL. Check the volumes, and the brokers' network to them.".formatted(stalledBrokerIds));
+      warnings.add(
+          "Brokers %s complete no write to their WAL. Check the volumes, and the brokers' network to them."
+              .formatted(stalledBrokerIds));
     }
     List<Broker> brokers = context.getFleet().getActiveBrokers();
     int partitionCount = context.getPartitions().getPartitionCount();

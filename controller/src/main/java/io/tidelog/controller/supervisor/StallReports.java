@@ -22,19 +22,27 @@ final class StallReports {
   void recordReport(long walEpoch) {
     removeEndedStalls();
     long nowMs = context.getTimeMs();
-    stallsByWalEpoch.merge(walEpoch, new Stall(nowMs, nowMs), (stall, _) -> new Stall(stall.firstReportMs(), nowMs));
+    stallsByWalEpoch.merge(
+        walEpoch, new Stall(nowMs, nowMs), (stall, _) -> new Stall(stall.firstReportMs(), nowMs));
   }
 
   List<Integer> listStalledBrokerIds() {
     removeEndedStalls();
     return context.getFleet().getWals().stream()
-        .filter(wal -> wal.isWritable() && stallsByWalEpoch.get(wal.walEpoch()) instanceof Stall(long firstMs, long lastMs) && lastMs - firstMs >= WINDOW_MS)
+        .filter(
+            wal ->
+                wal.isWritable()
+                    && stallsByWalEpoch.get(wal.walEpoch())
+                        instanceof Stall(long firstMs, long lastMs)
+                    && lastMs - firstMs >= WINDOW_MS)
         .map(Wal::holderBrokerId)
         .sorted()
         .toList();
   }
 
   private void removeEndedStalls() {
-    stallsByWalEpoch.values().removeIf(stall -> context.getTimeMs() - stall.lastReportMs() > WINDOW_MS);
+    stallsByWalEpoch
+        .values()
+        .removeIf(stall -> context.getTimeMs() - stall.lastReportMs() > WINDOW_MS);
   }
 }

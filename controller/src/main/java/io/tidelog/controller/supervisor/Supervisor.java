@@ -248,7 +248,8 @@ public final class Supervisor implements AutoCloseable {
         status.volumes(),
         events.getEvents(),
         Stream.concat(
-                FleetWarnings.listWarnings(context, silentBrokers, stalls.listStalledBrokerIds()).stream(),
+                FleetWarnings.listWarnings(context, silentBrokers, stalls.listStalledBrokerIds())
+                    .stream(),
                 status.warnings().stream())
             .toList());
   }

@@ -116,7 +116,12 @@ class DegradationTest {
     assertEquals(List.of(), fleet.describeCluster().warnings());
 
     fleet.scheduler.runFor(8_000);
-    assertTrue(fleet.describeCluster().warnings().toString().contains("Brokers [0, 1, 2, 3] complete no write"));
+    assertTrue(
+        fleet
+            .describeCluster()
+            .warnings()
+            .toString()
+            .contains("Brokers [0, 1, 2, 3] complete no write"));
 
     fleet.volumesStalled = false;
     fleet.scheduler.runFor(5_000);

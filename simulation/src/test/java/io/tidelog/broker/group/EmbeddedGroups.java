@@ -1,6 +1,5 @@
 package io.tidelog.broker.group;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiRegistry;
@@ -13,6 +12,7 @@ import io.tidelog.log.api.Log;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
@@ -42,7 +42,11 @@ public final class EmbeddedGroups {
     var logAccess = new LogAccess(log, scheduler);
     service =
         new GroupService(
-            new GroupSettings(settings), logAccess, verifier, clock, new SingleThread(scheduler, appendFails));
+            new GroupSettings(settings),
+            logAccess,
+            verifier,
+            clock,
+            new SingleThread(scheduler, appendFails));
     log.addListener(logAccess);
     log.addListener(service);
     GroupApis.registerHandlers(registry, service, logAccess);
@@ -81,7 +85,8 @@ public final class EmbeddedGroups {
                     : body.getErrorResponse(Errors.maybeUnwrapException(failure)).data());
   }
 
-  private record SingleThread(Scheduler scheduler, AtomicBoolean appendFails) implements CoordinatorThreads {
+  private record SingleThread(Scheduler scheduler, AtomicBoolean appendFails)
+      implements CoordinatorThreads {
     @Override
     public Executor getMetadataExecutor() {
       return scheduler;
@@ -106,8 +111,8 @@ public final class EmbeddedGroups {
     @Override
     public <T> T awaitLogOperation(Supplier<CompletableFuture<T>> operation) {
       if (appendFails.getAndSet(false)) {
- throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
-}
+        throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+      }
       CompletableFuture<T> result;
       try {
         result = operation.get();

@@ -54,6 +54,32 @@ class RemoteClusterTest {
     topic.verifyRecords();
   }
 
+  @Test
+  void restartsAndDrainsABrokerThatWasFencedButResumes() {
+    LocalNode broker = cluster.getBroker(2);
+    try (CommandRun restart = startWhileFenced(broker, "restart", "broker", 2)) {
+      waitUntilExited(broker);
+      broker.startProcess();
+      restart.assertExitCode(0);
+    }
+    try (CommandRun scale = startWhileFenced(broker, "scale", 2)) {
+      scale.assertExitCode(0);
+      waitUntilExited(broker);
+    }
+  }
+
+  private CommandRun startWhileFenced(LocalNode broker, Object... arguments) {
+    broker.pauseProcess();
+    try (var admin = cluster.createClusterAdmin()) {
+      TestCluster.waitUntil(
+          broker + " is fenced", () -> admin.listActiveBrokerIds().equals(List.of(0, 1)));
+    }
+    CommandRun command = startCommand(arguments);
+    TestCluster.waitUntil("the command waits", () -> command.getError().contains("may still run"));
+    broker.resumeProcess();
+    return command;
+  }
+
   private void restartBrokerAsItsProcessManager(int brokerId) {
     LocalNode broker = cluster.getBroker(brokerId);
     Long previousPid = broker.getPid();

@@ -1,11 +1,11 @@
 package io.tidelog.system.compatibility;
 
-import io.tidelog.common.ExpectedFailure;
 import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;

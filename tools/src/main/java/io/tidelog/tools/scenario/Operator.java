@@ -168,7 +168,7 @@ final class Operator {
 
   private void drainBrokers(List<Integer> brokerIds) {
     try (var admin = new ClusterAdmin(settings)) {
-      admin.drainBrokers(brokerIds, DRAIN_TIMEOUT, _ -> {}, () -> {});
+      admin.drainBrokers(brokerIds, DRAIN_TIMEOUT, _ -> {}, false, () -> {});
     }
   }
 

@@ -40,7 +40,8 @@ final class SessionTimerRepair {
   }
 
   private void scheduleCheck() {
-    timer.scheduleIfAbsent(TIMER_KEY, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS, true, this::repairTimers);
+    timer.scheduleIfAbsent(
+        TIMER_KEY, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS, true, this::repairTimers);
   }
 
   private CoordinatorResult<Void, CoordinatorRecord> repairTimers() {
@@ -64,6 +65,7 @@ final class SessionTimerRepair {
           default -> Set.of();
         };
     return memberIds.stream()
-        .anyMatch(id -> !timer.isScheduled(GroupMetadataManager.groupSessionTimeoutKey(groupId, id)));
+        .anyMatch(
+            id -> !timer.isScheduled(GroupMetadataManager.groupSessionTimeoutKey(groupId, id)));
   }
 }
