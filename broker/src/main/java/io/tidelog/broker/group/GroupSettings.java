@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.apache.kafka.coordinator.group.RetentionMarginConfig;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
 
 /** The configuration of Kafka's group coordinator, derived from the node's settings. */
@@ -78,17 +79,11 @@ public final class GroupSettings {
     values.putAll(original.values);
     maxStateBytes = original.maxStateBytes;
     parsed = original.parsed;
-    coordinatorConfig =
-        new GroupCoordinatorConfig(parsed) {
-          @Override
-          public long offsetsRetentionMs() {
-            return super.offsetsRetentionMs() + retentionMarginMs.getAsLong();
-          }
-        };
+    coordinatorConfig = new RetentionMarginConfig(parsed, retentionMarginMs);
   }
 
   /** Returns a copy that adds the supplied margin to the offsets' retention in each check. */
-  GroupSettings withRetentionMargin(LongSupplier retentionMarginMs) {
+  public GroupSettings withRetentionMargin(LongSupplier retentionMarginMs) {
     return new GroupSettings(this, retentionMarginMs);
   }
 

@@ -56,7 +56,8 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
       return super.commitOffset(context, request);
     }
     long retentionMs = Math.clamp(request.retentionTimeMs(), 0, MAX_REQUESTED_RETENTION_MS);
-    long extensionMs = Math.max(0, retentionMs - config.offsetsRetentionMs());
+    long extensionMs =
+        Math.max(0, retentionMs - RetentionMarginConfig.getConfiguredRetentionMs(config));
     var result =
         super.commitOffset(
             context,

@@ -81,6 +81,15 @@ class CorrectedShardTest {
   }
 
   @Test
+  void keepsARequestedRetentionThatWasCommittedWhileTheTimeBoundsDiffered() {
+    fixture.retentionMarginMs = RETENTION_MS;
+    fixture.commitOffset(7, 3 * RETENTION_MS);
+    fixture.retentionMarginMs = 0;
+
+    assertExpiresAfter(3 * RETENTION_MS);
+  }
+
+  @Test
   void hidesAnOffsetWithARequestedRetentionFromARecreatedTopic() {
     fixture.commitOffset(1000, 3 * RETENTION_MS);
     fixture.expireOffsets(0);

@@ -55,6 +55,7 @@ public final class ShardFixture {
   public GroupCoordinatorShard shard = createShard();
   Uuid topicId = new Uuid(1, 2);
   long timeMs = 1_000_000;
+  long retentionMarginMs;
 
   public void commitOffset(long offset, long retentionMs) {
     var partition = new OffsetCommitRequestPartition().setCommittedOffset(offset);
@@ -179,7 +180,8 @@ public final class ShardFixture {
   @SuppressWarnings("unchecked")
   private GroupCoordinatorShard createShard() {
     var settings = new GroupSettings(new Settings(Map.of("offsets.retention.minutes", "1")));
-    GroupCoordinatorConfig config = settings.getCoordinatorConfig();
+    GroupCoordinatorConfig config =
+        settings.withRetentionMargin(() -> retentionMarginMs).getCoordinatorConfig();
     return new CorrectedShardBuilder(
             config,
             new GroupConfigManager(config, settings.getShareGroupConfig()),
