@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.cloud.object.FakeObjectStore;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.format.ObjectFooter;
@@ -23,6 +24,7 @@ import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.ClusterQuery;
@@ -194,6 +196,57 @@ class StoredClusterTest {
       assertEquals(
           wal.endPosition(), cluster.getState().getFleet().findWal(wal.walEpoch()).endPosition());
     }
+  }
+
+  /** If its WAL is abandoned, a tail aborts only the transactions that it lists. */
+  @Test
+  @ExpectedFailure(bug = "recovery-5")
+  void aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart() throws IOException {
+    SimulatedCluster cluster =
+        StoredCluster.readFile(FIXTURE_DIRECTORY.resolve("0.1.0").resolve(DATA_FILE_NAME))
+            .loadCluster();
+    List<Partition> storedPartitions =
+        cluster.getState().getUpdate(Broker.NO_BROKER, 0).topics().stream()
+            .map(
+                topic ->
+                    cluster
+                        .getState()
+                        .getPartitions()
+                        .getPartition(PartitionIds.of(topic.topicNumber(), 0)))
+            .toList();
+    cluster.getController().electLeader();
+    startBrokers(cluster);
+    FinalChecks.waitUntilFleetIsStable(cluster);
+    cluster.getScheduler().runFor(10_000);
+
+    for (Partition stored : storedPartitions) {
+      for (Tail tail : stored.tails()) {
+        assertEquals(
+            listOpenProducerIds(cluster, stored, tail.startOffset()),
+            tail.openAtStart().stream().map(open -> open.producerId()).collect(Collectors.toSet()));
+      }
+    }
+  }
+
+  private static Set<Long> listOpenProducerIds(
+      SimulatedCluster cluster, Partition stored, long endOffset) {
+    LeaderPartition owner = findOwner(cluster, stored.partitionId());
+    Set<Long> producerIds = new TreeSet<>();
+    for (long offset = owner.getLogStartOffset(); offset < endOffset; ) {
+      ReadResult result =
+          cluster.getScheduler().awaitResult(owner.readCold(offset, endOffset, 1 << 20));
+      for (MutableRecordBatch batch :
+          MemoryRecords.readableRecords(result.batches().nioBuffer()).batches()) {
+        if (batch.isControlBatch()) {
+          producerIds.remove(batch.producerId());
+        } else if (batch.isTransactional()) {
+          producerIds.add(batch.producerId());
+        }
+      }
+      result.batches().release();
+      offset = result.nextOffset();
+    }
+    return producerIds;
   }
 
   /** Also adds the fixture that the system property {@code fixture.name} names. */

@@ -194,9 +194,8 @@ final class FetchEvaluator {
     tracker.recordFetch(
         entry.partitionId,
         entry.fetchOffset,
-        resetsToLogStart
-            ? LostRange.skipLostOffsets(ranges, entry.logStartOffset)
-            : Long.MAX_VALUE);
+        LostRange.skipLostOffsets(ranges, entry.logStartOffset),
+        resetsToLogStart);
     return ranges.stream()
         .filter(
             range ->

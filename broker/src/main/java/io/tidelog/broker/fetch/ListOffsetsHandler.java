@@ -103,6 +103,9 @@ public final class ListOffsetsHandler implements ApiHandler {
   private CompletableFuture<TimestampedOffset> findOffset(
       ReadablePartition leader, long timestamp, boolean readCommitted, ClientState client) {
     long endOffset = readCommitted ? leader.getLastStableOffset() : leader.getHighWatermark();
+    if (timestamp != ListOffsetsRequest.LATEST_TIMESTAMP) {
+      client.getLostRanges().recordLookup(leader.getPartitionId());
+    }
     if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
       var search = timestamp >= 0 ? leader.findOffset(timestamp) : leader.findMaxTimestamp();
       var result =
@@ -125,19 +128,10 @@ public final class ListOffsetsHandler implements ApiHandler {
                   : getEarliestLeaderEpoch(leader, endOffset));
     } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
         || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
-      long offset = findEarliestOffset(leader, client);
+      long offset = LostRange.skipLostOffsets(leader.getLostRanges(), leader.getLogStartOffset());
       value = new TimestampedOffset(offset, -1, getEarliestLeaderEpoch(leader, offset));
     }
     return CompletableFuture.completedFuture(value);
-  }
-
-  /** A consumer of a compacted topic may rebuild a table after a reset, and needs every key. */
-  private long findEarliestOffset(ReadablePartition leader, ClientState client) {
-    long offset = LostRange.skipLostOffsets(leader.getLostRanges(), leader.getLogStartOffset());
-    Topic topic = directory.getLog().getView().findTopic(leader.getPartitionId());
-    return leader.getLostRanges().isEmpty() || topic == null || topic.mayBeCompacted()
-        ? offset
-        : client.getLostRanges().redirectReset(leader.getPartitionId(), offset);
   }
 
   /**

@@ -1,9 +1,9 @@
 package io.tidelog.broker.network;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.LostRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,29 +15,12 @@ class LostRangeTrackerTest {
 
   private final LostRangeTracker tracker = new LostRangeTracker();
 
-  @Test
-  void redirectsPastTheRangeOnlyAfterAnErrorThatFollowsAReset() {
-    tracker.recordError(PARTITION_ID, RANGE);
-    tracker.recordError(PARTITION_ID, RANGE);
-    assertEquals(100, tracker.redirectReset(PARTITION_ID, 0));
-    assertEquals(100, tracker.redirectReset(PARTITION_ID, 0));
-
-    tracker.recordFetch(PARTITION_ID, 100, 0);
-    tracker.recordError(PARTITION_ID, RANGE);
-    assertEquals(200, tracker.redirectReset(PARTITION_ID, 0));
-    assertEquals(300, tracker.redirectReset(PARTITION_ID, 300));
-    assertEquals(0, tracker.redirectReset(PARTITION_ID + 1, 0));
-
-    tracker.recordFetch(PARTITION_ID, 200, 0);
-    assertEquals(0, tracker.redirectReset(PARTITION_ID, 0));
-  }
-
   @ParameterizedTest
-  @ValueSource(longs = {99, 100, 199, 200})
+  @ValueSource(longs = {0, 99, 100, 199, 200})
   void keepsTheRangeUnreadableWithoutAReset(long fetchOffset) {
+    tracker.recordLookup(PARTITION_ID);
     tracker.recordError(PARTITION_ID, RANGE);
-
-    tracker.recordFetch(PARTITION_ID, fetchOffset, 0);
+    tracker.recordFetch(PARTITION_ID, fetchOffset, 0, true);
 
     assertFalse(tracker.isReadable(PARTITION_ID, RANGE));
   }
@@ -46,13 +29,36 @@ class LostRangeTrackerTest {
   void makesEachReportedRangeReadableAfterARewind() {
     var laterRange = new LostRange(3, 300, 400);
     tracker.recordError(PARTITION_ID, RANGE);
-    tracker.recordFetch(PARTITION_ID, 0, 0);
+    seekToBeginning();
     assertFalse(tracker.isReadable(PARTITION_ID, laterRange));
 
     tracker.recordError(PARTITION_ID, laterRange);
-    tracker.recordFetch(PARTITION_ID, 0, 0);
+    seekToBeginning();
 
     assertTrue(tracker.isReadable(PARTITION_ID, RANGE));
     assertTrue(tracker.isReadable(PARTITION_ID, laterRange));
+  }
+
+  @Test
+  void takesAnyRewindOfAnotherLibraryForAReset() {
+    tracker.recordError(PARTITION_ID, RANGE);
+    tracker.recordFetch(PARTITION_ID, 99, 0, false);
+
+    assertTrue(tracker.isReadable(PARTITION_ID, RANGE));
+  }
+
+  /** The application's seek discards the prefetched error, but sends the requests of a reset. */
+  @Test
+  @ExpectedFailure(bug = "J12")
+  void keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning() {
+    tracker.recordError(PARTITION_ID, RANGE);
+    seekToBeginning();
+
+    assertFalse(tracker.isReadable(PARTITION_ID, RANGE));
+  }
+
+  private void seekToBeginning() {
+    tracker.recordLookup(PARTITION_ID);
+    tracker.recordFetch(PARTITION_ID, 0, 0, true);
   }
 }

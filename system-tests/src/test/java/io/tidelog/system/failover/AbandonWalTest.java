@@ -15,6 +15,7 @@ import io.tidelog.tools.client.ConsumerClient;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -67,9 +69,9 @@ class AbandonWalTest {
       assertEquals(List.of(-1), fixture.getLeaderIds(TOPIC));
       var _ = runAbandonWal(fixture, 0, wal.walEpoch(), "--confirm");
       sendRecord(fixture, "next");
-      assertEquals(List.of("0=kept", "1073741825=next"), readRecords(fixture, 2));
+      assertEquals(List.of("0=kept", "0=kept", "1073741825=next"), readRecords(fixture, 3));
       fixture.waitUntilRemoved(wal);
-      assertEquals(List.of("0=kept", "1073741825=next"), readRecords(fixture, 2));
+      assertEquals(List.of("0=kept", "0=kept", "1073741825=next"), readRecords(fixture, 3));
     }
   }
 
@@ -98,6 +100,7 @@ class AbandonWalTest {
       var truncation =
           assertThrows(LogTruncationException.class, () -> KafkaClients.pollRecords(consumer, 1));
       assertEquals(1, truncation.divergentOffsets().get(partition).offset());
+      assertReplayEndsWithError(fixture);
       for (Library library : Library.values()) {
         for (long offset = 0; offset <= 2; offset++) {
           List<String> prefix = offset == 0 ? List.of("kept") : List.of();
@@ -110,7 +113,9 @@ class AbandonWalTest {
           try (ConsumerClient client = createConsumer(fixture, library, "earliest", offset)) {
             List<String> values = new ArrayList<>();
             pollUntil(client, "next", values);
-            assertEquals(prefix, values.subList(0, values.indexOf("next")));
+            assertEquals(
+                Collections.nCopies(prefix.size() + 1, "kept"),
+                values.subList(0, values.indexOf("next")));
           }
         }
         try (ConsumerClient client = createConsumer(fixture, library, "latest", 1)) {
@@ -201,6 +206,7 @@ class AbandonWalTest {
           assertEquals(List.of("kept", "kept", "next"), values);
         }
       }
+      assertReplayEndsWithError(fixture);
       var partition = new TopicPartition("unuploaded", 0);
       assertEquals(
           Wal.LOST_OFFSET_COUNT,
@@ -264,6 +270,25 @@ class AbandonWalTest {
         fixture.waitUntilRemoved(wal);
       }
       orphaned.close(Duration.ZERO);
+    }
+  }
+
+  /**
+   * The broker sees the same requests whether the application gets the first error or discards it.
+   */
+  private static void assertReplayEndsWithError(FailoverFixture fixture) {
+    var partition = new TopicPartition(TOPIC, 0);
+    try (var consumer =
+        KafkaClients.createConsumer(
+            fixture.cluster.getBootstrap(), Map.of("auto.offset.reset", "none"))) {
+      consumer.assign(List.of(partition));
+      for (int replay = 0; replay < 2; replay++) {
+        consumer.seek(partition, 0);
+        assertEquals("kept", KafkaClients.pollRecords(consumer, 1).getLast().value());
+        assertThrows(OffsetOutOfRangeException.class, () -> KafkaClients.pollRecords(consumer, 1));
+      }
+      consumer.seekToBeginning(List.of(partition));
+      assertEquals(0, consumer.position(partition));
     }
   }
 
