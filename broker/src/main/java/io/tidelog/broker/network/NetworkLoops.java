@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.SingleThreadEventExecutor;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.EventLoopScheduler;
@@ -42,6 +43,8 @@ public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
       var eventLoop = (EventLoop) executor;
       int index = loops.size();
       loops.add(new NetworkLoop(index, eventLoop, new EventLoopScheduler(eventLoop, new Object())));
+      ((SingleThreadEventExecutor) executor)
+          .addShutdownHook(loops.getLast().getSharedBuffers()::releaseBuffers);
       eventLoop.execute(() -> threadIds.set(index, Thread.currentThread().threadId()));
     }
     List<NetworkLoop> balancedLoops = loops.subList(0, loops.size() - 1);

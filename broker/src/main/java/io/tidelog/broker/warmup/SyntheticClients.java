@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,6 +22,8 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -52,8 +55,13 @@ final class SyntheticClients implements AutoCloseable {
   private final long[] endOffsets = new long[PARTITION_COUNT];
   private final List<Connection> producers = new ArrayList<>();
   private final List<Consumer> consumers = new ArrayList<>();
+  private final String adminPassword;
   private long acknowledgedBatchCount;
   private long fetchedBytes;
+
+  SyntheticClients(String adminPassword) {
+    this.adminPassword = adminPassword;
+  }
 
   static TopicCommand.NewTopic describeTopic(int ownerId) {
     return new TopicCommand.NewTopic(
@@ -76,9 +84,11 @@ final class SyntheticClients implements AutoCloseable {
     close();
     while (producers.size() < PRODUCER_COUNT) {
       producers.add(new Connection(port));
+      authenticateConnection(producers.getLast());
     }
     while (consumers.size() < CONSUMER_COUNT) {
       consumers.add(new Consumer(new Connection(port)));
+      authenticateConnection(consumers.getLast().connection);
     }
     for (ApiMessage request :
         List.of(
@@ -130,6 +140,17 @@ final class SyntheticClients implements AutoCloseable {
     }
     producers.clear();
     consumers.clear();
+  }
+
+  private void authenticateConnection(Connection connection) throws IOException {
+    for (ApiMessage request :
+        List.of(
+            new SaslHandshakeRequestData().setMechanism("PLAIN"),
+            new SaslAuthenticateRequestData()
+                .setAuthBytes(("\0admin\0" + adminPassword).getBytes(StandardCharsets.UTF_8)))) {
+      connection.sendRequest(request, request.highestSupportedVersion());
+      var _ = connection.readResponse();
+    }
   }
 
   private ProduceRequestData createProduceRequest(int producerId) {

@@ -37,7 +37,7 @@ public final class WarmUp implements AutoCloseable {
   /** The scratch brokers' log lines have ids that no real broker is likely to have. */
   private static final int FIRST_BROKER_ID = 1_000_000_000;
 
-  /** Any local process can connect to a scratch broker, which shares the real broker's memory. */
+  /** A scratch broker shares the real broker's memory. */
   private static final Map<String, String> MEMORY_LIMITS =
       Map.of(
           "network.threads", "2",
@@ -115,7 +115,7 @@ public final class WarmUp implements AutoCloseable {
     var controller = new ScratchController();
     try (ScratchBroker first = startBroker(controller, FIRST_BROKER_ID);
         ScratchBroker second = startBroker(controller, FIRST_BROKER_ID + 1);
-        var clients = new SyntheticClients()) {
+        var clients = new SyntheticClients(secret)) {
       List<ScratchBroker> brokers = List.of(first, second);
       long startTimeNs = System.nanoTime();
       long deadlineNs = startTimeNs + duration.toNanos();
@@ -156,6 +156,10 @@ public final class WarmUp implements AutoCloseable {
     entries.put("bind.host", SyntheticClients.HOST);
     entries.put("kafka.port", "0");
     entries.put("cluster.secret", secret);
+    // Any local process can connect, and some requests, such as a log level, affect the whole JVM.
+    entries.put("kafka.sasl.mechanisms", "PLAIN");
+    entries.put("kafka.admin.password", secret);
+    entries.put("kafka.acl.mode", "off");
     // Only DescribeQuorum would use this address.
     entries.put("controller.addresses", SyntheticClients.HOST + ":1");
     var settings = new Settings(entries);

@@ -2,7 +2,12 @@ package io.tidelog.broker.network;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tidelog.rpc.Transport;
+import java.util.concurrent.CompletableFuture;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.settings.Settings;
@@ -13,6 +18,22 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class NetworkLoopTest {
+  @Test
+  void releasesItsSharedBuffersAtShutdown() {
+    var settings = new Settings(Map.of());
+    var loops = new NetworkLoops(settings, new Pacer(settings, System.nanoTime()));
+    SharedBuffers shared = loops.getLoops().getFirst().getSharedBuffers();
+    ByteBuf buffer =
+        CompletableFuture.supplyAsync(
+                () -> shared.retainReadBuffer(UnpooledByteBufAllocator.DEFAULT), loops.getLogLoop())
+            .join();
+
+    Transport.closeGroup(loops);
+    loops.terminationFuture().syncUninterruptibly();
+
+    assertTrue(buffer.release());
+  }
+
   @Test
   void leavesAnIdleConnectionOnALoopThatGivesUpAllItsWork() {
     var channel = new EmbeddedChannel();
