@@ -28,6 +28,13 @@ final class LoggerConfigStore implements ConfigStore {
   /** The simple logger numbers {@link #LEVELS} in steps of this size. */
   private static final int LEVEL_STEP = 10;
 
+  /**
+   * At DEBUG, these packages log requests to the object store with their credentials and bodies.
+   * simplelogger.properties gives each a level of its own, so that it inherits none.
+   */
+  private static final List<String> SENSITIVE_PACKAGES =
+      List.of("org.apache.hc.", "software.amazon.awssdk.auth.", "software.amazon.awssdk.http.auth.");
+
   private final String brokerName;
 
   LoggerConfigStore(int brokerId) {
@@ -75,6 +82,11 @@ final class LoggerConfigStore implements ConfigStore {
           if (!LEVELS.contains(level)) {
             throw new InvalidConfigurationException(
                 "The log level " + level + " is not one of " + LEVELS);
+          }
+          if (toLevelNumber(level) < toLevelNumber("INFO")
+              && SENSITIVE_PACKAGES.stream().anyMatch((name + ".")::startsWith)) {
+            throw new InvalidConfigurationException(
+                "The logger " + name + " would log credentials at the level " + level);
           }
           if (!name.equals(ROOT_NAME)
               && listLoggers().stream()
