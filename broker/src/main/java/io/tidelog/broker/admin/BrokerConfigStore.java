@@ -168,6 +168,24 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
     }
   }
 
+  @Override
+  public void validateEffectiveValues(
+      ClusterView view, String resourceName, Map<String, String> overrides) {
+    Map<String, String> values =
+        new TreeMap<>(resourceName.isEmpty() ? Map.of() : getOverrides(view, ""));
+    values.putAll(overrides);
+    if (resolveValue(values, ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS) == 0
+        && resolveValue(values, ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES).isEmpty()) {
+      throw new InvalidRequestException(
+          "max.connections.per.ip=0 would refuse every client, so it needs max.connections.per.ip.overrides");
+    }
+  }
+
+  private <T> T resolveValue(Map<String, String> dynamicValues, Setting<T> setting) {
+    String text = dynamicValues.get(DynamicBrokerSettings.getKafkaName(setting));
+    return (text == null ? settings : new Settings(Map.of(setting.key(), text))).getValue(setting);
+  }
+
   private void validateOverride(String resourceName, String key, String value) {
     TopicDefaults.Synonym synonym = TopicDefaults.findSynonym(key);
     Setting<?> setting = DYNAMIC_SETTINGS.get(key);

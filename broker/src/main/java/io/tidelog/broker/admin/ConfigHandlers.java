@@ -278,6 +278,7 @@ final class ConfigHandlers {
     overrides.keySet().removeAll(removedKeys);
     overrides.putAll(updates);
     store.validateOverrides(name, overrides);
+    store.validateEffectiveValues(view, name, overrides);
     return new ConfigChange(name, updates, List.copyOf(removedKeys));
   }
 

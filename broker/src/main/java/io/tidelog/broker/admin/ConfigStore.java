@@ -18,6 +18,10 @@ interface ConfigStore {
   /** Throws {@link InvalidConfigurationException} unless the resource may have these overrides. */
   void validateOverrides(String resourceName, Map<String, String> overrides);
 
+  /** Throws an ApiException if valid {@code overrides} conflict with the inherited values. */
+  default void validateEffectiveValues(
+      ClusterView view, String resourceName, Map<String, String> overrides) {}
+
   /** Describes the configs from whose values APPEND and SUBTRACT start. */
   default List<ConfigDescription> describeEffectiveConfigs(ClusterView view, String resourceName) {
     return describeConfigs(view, resourceName);

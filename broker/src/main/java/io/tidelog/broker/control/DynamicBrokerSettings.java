@@ -26,6 +26,11 @@ public final class DynamicBrokerSettings {
         : setting.key();
   }
 
+  /** Returns the value at start-up. */
+  public <T> T getStaticValue(Setting<T> setting) {
+    return settings.getValue(setting);
+  }
+
   /** Returns this broker's override, or else the cluster's, or else the value at start-up. */
   public <T> T getValue(Setting<T> setting) {
     ClusterView view = viewSupplier.get();

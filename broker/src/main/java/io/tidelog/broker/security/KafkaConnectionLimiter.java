@@ -27,6 +27,7 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
   private static final RateLimitedLogger LOG =
       new RateLimitedLogger(LoggerFactory.getLogger(KafkaConnectionLimiter.class));
   private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
+  private static final int HEAP_BYTES_PER_LARGE_HANDSHAKE = 256 << 10;
   private static final int MAX_RESERVED_FILE_COUNT = 2000;
   private static final long MAX_ADDRESS_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_BROKER_DELAY_NS = TimeUnit.SECONDS.toNanos(8);
@@ -36,6 +37,7 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
   private final Map<String, ChannelAuthenticator> authenticatorsByListener;
   private final ChannelAuthenticator.SharedResources authenticationResources;
   private final ConnectionTable<Channel> table = new ConnectionTable<>();
+  private final ConnectionTable<Channel> largeHandshakes = new ConnectionTable<>();
   private final ConnectionRateLimit addressRates = new ConnectionRateLimit(MAX_ADDRESS_DELAY_NS);
   private final ConnectionRateLimit brokerRate = new ConnectionRateLimit(MAX_BROKER_DELAY_NS);
   private final int defaultMaxCount = computeDefaultMaxCount();
@@ -73,9 +75,7 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
     int configuredCount = settings.getValue(ListenerSettings.MAX_CONNECTIONS);
     int maxCount = configuredCount == 0 ? defaultMaxCount : configuredCount;
     int maxCountPerAddress =
-        settings
-            .getValue(ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES)
-            .getOrDefault(address, settings.getValue(ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS));
+        getMaxCount(settings, address);
     Channel excess = table.addConnection(address, channel, maxCount, maxCountPerAddress);
     if (excess != null) {
       closeChannel(
@@ -107,6 +107,16 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
                 TimeUnit.NANOSECONDS);
   }
 
+  /** Ignores a dynamic limit of 0 without overrides, since no client could connect to undo it. */
+  static int getMaxCount(DynamicBrokerSettings settings, InetAddress address) {
+    Map<InetAddress, Integer> overrides =
+        settings.getValue(ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES);
+    int maxCount = settings.getValue(ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS);
+    return maxCount == 0 && overrides.isEmpty()
+        ? settings.getStaticValue(ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS)
+        : overrides.getOrDefault(address, maxCount);
+  }
+
   private long reserveCreation(InetAddress address) {
     long nowNs = System.nanoTime();
     long addressDelayNs =
@@ -124,12 +134,16 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
       Channel channel, InetAddress address, ClientState client, Runnable onAdmitted) {
     ChannelAuthenticator authenticator = authenticatorsByListener.get(client.getListenerName());
     if (authenticator != null) {
+      var inputLimiter = new HandshakeInputLimiter(() -> addLargeHandshake(channel, address));
+      channel.pipeline().addFirst(inputLimiter);
       authenticator.authenticateChannel(
           authenticationResources,
           channel,
           client,
           () -> {
             table.markEstablished(address, channel);
+            largeHandshakes.removeConnection(address, channel);
+            channel.pipeline().remove(inputLimiter);
             onAdmitted.run();
           });
       return;
@@ -146,6 +160,20 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
               }
             });
     onAdmitted.run();
+  }
+
+  /** At the limit, closes the oldest large handshake of the address that has the most. */
+  private void addLargeHandshake(Channel channel, InetAddress address) {
+    int maxCount = (int) HeapShare.getBytes(HEAP_BYTES_PER_LARGE_HANDSHAKE);
+    Channel excess = largeHandshakes.addConnection(address, channel, maxCount, Integer.MAX_VALUE);
+    channel.closeFuture().addListener(_ -> largeHandshakes.removeConnection(address, channel));
+    if (excess != null) {
+      closeChannel(
+          excess,
+          address,
+          "%d connections have sent more than %d bytes without authenticating"
+              .formatted(maxCount, HandshakeInputLimiter.SMALL_HANDSHAKE_BYTES));
+    }
   }
 
   private static void closeChannel(Channel channel, InetAddress cause, String reason) {
