@@ -303,12 +303,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       closed = true; // Routine, so it is not logged.
       scheduleClose();
     } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS
-        && resources.requestMemory().isExhausted()) {
+        && input.isHoldingScarceMemory()) {
       closeChannel("its request arrives slowly while request memory is exhausted");
     } else if (output.isDraining()
         && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS
         && output.isHoldingScarceMemory()) {
       closeChannel("it reads its response slowly while response memory is exhausted");
+    } else if (output.isDraining()
+        && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS
+        && input.isHoldingScarceMemory()) {
+      closeChannel("it reads its response slowly while request memory is exhausted");
     }
   }
 
@@ -334,7 +338,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         readCount++) {
       ByteBuf buffer = Unpooled.EMPTY_BUFFER;
       try {
-        buffer = input.retainReadBuffer(loop.getSharedBuffers());
+        buffer = input.retainReadBuffer(loop.getSharedBuffers(), isReadLimited());
         requireNonNull(socket).receiveBytes(buffer);
         filled = !buffer.isWritable();
         processReceived(buffer);
@@ -485,13 +489,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void processEvents(ByteBuf source) {
+    boolean startable;
     do {
-      startRequests(source);
+      startable = startRequests(source);
     } while (writeResponses() && source.isReadable());
     recentCost += output.flushResponses();
     if (!isProcessing()) {
       // The channel is about to close, and these bytes may hold requests that outlive it.
-      var _ = input.bufferUnreadBytes(source, 0);
+      var _ = input.bufferUnreadBytes(source, 0, false);
       return;
     }
     int requiredBytes = getRequiredBytes(source);
@@ -500,8 +505,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       releaseResources();
       return;
     }
-    boolean readable = input.bufferUnreadBytes(source, finishing ? 0 : requiredBytes);
-    if (incomplete && !readable && !finishing) {
+    if (!finishing && source.isReadable()) {
+      input.setMemory(
+          peekApiKey(source) == ApiKeys.PRODUCE
+              ? resources.requestMemory()
+              : resources.otherRequestMemory());
+    }
+    boolean readable = input.bufferUnreadBytes(source, requiredBytes, startable && !finishing);
+    if (startable && !readable && !finishing) {
       wakeUpAt(getTimeNs() + MEMORY_RETRY_NS);
     }
     if (readable != reading && !finishing) {
@@ -513,50 +524,84 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void startRequests(ByteBuf source) {
-    while (isProcessing() && targetLoop == null) {
+  /** Returns whether the next request waits only for its own bytes. */
+  private boolean startRequests(ByteBuf source) {
+    while (isProcessing()) {
       int requiredBytes = getRequiredBytes(source);
-      if (requiredBytes > MAX_INLINE_REQUEST_BYTES && !enterIsolation()) {
-        return;
+      ApiKeys apiKey = peekApiKey(source);
+      if (apiKey == null) {
+        return true;
       }
-      if (source.readableBytes() < requiredBytes || (paused && !tryResume())) {
-        return;
+      if (requiredBytes > MAX_INLINE_REQUEST_BYTES && targetLoop == null) {
+        enterIsolation();
       }
-      WireReader reader = loop.getSharedBuffers().reader;
-      reader.wrapBuffer(
-          source, source.readerIndex() + Integer.BYTES, requiredBytes - Integer.BYTES);
-      ApiKeys apiKey = ApiKeys.forId(reader.readShort());
+      if (!prepareStart(apiKey)) {
+        return false;
+      }
+      if (source.readableBytes() < requiredBytes) {
+        return true;
+      }
       if (finishing && apiKey != ApiKeys.PRODUCE) {
         source.skipBytes(requiredBytes);
         continue;
       }
-      PendingResponse latest = pendingResponses.peekLast();
-      if (latest != null
-          && !(apiKey == ApiKeys.PRODUCE
-              && latest.allowsPipelining()
-              && pendingWeight < MAX_PENDING_WEIGHT)) {
-        // A client that pipelines Fetch requests would spin if each one ended the previous wait.
-        if (apiKey != ApiKeys.FETCH) {
-          latest.endWait();
-        }
-        return;
-      }
+      WireReader reader = loop.getSharedBuffers().reader;
+      reader.wrapBuffer(
+          source, source.readerIndex() + Integer.BYTES, requiredBytes - Integer.BYTES);
+      var _ = reader.readShort();
       PendingResponse response;
       try {
         response = startRequest(apiKey, reader);
       } catch (CostlyRequestException e) {
         enterIsolation();
-        return;
+        return false;
       }
       if (reader.isCostly()) {
         enterIsolation();
       }
       source.skipBytes(requiredBytes);
+      input.endGrant();
       pendingResponses.addLast(response);
       pendingWeight += response.getWeight();
       requestStartedSinceCheck = true;
       recentCost += REQUEST_COST + requiredBytes;
     }
+    return false;
+  }
+
+  /** Returns whether the next request may start, and ends a voluntary wait that precedes it. */
+  private boolean prepareStart(ApiKeys apiKey) {
+    if (paused && !tryResume()) {
+      return false;
+    }
+    PendingResponse latest = pendingResponses.peekLast();
+    if (latest != null
+        && !(apiKey == ApiKeys.PRODUCE
+            && latest.allowsPipelining()
+            && pendingWeight < MAX_PENDING_WEIGHT)) {
+      // A client that pipelines Fetch requests would spin if each one ended the previous wait.
+      if (apiKey != ApiKeys.FETCH) {
+        latest.endWait();
+      }
+      return false;
+    }
+    return targetLoop == null;
+  }
+
+  /** Returns whether a large read could leave bytes that wait in the input without permission. */
+  private boolean isReadLimited() {
+    PendingResponse latest = pendingResponses.peekLast();
+    return paused
+        || (latest != null && !latest.allowsPipelining())
+        || resources.requestMemory().isExhausted()
+        || resources.otherRequestMemory().isExhausted();
+  }
+
+  /** Returns the next request's API, if it has arrived. Follows {@link #getRequiredBytes}. */
+  private static @Nullable ApiKeys peekApiKey(ByteBuf source) {
+    return source.readableBytes() < Integer.BYTES + Short.BYTES
+        ? null
+        : ApiKeys.forId(source.getShort(source.readerIndex() + Integer.BYTES));
   }
 
   /** Returns whether the connection is on the isolation loop, and otherwise begins its move. */

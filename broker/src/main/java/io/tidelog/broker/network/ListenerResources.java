@@ -8,6 +8,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The limits that all connections of a listener share.
  *
+ * @param requestMemory for Produce requests, which may wait for the WAL
+ * @param otherRequestMemory for the requests of all other APIs, until they start
  * @param closedConnectionMemory for the requests that outlive their connections
  */
 public record ListenerResources(
@@ -15,12 +17,14 @@ public record ListenerResources(
     int maxRequestFieldCount,
     long idleTimeoutNs,
     MemoryBudget requestMemory,
+    MemoryBudget otherRequestMemory,
     MemoryBudget closedConnectionMemory,
     MemoryBudget responseMemory,
     MemoryBudget coldReadMemory) {
   public static ListenerResources createFromSettings(
       Settings settings, PrometheusRegistry metrics) {
     var requestMemory = new MemoryBudget(settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES));
+    var otherRequestMemory = new MemoryBudget(requestMemory.getLimitBytes() / 2);
     var closedConnectionMemory = new MemoryBudget(requestMemory.getLimitBytes());
     var responseMemory =
         new MemoryBudget(settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES));
@@ -31,7 +35,7 @@ public record ListenerResources(
         .labelNames("direction")
         .callback(
             callback -> {
-              callback.call((double) requestMemory.getUsedBytes(), "request");
+              callback.call((double) (requestMemory.getUsedBytes() + otherRequestMemory.getUsedBytes()), "request");
               callback.call((double) closedConnectionMemory.getUsedBytes(), "closed_connection");
               callback.call((double) responseMemory.getUsedBytes(), "response");
               callback.call((double) coldReadMemory.getUsedBytes(), "cold_read");
@@ -42,6 +46,7 @@ public record ListenerResources(
         settings.getValue(ListenerSettings.REQUEST_MAX_FIELDS),
         TimeUnit.MILLISECONDS.toNanos(settings.getValue(ListenerSettings.IDLE_TIMEOUT_MS)),
         requestMemory,
+        otherRequestMemory,
         closedConnectionMemory,
         responseMemory,
         coldReadMemory);

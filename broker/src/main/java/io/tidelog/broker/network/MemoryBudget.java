@@ -13,6 +13,9 @@ public final class MemoryBudget {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicReference<@Nullable Object> overcommitOwner = new AtomicReference<>();
 
+  /** The part of usedBytes that is in the input buffers of connections. */
+  private final AtomicLong inputBytes = new AtomicLong();
+
   public MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
   }
@@ -20,6 +23,12 @@ public final class MemoryBudget {
   /** Records an allocation, or with a negative {@code deltaBytes} a release. */
   public void addUsage(long deltaBytes) {
     usedBytes.addAndGet(deltaBytes);
+  }
+
+  /** As {@link #addUsage}, for requests that have not started. */
+  void addInputUsage(long deltaBytes) {
+    inputBytes.addAndGet(deltaBytes);
+    addUsage(deltaBytes);
   }
 
   public long getLimitBytes() {
@@ -34,12 +43,16 @@ public final class MemoryBudget {
     return usedBytes.get() >= limitBytes || overcommitOwner.get() != null;
   }
 
-  /** Returns whether {@code owner} may allocate. It must call {@link #endOvercommit} later. */
+  /**
+   * Returns whether {@code owner} may allocate. It must call {@link #endOvercommit} later. Started
+   * requests finish without further memory, so no overcommit begins while they fill the limit.
+   */
   @SuppressWarnings("ReferenceEquality")
   boolean allowAllocation(Object owner, long sizeBytes) {
     return usedBytes.get() + sizeBytes <= limitBytes
         || overcommitOwner.get() == owner
-        || overcommitOwner.compareAndSet(null, owner);
+        || (usedBytes.get() - inputBytes.get() < limitBytes
+            && overcommitOwner.compareAndSet(null, owner));
   }
 
   void endOvercommit(Object owner) {

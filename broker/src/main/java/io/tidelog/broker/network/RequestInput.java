@@ -27,6 +27,9 @@ final class RequestInput {
   private int accountedBytes;
   private boolean grownWithoutPermission;
 
+  /** Whether the next request has been granted memory beyond {@link #SMALL_BUFFER_BYTES}. */
+  private boolean memoryGranted;
+
   RequestInput(MemoryBudget memory, ByteBufAllocator allocator) {
 
     this.memory = memory;
@@ -36,19 +39,36 @@ final class RequestInput {
   /** Charges the pending input to {@code budget} instead of the current one. */
   void setMemory(MemoryBudget budget) {
     if (budget != memory) {
-      memory.addUsage(-accountedBytes);
+      memory.addInputUsage(-accountedBytes);
       memory.endOvercommit(this);
       memory = budget;
-      memory.addUsage(accountedBytes);
+      memory.addInputUsage(accountedBytes);
     }
   }
 
-  /** Returns a retained buffer to which the socket's next bytes are to be appended. */
-  ByteBuf retainReadBuffer(SharedBuffers shared) {
+  /** Returns whether a large pending input holds memory that other connections lack. */
+  boolean isHoldingScarceMemory() {
+    return accountedBytes > SMALL_BUFFER_BYTES && memory.isExhausted();
+  }
+
+  /** Ends the grant of a request that has started, so that the next one does not inherit it. */
+  void endGrant() {
+    if (memoryGranted) {
+      memoryGranted = false;
+      memory.endOvercommit(this);
+    }
+  }
+
+  /**
+   * Returns a retained buffer to which the socket's next bytes are to be appended.
+   *
+   * @param limited whether to read no more of a new request than needs no permission
+   */
+  ByteBuf retainReadBuffer(SharedBuffers shared, boolean limited) {
     if (pendingInput != null && pendingInput.isWritable()) {
       return pendingInput.retain();
     }
-    return memory.isExhausted()
+    return limited
         ? allocator.directBuffer(SMALL_BUFFER_BYTES)
         : shared.retainReadBuffer(allocator);
   }
@@ -91,20 +111,29 @@ final class RequestInput {
    * Keeps the unprocessed bytes of {@code source}.
    *
    * @param requiredBytes how many bytes the next request needs in total, as far as is known
+   * @param startable whether that request could start if it were complete. Otherwise it gets no
+   *     memory, unless it already has a grant
    * @return whether there is room to read more of an incomplete request
    */
-  boolean bufferUnreadBytes(ByteBuf source, int requiredBytes) {
+  boolean bufferUnreadBytes(ByteBuf source, int requiredBytes, boolean startable) {
     int remainingBytes = source.readableBytes();
     if (remainingBytes == 0) {
       releasePendingInput();
       return true;
+    }
+    if (!startable && !memoryGranted) {
+      if (source != pendingInput
+          || source.capacity() > Math.max(SMALL_BUFFER_BYTES, 2L * remainingBytes)) {
+        replacePendingInput(allocator.ioBuffer(remainingBytes).writeBytes(source));
+      }
+      return false;
     }
     boolean incomplete = remainingBytes < requiredBytes;
     boolean needsReservation =
         incomplete && isLarge(remainingBytes, requiredBytes) && !(source instanceof ReservedBuffer);
     if (source == pendingInput && (!incomplete || source.isWritable()) && !needsReservation) {
       if (incomplete && grownWithoutPermission) {
-        grownWithoutPermission = !memory.allowAllocation(this, 0);
+        grownWithoutPermission = !requestGrant(0);
       }
       return incomplete && !grownWithoutPermission;
     }
@@ -115,19 +144,14 @@ final class RequestInput {
               SMALL_BUFFER_BYTES,
               (int) Math.min(requiredBytes, (long) remainingBytes * GROWTH_FACTOR));
       if (grownCapacity == SMALL_BUFFER_BYTES
-          || memory.allowAllocation(this, grownCapacity - accountedBytes)) {
+          || requestGrant(grownCapacity - accountedBytes)) {
         capacity = grownCapacity;
       } else if (source == pendingInput) {
         return false;
       }
     }
     ByteBuf replacement = retainWithCapacity(source, capacity, requiredBytes);
-    if (pendingInput != null) {
-      pendingInput.release();
-    }
-    pendingInput = replacement;
-    grownWithoutPermission = false;
-    updateUsage();
+    replacePendingInput(replacement);
     return replacement.isWritable();
   }
 
@@ -137,8 +161,23 @@ final class RequestInput {
       pendingInput = null;
       grownWithoutPermission = false;
       updateUsage();
-      memory.endOvercommit(this);
+      endGrant();
     }
+  }
+
+  private boolean requestGrant(int sizeBytes) {
+    boolean allowed = memory.allowAllocation(this, sizeBytes);
+    memoryGranted |= allowed;
+    return allowed;
+  }
+
+  private void replacePendingInput(ByteBuf replacement) {
+    if (pendingInput != null) {
+      pendingInput.release();
+    }
+    pendingInput = replacement;
+    grownWithoutPermission = false;
+    updateUsage();
   }
 
   /** Returns a buffer with the readable bytes of {@code source}, and room for {@code capacity}. */
@@ -161,7 +200,7 @@ final class RequestInput {
 
   private void updateUsage() {
     int capacity = pendingInput == null ? 0 : pendingInput.capacity();
-    memory.addUsage(capacity - accountedBytes);
+    memory.addInputUsage(capacity - accountedBytes);
     accountedBytes = capacity;
   }
 }

@@ -27,7 +27,7 @@ class RequestInputTest {
 
     for (int index = 0; index < expected.length; index += TLS_RECORD_SIZE_BYTES) {
       ByteBuf record = Unpooled.wrappedBuffer(expected, index, TLS_RECORD_SIZE_BYTES);
-      boolean _ = input.bufferUnreadBytes(input.addReceived(record), expected.length - 100);
+      boolean _ = input.bufferUnreadBytes(input.addReceived(record), expected.length - 100, true);
       assertTrue(memory.getUsedBytes() <= 4L * (index + TLS_RECORD_SIZE_BYTES), "index=" + index);
       if (index >= 2 << 20) {
         addresses.add(input.getPendingInput().memoryAddress());
@@ -48,7 +48,7 @@ class RequestInputTest {
     long copiedBytes = 0;
     for (int sizeBytes = 0; sizeBytes < TOTAL_SIZE_BYTES; sizeBytes += TLS_RECORD_SIZE_BYTES) {
       int previousCapacity = input.getPendingInput().capacity();
-      boolean _ = input.bufferUnreadBytes(input.addReceived(record.duplicate()), 100);
+      boolean _ = input.bufferUnreadBytes(input.addReceived(record.duplicate()), 100, false);
       copiedBytes += input.getPendingInput().capacity() == previousCapacity ? 0 : sizeBytes;
     }
 

@@ -1,0 +1,206 @@
+package io.tidelog.broker.network;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.rpc.EventLoopScheduler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A request takes shared memory only when it can start. */
+class ConnectionMemoryTest {
+  private static final int LIMIT_BYTES = 1 << 20;
+  private static final int LARGE_REQUEST_BYTES = 1_900_000;
+  private static final int READ_BYTES = 10_000;
+
+  private final ListenerResources resources =
+      ListenerResources.createFromSettings(
+          new Settings(Map.of("kafka.request.memory.bytes", Integer.toString(LIMIT_BYTES))),
+          new PrometheusRegistry());
+  private final List<Client> clients = new ArrayList<>();
+
+  @AfterEach
+  void verifyMemoryIsReleased() {
+    clients.forEach(client -> client.channel.finishAndReleaseAll());
+    for (MemoryBudget memory :
+        List.of(
+            resources.requestMemory(),
+            resources.otherRequestMemory(),
+            resources.closedConnectionMemory())) {
+      assertEquals(0, memory.getUsedBytes());
+      assertFalse(memory.isExhausted());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"JOIN_GROUP, PRODUCE", "FETCH, FETCH"})
+  void readsNoLargeRequestBehindAWaitingOne(ApiKeys waitingApi, ApiKeys largeApi) {
+    var client = new Client();
+    client.sendRequest(waitingApi, 100);
+    client.sendRequest(largeApi, LARGE_REQUEST_BYTES);
+
+    assertRequestStarts(largeApi);
+
+    client.answerRequests();
+    assertEquals(2, client.startedCount);
+  }
+
+  /** The read that completes the first request also has the start of the second. */
+  @Test
+  void readsNoLargeRequestOfAThrottledConnection() {
+    var client = new Client();
+    client.throttleMs = 3_600_000;
+    client.answering = true;
+    client.queueRequest(ApiKeys.PRODUCE, LARGE_REQUEST_BYTES);
+    client.sendRequest(ApiKeys.PRODUCE, LARGE_REQUEST_BYTES);
+
+    assertEquals(1, client.startedCount);
+    assertTrue(resources.requestMemory().getUsedBytes() <= RequestInput.SMALL_BUFFER_BYTES);
+    assertRequestStarts(ApiKeys.PRODUCE);
+  }
+
+  @Test
+  void readsOnlyOtherApisWhileStartedProduceRequestsFillTheMemory() {
+    resources.requestMemory().addUsage(LIMIT_BYTES);
+    var producer = new Client();
+    producer.sendRequest(ApiKeys.PRODUCE, LARGE_REQUEST_BYTES);
+
+    assertEquals(0, producer.startedCount);
+    assertRequestStarts(ApiKeys.JOIN_GROUP);
+
+    resources.requestMemory().addUsage(-LIMIT_BYTES);
+    producer.answerRequests();
+    assertEquals(1, producer.startedCount);
+  }
+
+  @Test
+  void endsTheWaitOfAFetchWhileItsConnectionIsDueToMove() {
+    var client = new Client();
+    client.sendRequest(ApiKeys.FETCH, 100);
+    client.connection.moveToLoop(client.connection.getLoop());
+    assertFalse(client.waitEnded);
+
+    client.sendRequest(ApiKeys.JOIN_GROUP, 100);
+
+    assertTrue(client.waitEnded);
+  }
+
+  @Test
+  void dropsTheRequestsOfAClosedConnectionOnlyIfOthersFillTheirBudget() {
+    var first = new Client();
+    var second = new Client();
+    for (Client client : List.of(first, second)) {
+      client.outliving = true;
+      client.sendRequest(ApiKeys.PRODUCE, LARGE_REQUEST_BYTES);
+      client.channel.finishAndReleaseAll();
+    }
+
+    assertFalse(first.cancelled);
+    assertTrue(second.cancelled);
+    first.answerRequests();
+  }
+
+  private void assertRequestStarts(ApiKeys apiKey) {
+    var client = new Client();
+    client.sendRequest(apiKey, LARGE_REQUEST_BYTES);
+    assertEquals(1, client.startedCount);
+  }
+
+  /** A connection, its socket's unread bytes, and the processor of its requests. */
+  private final class Client implements RequestProcessor, PendingResponse {
+    final EmbeddedChannel channel = new EmbeddedChannel();
+    final ByteBuf unreadBytes = Unpooled.buffer();
+    final Connection connection;
+    int startedCount;
+    int throttleMs;
+    boolean answering;
+    boolean outliving;
+    boolean waitEnded;
+    boolean cancelled;
+
+    Client() {
+      var endpoint = new ApiEndpoint((short) 0, (short) 0, _ -> this);
+      connection =
+          new Connection(
+              channel,
+              new ClientState(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1), ""),
+              Map.of(ApiKeys.PRODUCE, endpoint, ApiKeys.FETCH, endpoint, ApiKeys.JOIN_GROUP, endpoint),
+              resources,
+              new NetworkLoop(
+                  0, channel.eventLoop(), new EventLoopScheduler(channel.eventLoop(), new Object())));
+      channel.pipeline().addLast(connection);
+      clients.add(this);
+    }
+
+    void queueRequest(ApiKeys apiKey, int sizeBytes) {
+      unreadBytes.writeInt(sizeBytes).writeShort(apiKey.id).writeZero(sizeBytes - Short.BYTES);
+    }
+
+    void sendRequest(ApiKeys apiKey, int sizeBytes) {
+      queueRequest(apiKey, sizeBytes);
+      deliverBytes();
+    }
+
+    void answerRequests() {
+      answering = true;
+      connection.resumeNow();
+      deliverBytes();
+    }
+
+    private void deliverBytes() {
+      while (unreadBytes.isReadable() && channel.config().isAutoRead()) {
+        channel.writeInbound(
+            unreadBytes.readRetainedSlice(Math.min(READ_BYTES, unreadBytes.readableBytes())));
+      }
+    }
+
+    @Override
+    public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
+      startedCount++;
+      if (throttleMs > 0) {
+        connection.pauseRequests(throttleMs);
+      }
+      return this;
+    }
+
+    @Override
+    public boolean tryWrite(ResponseOutput output) {
+      return answering;
+    }
+
+    @Override
+    public void endWait() {
+      waitEnded = true;
+    }
+
+    @Override
+    public boolean outlivesConnection() {
+      return outliving;
+    }
+
+    @Override
+    public long getChargedBytes() {
+      return LARGE_REQUEST_BYTES;
+    }
+
+    @Override
+    public void cancelRequest() {
+      cancelled = true;
+    }
+  }
+}
