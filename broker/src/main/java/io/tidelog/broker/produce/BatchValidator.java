@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
@@ -106,8 +107,12 @@ final class BatchValidator {
     }
   }
 
-  /** Returns a copy of a validated batch whose records are compressed with the topic's codec. */
-  ByteBuf recompressBatch(ByteBuf buffer, int index, int sizeBytes, BatchConfig config) {
+  /**
+   * Returns a copy of a validated batch whose records are compressed with the topic's codec.
+   *
+   * @param onGrowth receives the copy's capacity in bytes as it grows, and may throw to end it
+   */
+  ByteBuf recompressBatch(ByteBuf buffer, int index, int sizeBytes, BatchConfig config, IntConsumer onGrowth) {
     Compression target = config.compression().orElseThrow();
     var output = new ByteBufferOutputStream(sizeBytes);
     output.write(buffer.nioBuffer(index, HEADER_SIZE_BYTES));
@@ -120,6 +125,7 @@ final class BatchValidator {
       for (int length; (length = source.readNBytes(chunk, 0, chunk.length)) > 0; ) {
         sink.write(chunk, 0, length);
         checkSize(output.position(), config);
+        onGrowth.accept(output.buffer().capacity());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -127,6 +133,7 @@ final class BatchValidator {
     ByteBuf batch = Unpooled.wrappedBuffer(output.buffer().flip());
     int newSizeBytes = batch.readableBytes();
     checkSize(newSizeBytes, config);
+    onGrowth.accept(output.buffer().capacity());
     batch.setInt(
         RecordBatches.LENGTH_OFFSET, newSizeBytes - RecordBatches.LENGTH_OFFSET - Integer.BYTES);
     batch.setShort(

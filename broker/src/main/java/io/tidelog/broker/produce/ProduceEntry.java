@@ -24,6 +24,9 @@ final class ProduceEntry {
   /** Replaces the batch in the request. */
   @Nullable ByteBuf recompressedBatch;
 
+  /** The charge to the {@link RecompressionBudget}. */
+  int recompressionBytes;
+
   boolean validated;
 
   /** Whether the batch has been appended or refused. */

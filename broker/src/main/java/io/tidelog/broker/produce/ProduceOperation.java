@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.protocol.WireReader;
@@ -60,12 +61,23 @@ final class ProduceOperation implements PendingResponse {
     this.processor = processor;
   }
 
+  /**
+   * Delays the append by {@code throttleDelayMs}. Delayed requests must leave half of the memory to
+   * other clients, so beyond that one times out at once, or is not delayed if it has acks=0.
+   */
+  void setTimes(long nowNs, int throttleDelayMs) {
+    MemoryBudget memory = processor.service.memory;
+    boolean cannotWait = throttleDelayMs > 0 && memory.getUsedBytes() > memory.getLimitBytes() / 2;
+    long timeoutMs = cannotWait && request.acks != 0 ? 0 : Math.max(MIN_TIMEOUT_MS, request.timeoutMs);
+    startNs = nowNs;
+    deadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    earliestAppendNs = nowNs + TimeUnit.MILLISECONDS.toNanos(cannotWait ? 0 : throttleDelayMs);
+  }
+
   /** Continues with the request that has been parsed from {@code reader}. */
   void startRequest(
-      ProduceProcessor newProcessor, WireReader reader, long nowNs, boolean validated) {
+      ProduceProcessor newProcessor, WireReader reader, boolean validated) {
     processor = newProcessor;
-    startNs = nowNs;
-    deadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MS, request.timeoutMs));
     lastCommitSequence = ProduceEntry.NO_COMMIT;
     buffer = reader.getBuffer().retain();
     startIndex = reader.getStartIndex();
@@ -110,7 +122,11 @@ final class ProduceOperation implements PendingResponse {
     buffer.release();
     buffer = Unpooled.EMPTY_BUFFER;
     for (int index = 0; index < request.entryCount; index++) {
-      request.entries[index].recompressedBatch = null;
+      ProduceEntry entry = request.entries[index];
+      entry.recompressedBatch = null;
+      if (entry.recompressionBytes > 0) {
+        processor.service.recompressionMemory.releaseEntry(entry);
+      }
     }
   }
 

@@ -77,8 +77,8 @@ final class ProduceProcessor implements RequestProcessor {
       request.refuseUnauthorizedEntries(guard);
     }
     long nowNs = loop.scheduler.getTimeNs();
-    operation.earliestAppendNs = nowNs + TimeUnit.MILLISECONDS.toNanos(delayMs);
-    operation.startRequest(this, reader, nowNs, validateInline(loop, request, reader, nowNs));
+    operation.setTimes(nowNs, delayMs);
+    operation.startRequest(this, reader, validateInline(loop, request, reader, nowNs));
     return operation;
   }
 

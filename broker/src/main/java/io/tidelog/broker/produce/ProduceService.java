@@ -1,6 +1,7 @@
 package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.ListenerSettings;
@@ -32,6 +33,7 @@ public final class ProduceService {
   final PartitionDirectory directory;
   final TrafficMetrics metrics;
   final MemoryBudget memory;
+  final RecompressionBudget recompressionMemory = new RecompressionBudget(HeapShare.getBytes(8));
   private final Function<Connection, Executor> getWorker;
   private final ClusterClock clock;
   private final int maxDecompressedBytes;
@@ -98,6 +100,6 @@ public final class ProduceService {
   }
 
   private RequestValidator createValidator() {
-    return new RequestValidator(directory.getLog(), clock, maxDecompressedBytes);
+    return new RequestValidator(directory.getLog(), clock, maxDecompressedBytes, recompressionMemory);
   }
 }

@@ -28,8 +28,10 @@ final class RequestValidator {
   private final Log log;
   private final ClusterClock clock;
   private final int maxDecompressedBytes;
+  private final RecompressionBudget recompressionMemory;
 
-  RequestValidator(Log log, ClusterClock clock, int maxDecompressedBytes) {
+  RequestValidator(Log log, ClusterClock clock, int maxDecompressedBytes, RecompressionBudget recompressionMemory) {
+    this.recompressionMemory = recompressionMemory;
     this.clock = clock;
     this.log = log;
     this.maxDecompressedBytes = maxDecompressedBytes;
@@ -110,10 +112,6 @@ final class RequestValidator {
             Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
             "A transactional batch needs a transactional id");
       }
-      if (BatchValidator.needsRecompression(buffer, batchIndex, entry.batchSizeBytes, config)) {
-        entry.recompressedBatch =
-            batchValidator.recompressBatch(buffer, batchIndex, entry.batchSizeBytes, config);
-      }
       entry.recordCount = buffer.getInt(batchIndex + RecordBatches.RECORD_COUNT_OFFSET);
       entry.producerId = RecordBatches.getProducerId(buffer, batchIndex);
       entry.producerEpoch = RecordBatches.getProducerEpoch(buffer, batchIndex);
@@ -125,7 +123,13 @@ final class RequestValidator {
       if (config.messageTimestampType() == TimestampType.LOG_APPEND_TIME) {
         entry.logAppendTimeMs = nowMs;
       }
+      // This comes last, because the RetryTracker needs the sequence of a batch that is retried.
+      if (BatchValidator.needsRecompression(buffer, batchIndex, entry.batchSizeBytes, config)) {
+        entry.recompressedBatch =
+            batchValidator.recompressBatch(buffer, batchIndex, entry.batchSizeBytes, config, sizeBytes -> recompressionMemory.chargeEntry(entry, sizeBytes));
+      }
     } catch (BatchRejectedException e) {
+      recompressionMemory.releaseEntry(entry);
       if (mode != Mode.ALL && batchValidator.isDecompressionLimitExceeded()) {
         return false;
       }

@@ -52,7 +52,7 @@ class RequestValidatorTest {
   @Test
   void appliesTheCurrentBatchLimitOfTheLogToEachRequest() {
     var limitBytes = new AtomicInteger(Integer.MAX_VALUE);
-    var validator = new RequestValidator(createLog(limitBytes), new FixedClock(0, 0), 1 << 20);
+    var validator = new RequestValidator(createLog(limitBytes), new FixedClock(0, 0), 1 << 20, new RecompressionBudget(0));
     MemoryRecords batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1000]));
     assertEquals(Errors.NONE, validateBatch(validator, batch));
@@ -76,22 +76,50 @@ class RequestValidatorTest {
         new RequestValidator(
             createLog(new AtomicInteger(Integer.MAX_VALUE)),
             new FixedClock(10_000, 10_000_000),
-            1 << 20);
+            1 << 20, new RecompressionBudget(0));
     MemoryRecords batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, new byte[1]));
 
     assertEquals(expected, validateBatch(validator, batch));
   }
 
+  @Test
+  void refusesARecompressionWhileOtherCopiesFillTheirBudget() {
+    WireTopic topic =
+        WireTopics.createTopic(
+            new Topic(2, new UUID(2, 2), "plain", 1, Map.of("compression.type", "uncompressed")));
+    var budget = new RecompressionBudget(100_000);
+    var validator =
+        new RequestValidator(
+            createLog(new AtomicInteger(Integer.MAX_VALUE)), new FixedClock(0, 0), 1 << 20, budget);
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(
+            Compression.gzip().build(), 7, (short) 0, 3, new SimpleRecord(new byte[200_000]));
+
+    ProduceEntry first = validateEntry(validator, topic, batch);
+    ProduceEntry second = validateEntry(validator, topic, batch);
+    budget.releaseEntry(first);
+
+    assertEquals(Errors.NONE, first.error);
+    assertEquals(Errors.NOT_ENOUGH_REPLICAS, second.error);
+    assertEquals(7, second.producerId);
+    assertEquals(Errors.NONE, validateEntry(validator, topic, batch).error);
+  }
+
   private static Errors validateBatch(RequestValidator validator, MemoryRecords batch) {
+    return validateEntry(validator, TOPIC, batch).error;
+  }
+
+  private static ProduceEntry validateEntry(
+      RequestValidator validator, WireTopic topic, MemoryRecords batch) {
     ByteBuf buffer = Unpooled.copiedBuffer(batch.buffer());
-    var entry = new ProduceEntry(TOPIC);
-    entry.resetFields(TOPIC, 0, 0, batch.sizeInBytes());
+    var entry = new ProduceEntry(topic);
+    entry.resetFields(topic, 0, 0, batch.sizeInBytes());
     var request = new ProduceRequest();
     request.version = ProduceRequest.MAX_VERSION;
     request.entries[request.entryCount++] = entry;
     validator.validateEntries(request, buffer, 0, RequestValidator.Mode.ALL);
-    return entry.error;
+    return entry;
   }
 
   private static Log createLog(AtomicInteger limitBytes) {

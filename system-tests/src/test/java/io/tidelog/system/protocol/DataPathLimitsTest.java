@@ -14,7 +14,14 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.xerial.snappy.Snappy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -126,6 +133,43 @@ class DataPathLimitsTest {
             ProtocolFixture.listOffset(OTHER_CLIENT, "gzip", ListOffsetsRequest.LATEST_TIMESTAMP)
                     .offset()
                 == senders.size());
+  }
+
+  /** Seven workers at once would need more than the heap for either size. */
+  @ParameterizedTest
+  @CsvSource({"63, NONE", "100, MESSAGE_TOO_LARGE"})
+  void answersConcurrentBatchesThatAreOneLargeSnappyBlock(int sizeMib, Errors expected)
+      throws IOException {
+    String topic = "snappy-" + sizeMib;
+    createTopic(topic, 1, Map.of("max.message.bytes", "20000000"));
+    byte[] plain =
+        Utils.toArray(
+            MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[sizeMib << 20]))
+                .buffer());
+    int headerBytes = RecordBatches.HEADER_SIZE_BYTES;
+    byte[] block = Snappy.compress(Arrays.copyOfRange(plain, headerBytes, plain.length));
+    ByteBuffer bytes =
+        ByteBuffer.allocate(headerBytes + block.length).put(plain, 0, headerBytes).put(block).flip();
+    MemoryRecords batch =
+        Batches.editBatch(
+            MemoryRecords.readableRecords(bytes),
+            copy ->
+                copy.putShort(RecordBatches.ATTRIBUTES_OFFSET, CompressionType.SNAPPY.id)
+                    .putInt(
+                        RecordBatches.LENGTH_OFFSET,
+                        copy.limit() - RecordBatches.LENGTH_OFFSET - Integer.BYTES));
+    List<WireClient> senders = Stream.generate(this::openConnection).limit(8).toList();
+
+    senders.forEach(
+        sender ->
+            sender.sendRequest(
+                Batches.createProduceRequest(topic, batch), ProtocolFixture.PRODUCE_VERSION));
+
+    for (WireClient sender : senders) {
+      assertError(
+          expected,
+          Batches.getOnlyResult((ProduceResponseData) sender.receiveResponse()).errorCode());
+    }
   }
 
   @Test
