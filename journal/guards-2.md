@@ -17,4 +17,5 @@ it, or 80 sent a large Fetch behind a waiting one. No other client's request abo
 **Cost.** A connection no longer reads its next request while a worker validates the last one, or while that waits for the log. Only the
 kernel's buffer fills meanwhile. The effect on throughput was not measured.
 
-**Test.** `ConnectionMemoryTest`.
+**Test.** `ConnectionMemoryTest`. The finder's script, `pipelined-request-blocks-producers.py`, times out while it sends the request that the
+broker no longer reads. Its replacement, `pipelined-request-stays-unread.py`, sends as much as the broker accepts and then makes the same check.

@@ -33,7 +33,8 @@ final class LoggerConfigStore implements ConfigStore {
    * simplelogger.properties gives each a level of its own, so that it inherits none.
    */
   private static final List<String> SENSITIVE_PACKAGES =
-      List.of("org.apache.hc.", "software.amazon.awssdk.auth.", "software.amazon.awssdk.http.auth.");
+      List.of(
+          "org.apache.hc.", "software.amazon.awssdk.auth.", "software.amazon.awssdk.http.auth.");
 
   private final String brokerName;
 

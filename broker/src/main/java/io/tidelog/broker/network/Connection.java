@@ -302,8 +302,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         && client.shouldCloseWhenIdle()) {
       closed = true; // Routine, so it is not logged.
       scheduleClose();
-    } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS
-        && input.isHoldingScarceMemory()) {
+    } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS && input.isHoldingScarceMemory()) {
       closeChannel("its request arrives slowly while request memory is exhausted");
     } else if (output.isDraining()
         && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS

@@ -35,7 +35,9 @@ public record ListenerResources(
         .labelNames("direction")
         .callback(
             callback -> {
-              callback.call((double) (requestMemory.getUsedBytes() + otherRequestMemory.getUsedBytes()), "request");
+              callback.call(
+                  (double) (requestMemory.getUsedBytes() + otherRequestMemory.getUsedBytes()),
+                  "request");
               callback.call((double) closedConnectionMemory.getUsedBytes(), "closed_connection");
               callback.call((double) responseMemory.getUsedBytes(), "response");
               callback.call((double) coldReadMemory.getUsedBytes(), "cold_read");

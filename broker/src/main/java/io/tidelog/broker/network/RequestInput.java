@@ -143,8 +143,7 @@ final class RequestInput {
           Math.max(
               SMALL_BUFFER_BYTES,
               (int) Math.min(requiredBytes, (long) remainingBytes * GROWTH_FACTOR));
-      if (grownCapacity == SMALL_BUFFER_BYTES
-          || requestGrant(grownCapacity - accountedBytes)) {
+      if (grownCapacity == SMALL_BUFFER_BYTES || requestGrant(grownCapacity - accountedBytes)) {
         capacity = grownCapacity;
       } else if (source == pendingInput) {
         return false;

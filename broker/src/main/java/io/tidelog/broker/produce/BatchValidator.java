@@ -112,7 +112,8 @@ final class BatchValidator {
    *
    * @param onGrowth receives the copy's capacity in bytes as it grows, and may throw to end it
    */
-  ByteBuf recompressBatch(ByteBuf buffer, int index, int sizeBytes, BatchConfig config, IntConsumer onGrowth) {
+  ByteBuf recompressBatch(
+      ByteBuf buffer, int index, int sizeBytes, BatchConfig config, IntConsumer onGrowth) {
     Compression target = config.compression().orElseThrow();
     var output = new ByteBufferOutputStream(sizeBytes);
     output.write(buffer.nioBuffer(index, HEADER_SIZE_BYTES));

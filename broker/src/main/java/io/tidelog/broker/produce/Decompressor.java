@@ -34,7 +34,8 @@ final class Decompressor {
 
   /** Blocks if the records have a large Snappy chunk, until no other such stream is open. */
   InputStream openStream(CompressionType type, ByteBuffer compressed) {
-    long chunkBytes = type == CompressionType.SNAPPY ? checkSnappyLengths(compressed.duplicate()) : 0;
+    long chunkBytes =
+        type == CompressionType.SNAPPY ? checkSnappyLengths(compressed.duplicate()) : 0;
     if (chunkBytes <= MAX_SMALL_CHUNK_BYTES) {
       return createStream(type, compressed);
     }

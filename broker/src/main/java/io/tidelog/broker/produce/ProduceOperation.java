@@ -68,15 +68,15 @@ final class ProduceOperation implements PendingResponse {
   void setTimes(long nowNs, int throttleDelayMs) {
     MemoryBudget memory = processor.service.memory;
     boolean cannotWait = throttleDelayMs > 0 && memory.getUsedBytes() > memory.getLimitBytes() / 2;
-    long timeoutMs = cannotWait && request.acks != 0 ? 0 : Math.max(MIN_TIMEOUT_MS, request.timeoutMs);
+    long timeoutMs =
+        cannotWait && request.acks != 0 ? 0 : Math.max(MIN_TIMEOUT_MS, request.timeoutMs);
     startNs = nowNs;
     deadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     earliestAppendNs = nowNs + TimeUnit.MILLISECONDS.toNanos(cannotWait ? 0 : throttleDelayMs);
   }
 
   /** Continues with the request that has been parsed from {@code reader}. */
-  void startRequest(
-      ProduceProcessor newProcessor, WireReader reader, boolean validated) {
+  void startRequest(ProduceProcessor newProcessor, WireReader reader, boolean validated) {
     processor = newProcessor;
     lastCommitSequence = ProduceEntry.NO_COMMIT;
     buffer = reader.getBuffer().retain();

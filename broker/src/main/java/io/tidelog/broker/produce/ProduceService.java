@@ -100,6 +100,7 @@ public final class ProduceService {
   }
 
   private RequestValidator createValidator() {
-    return new RequestValidator(directory.getLog(), clock, maxDecompressedBytes, recompressionMemory);
+    return new RequestValidator(
+        directory.getLog(), clock, maxDecompressedBytes, recompressionMemory);
   }
 }

@@ -30,7 +30,11 @@ final class RequestValidator {
   private final int maxDecompressedBytes;
   private final RecompressionBudget recompressionMemory;
 
-  RequestValidator(Log log, ClusterClock clock, int maxDecompressedBytes, RecompressionBudget recompressionMemory) {
+  RequestValidator(
+      Log log,
+      ClusterClock clock,
+      int maxDecompressedBytes,
+      RecompressionBudget recompressionMemory) {
     this.recompressionMemory = recompressionMemory;
     this.clock = clock;
     this.log = log;
@@ -126,7 +130,12 @@ final class RequestValidator {
       // This comes last, because the RetryTracker needs the sequence of a batch that is retried.
       if (BatchValidator.needsRecompression(buffer, batchIndex, entry.batchSizeBytes, config)) {
         entry.recompressedBatch =
-            batchValidator.recompressBatch(buffer, batchIndex, entry.batchSizeBytes, config, sizeBytes -> recompressionMemory.chargeEntry(entry, sizeBytes));
+            batchValidator.recompressBatch(
+                buffer,
+                batchIndex,
+                entry.batchSizeBytes,
+                config,
+                sizeBytes -> recompressionMemory.chargeEntry(entry, sizeBytes));
       }
     } catch (BatchRejectedException e) {
       recompressionMemory.releaseEntry(entry);

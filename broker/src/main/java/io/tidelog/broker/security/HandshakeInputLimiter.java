@@ -43,7 +43,8 @@ final class HandshakeInputLimiter extends ChannelDuplexHandler {
         .channel()
         .config()
         .setRecvByteBufAllocator(
-            () -> new ReadBufferHandle((RecvByteBufAllocator.ExtendedHandle) allocator.newHandle()));
+            () ->
+                new ReadBufferHandle((RecvByteBufAllocator.ExtendedHandle) allocator.newHandle()));
   }
 
   @Override

@@ -74,8 +74,7 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
     }
     int configuredCount = settings.getValue(ListenerSettings.MAX_CONNECTIONS);
     int maxCount = configuredCount == 0 ? defaultMaxCount : configuredCount;
-    int maxCountPerAddress =
-        getMaxCount(settings, address);
+    int maxCountPerAddress = getMaxCount(settings, address);
     Channel excess = table.addConnection(address, channel, maxCount, maxCountPerAddress);
     if (excess != null) {
       closeChannel(

@@ -139,10 +139,13 @@ class ConnectionMemoryTest {
           new Connection(
               channel,
               new ClientState(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1), ""),
-              Map.of(ApiKeys.PRODUCE, endpoint, ApiKeys.FETCH, endpoint, ApiKeys.JOIN_GROUP, endpoint),
+              Map.of(
+                  ApiKeys.PRODUCE, endpoint, ApiKeys.FETCH, endpoint, ApiKeys.JOIN_GROUP, endpoint),
               resources,
               new NetworkLoop(
-                  0, channel.eventLoop(), new EventLoopScheduler(channel.eventLoop(), new Object())));
+                  0,
+                  channel.eventLoop(),
+                  new EventLoopScheduler(channel.eventLoop(), new Object())));
       channel.pipeline().addLast(connection);
       clients.add(this);
     }

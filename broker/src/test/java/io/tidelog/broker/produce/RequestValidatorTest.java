@@ -52,7 +52,9 @@ class RequestValidatorTest {
   @Test
   void appliesTheCurrentBatchLimitOfTheLogToEachRequest() {
     var limitBytes = new AtomicInteger(Integer.MAX_VALUE);
-    var validator = new RequestValidator(createLog(limitBytes), new FixedClock(0, 0), 1 << 20, new RecompressionBudget(0));
+    var validator =
+        new RequestValidator(
+            createLog(limitBytes), new FixedClock(0, 0), 1 << 20, new RecompressionBudget(0));
     MemoryRecords batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1000]));
     assertEquals(Errors.NONE, validateBatch(validator, batch));
@@ -76,7 +78,8 @@ class RequestValidatorTest {
         new RequestValidator(
             createLog(new AtomicInteger(Integer.MAX_VALUE)),
             new FixedClock(10_000, 10_000_000),
-            1 << 20, new RecompressionBudget(0));
+            1 << 20,
+            new RecompressionBudget(0));
     MemoryRecords batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, new byte[1]));
 

@@ -16,7 +16,14 @@ class KafkaConnectionLimiterTest {
   @CsvSource({"0, '', 50", "0, 127.0.0.2:5, 0", "0, 127.0.0.1:5, 5", "7, '', 7"})
   void ignoresOnlyAStoredLimitOfZeroWithoutOverrides(String limit, String overrides, int expected) {
     ClusterView view =
-        new ClusterView(0, "", Map.of(), Map.of(), Map.of(), Map.of(), Map.of(),
+        new ClusterView(
+            0,
+            "",
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
             Map.of(
                 "config.v1.broker/max.connections.per.ip/", limit.getBytes(UTF_8),
                 "config.v1.broker/max.connections.per.ip.overrides/", overrides.getBytes(UTF_8)));

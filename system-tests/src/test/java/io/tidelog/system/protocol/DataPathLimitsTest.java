@@ -16,14 +16,9 @@ import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
-import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.utils.Utils;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.xerial.snappy.Snappy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -37,12 +32,17 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.xerial.snappy.Snappy;
 
 /**
  * Costly Produce, Fetch and ListOffsets requests on a broker with the smallest memory budget. Each
@@ -135,7 +135,7 @@ class DataPathLimitsTest {
                 == senders.size());
   }
 
-  /** Seven workers at once would need more than the heap for either size. */
+  /** This broker accepts blocks of up to 64 MiB. */
   @ParameterizedTest
   @CsvSource({"63, NONE", "100, MESSAGE_TOO_LARGE"})
   void answersConcurrentBatchesThatAreOneLargeSnappyBlock(int sizeMib, Errors expected)
@@ -149,7 +149,10 @@ class DataPathLimitsTest {
     int headerBytes = RecordBatches.HEADER_SIZE_BYTES;
     byte[] block = Snappy.compress(Arrays.copyOfRange(plain, headerBytes, plain.length));
     ByteBuffer bytes =
-        ByteBuffer.allocate(headerBytes + block.length).put(plain, 0, headerBytes).put(block).flip();
+        ByteBuffer.allocate(headerBytes + block.length)
+            .put(plain, 0, headerBytes)
+            .put(block)
+            .flip();
     MemoryRecords batch =
         Batches.editBatch(
             MemoryRecords.readableRecords(bytes),

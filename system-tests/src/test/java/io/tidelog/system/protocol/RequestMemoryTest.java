@@ -2,9 +2,7 @@ package io.tidelog.system.protocol;
 
 import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.protocol.Batches.createBatch;
-import static io.tidelog.system.protocol.Batches.createFetchRequest;
 import static io.tidelog.system.protocol.Batches.createProduceRequest;
-import static io.tidelog.system.protocol.ProtocolFixture.FETCH_VERSION;
 import static io.tidelog.system.protocol.ProtocolFixture.PRODUCE_VERSION;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -85,6 +83,7 @@ class RequestMemoryTest {
     clients.add(fixture.connectTo(0));
     clients
         .getLast()
-        .sendRequest(createProduceRequest("shared", BATCH).setTimeoutMs(3_600_000), PRODUCE_VERSION);
+        .sendRequest(
+            createProduceRequest("shared", BATCH).setTimeoutMs(3_600_000), PRODUCE_VERSION);
   }
 }

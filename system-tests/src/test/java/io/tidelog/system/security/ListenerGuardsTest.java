@@ -14,17 +14,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -43,7 +43,8 @@ class ListenerGuardsTest {
     try (Admin admin = Admin.create(SECURE.getProperties())) {
       for (ConfigResource resource : List.of(cluster, broker)) {
         assertThrows(
-            InvalidRequestException.class, () -> alterConfig(admin, resource, OpType.SET, key, "0"));
+            InvalidRequestException.class,
+            () -> alterConfig(admin, resource, OpType.SET, key, "0"));
       }
       alterConfig(admin, cluster, OpType.SET, key + ".overrides", "127.0.0.1:100000");
       alterConfig(admin, broker, OpType.SET, key, "0");
@@ -60,7 +61,8 @@ class ListenerGuardsTest {
     String name = "org.apache.hc.client5.http.headers";
     try (Admin admin = Admin.create(SECURE.getProperties())) {
       try (var producer =
-          new KafkaProducer<>(SECURE.getProperties(), new StringSerializer(), new StringSerializer())) {
+          new KafkaProducer<>(
+              SECURE.getProperties(), new StringSerializer(), new StringSerializer())) {
         getResult(producer.send(new ProducerRecord<>("uploaded", "value")));
       }
       Supplier<ConfigEntry> describeLogger =
