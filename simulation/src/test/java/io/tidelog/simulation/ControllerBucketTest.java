@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import io.tidelog.controller.mirror.MirroredLog;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** Controllers and restores whose settings name another bucket than the cluster's. */
 class ControllerBucketTest {
   private final SimulatedCluster cluster =
-      new Scenario(1, 1, 1 << 20, Map.of(SimulatedLeader.MIRROR_CAPACITY_KEY, "2097152")).cluster;
+      startCluster();
   private final SimulatedController controller = cluster.getController();
 
   @Test
@@ -82,6 +83,40 @@ class ControllerBucketTest {
     assertTrue(replay.lossless());
     assertEquals(clusterId, replay.clusterState().getFleet().getClusterId());
     assertTrue(cluster.getObjects().getKeys().contains("controller-generations/2"));
+  }
+
+  @Test
+  void aRestoreSkipsTheGenerationOfACopyAfterWhichTheClusterContinued() {
+    // The same seed and steps yield the same cluster id and log.
+    SimulatedCluster copy = startCluster();
+    MirroredLog log = copy.getController().getLastLeader().log;
+    log.getVolumeIds().forEach(copy.getVolumes()::destroyVolume);
+    copy.runUntil("the loss is reported", () -> log.getStatus().volumeMissing());
+    assertFalse(log.getStatus().storageUnverified());
+    log.replaceMissingMirror();
+    copy.runUntil("the copy serves", copy.getController()::isServing);
+    String key = "controller-generations/1";
+    putObject(key, copy.getObjects().getContent(key));
+    while (cluster.getState().getVersion() <= copy.getController().copyDisks().lastIndex()) {
+      cluster.getScheduler().awaitResult(cluster.getOperator().submitCommand(new BrokerCommand.AllocateProducerIds(1)));
+    }
+    cluster.getScheduler().runFor(70_000);
+
+    controller.loseDisks(0);
+    assertTrue(restoreState(null).replay().lossless());
+    assertTrue(cluster.getObjects().getKeys().contains("controller-generations/2"));
+  }
+
+  @Test
+  void aLeaderReportsStorageThatHasNoVolumeOfItsCluster() {
+    cluster.getScheduler().runFor(10_000);
+    cluster.getVolumes().getVolumes().forEach(volume -> cluster.getVolumes().destroyVolume(volume.volumeId()));
+    cluster.runUntil("the loss is reported", () -> getStatus().volumeMissing());
+    assertTrue(getStatus().storageUnverified());
+  }
+
+  private static SimulatedCluster startCluster() {
+    return new Scenario(1, 1, 1 << 20, Map.of(SimulatedLeader.MIRROR_CAPACITY_KEY, "2097152")).cluster;
   }
 
   private void assertRefusal(Set<String> expectedKeys) {

@@ -25,6 +25,9 @@ final class OpenGateCommand implements Runnable {
   @Option(names = "--confirm", description = "Opens the gates. Without it, they are only listed.")
   private boolean confirmed;
 
+  @Option(names = "--force", description = "Replaces a lost mirror although the storage lists no other volume of this cluster.")
+  private boolean forced;
+
   @Mixin private TargetOptions target = new TargetOptions();
 
   @Override
@@ -48,6 +51,10 @@ final class OpenGateCommand implements Runnable {
       if (waitingIds.isEmpty()) {
         System.out.println("No recovery gate is closed.");
       } else if (confirmed) {
+        if (!forced && running.stream().anyMatch(status -> status.mirror().storageUnverified())) {
+          throw new OperationException(
+              "The storage that lacks the mirror lists no other volume of this cluster. Check the leader's volume.* settings, and that its data.directory is no copy from a running cluster. If every volume is lost, add --force.");
+        }
         waitingIds.forEach(nodeId -> openGate(client, nodeId));
       } else {
         System.out.printf(

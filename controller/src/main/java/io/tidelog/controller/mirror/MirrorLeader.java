@@ -45,6 +45,7 @@ public final class MirrorLeader implements AutoCloseable {
   private final Proposer proposer;
   private final Generations generations;
   private final BucketMonitor bucketMonitor;
+  private final VolumeStorageCheck storageCheck;
   private List<MirrorWriter> writers = List.of();
 
   /** Not null while the controller serves. */
@@ -73,7 +74,8 @@ public final class MirrorLeader implements AutoCloseable {
     scope = new TaskScope(context.scheduler());
     proposer = new Proposer(context, state, consensus, leaderTerm);
     generations = new Generations(scope, context.backups());
-    bucketMonitor = new BucketMonitor(scope, context.backups());
+    storageCheck = new VolumeStorageCheck(scope, context.volumeManager());
+ bucketMonitor = new BucketMonitor(scope, context.backups());
   }
 
   void startTerm() {
@@ -122,7 +124,10 @@ public final class MirrorLeader implements AutoCloseable {
     if (scope.isClosed()) {
       return;
     }
-    if (pair.isFenced()) {
+    if (!pair.getMissingVolumeIds().isEmpty()) {
+ storageCheck.listVolumesIfDue(state.getClusterId());
+ }
+ if (pair.isFenced()) {
       reportConflict(MirrorConflictException.reportFence());
     } else if (pair.isUnreachable()) {
       consensus.requestStepDown();
@@ -139,11 +144,11 @@ public final class MirrorLeader implements AutoCloseable {
   MirrorStatus getStatus() {
     if (!conflict.isEmpty() || (rotation != null && !pair.isUnreachable())) {
       return new MirrorStatus(
-          pair.isReachable(), false, conflict, bucketMonitor.getProblem(), false);
+          pair.isReachable(), false, conflict, bucketMonitor.getProblem(), false, false);
     }
     boolean otherLeaderActive = check != null && check.isOtherLeaderActive();
     boolean volumeMissing =
-        !creatingPair && !otherLeaderActive && !pair.getMissingVolumeIds().isEmpty();
+        !creatingPair && !otherLeaderActive && storageCheck.hasResult() && !pair.getMissingVolumeIds().isEmpty();
     String problem;
     if (otherLeaderActive) {
       problem = MirrorCheck.OTHER_LEADER_PROBLEM;
@@ -155,7 +160,7 @@ public final class MirrorLeader implements AutoCloseable {
       problem = scope.getLastFailure().isEmpty() ? pair.describeFailures() : scope.getLastFailure();
     }
     return new MirrorStatus(
-        pair.isReachable(), volumeMissing, problem, bucketMonitor.getProblem(), rotation == null);
+        pair.isReachable(), volumeMissing, problem, bucketMonitor.getProblem(), rotation == null, volumeMissing && !storageCheck.isVerified());
   }
 
   @Override

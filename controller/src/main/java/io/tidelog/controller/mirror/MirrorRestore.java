@@ -63,8 +63,8 @@ public final class MirrorRestore {
   private final Generations generations;
   private final Map<String, Integer> readCountsByDamage = new HashMap<>();
 
-  /** The numbers that another cluster has taken in this bucket, which a restore skips. */
-  private final Set<Long> foreignGenerationNumbers = new HashSet<>();
+  /** The numbers that another cluster or a copy has taken in this bucket, which a restore skips. */
+  private final Set<Long> skippedGenerationNumbers = new HashSet<>();
 
   /** {@code requestedClusterId} selects among backups of several clusters, and may be null. */
   public MirrorRestore(MirrorContext context, @Nullable String requestedClusterId) {
@@ -141,7 +141,7 @@ public final class MirrorRestore {
   private CompletableFuture<Boolean> startGeneration(MirroredState state) {
     long number =
         LongStream.iterate(state.getNextGenerationNumber(), candidate -> candidate + 1)
-            .filter(candidate -> !foreignGenerationNumbers.contains(candidate))
+            .filter(candidate -> !skippedGenerationNumbers.contains(candidate))
             .findFirst()
             .orElseThrow();
     return context
@@ -216,7 +216,7 @@ public final class MirrorRestore {
                 return CompletableFuture.completedFuture(Optional.of(last));
               }
               if (requestedClusterId != null) {
-                foreignGenerationNumbers.add(objects.lastKey());
+                skippedGenerationNumbers.add(objects.lastKey());
                 return findLastGeneration(objects.headMap(objects.lastKey(), false));
               }
               return readGeneration(objects.firstEntry().getValue())
@@ -247,7 +247,13 @@ public final class MirrorRestore {
     if (generationStart != null) {
       return generations
           .verifyBucket(clusterId)
-          .thenCompose(_ -> readNewestSource(clusterId, generationStart, backups));
+          .thenCompose(_ -> readNewestSource(clusterId, generationStart, backups))
+          .thenApply(source -> {
+            // An earlier generation has the newest backup only if a copy started the later ones.
+            LongStream.range(source.state().getNextGenerationNumber(), generationStart.state().getNextGenerationNumber())
+                .forEach(skippedGenerationNumbers::add);
+            return source;
+          });
     }
     // Only a backup that names no generation can be in a bucket without one.
     return readNewestSource(clusterId, null, backups)

@@ -8,16 +8,17 @@ package io.tidelog.controller.mirror;
  * @param problem why this controller cannot serve although it is the leader, or empty
  * @param bucketProblem why this leader's bucket is not the cluster's, or empty
  * @param starting whether this controller is the leader and does not serve yet
+ * @param storageUnverified whether the storage that lacks a volume lists no other of this cluster
  */
 public record MirrorStatus(
     boolean reachable,
     boolean volumeMissing,
     String problem,
     String bucketProblem,
-    boolean starting) {
+    boolean starting, boolean storageUnverified) {
   public static final MirrorStatus UNKNOWN = createForFollower(false);
 
   static MirrorStatus createForFollower(boolean reachable) {
-    return new MirrorStatus(reachable, false, "", "", false);
+    return new MirrorStatus(reachable, false, "", "", false, false);
   }
 }
