@@ -6,6 +6,7 @@ import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,8 +82,7 @@ final class TailReplay {
     long baseOffset = RecordBatches.getBaseOffset(buffer, index);
     ReplayedTail replayed = tails.get(key);
     // Only a partition's first tail starts without a snapshot.
-    WalTail tail =
-        replayed != null ? replayed.tail() : baseOffset == 0 ? createFirstTail(key, view) : null;
+    WalTail tail = replayed != null ? replayed.tail() : createFirstTail(key, baseOffset, view);
     if (tail == null) {
       return;
     }
@@ -160,12 +160,18 @@ final class TailReplay {
         && (storedBytes == RecordBatches.HEADER_SIZE_BYTES || storedBytes == batchSizeBytes);
   }
 
-  private @Nullable WalTail createFirstTail(TailKey key, ClusterView view) {
+  private @Nullable WalTail createFirstTail(TailKey key, long baseOffset, ClusterView view) {
+    // Every firstOffset is such a multiple, also that of a topic which the view lacks.
+    if (baseOffset % Wal.LOST_OFFSET_COUNT != 0) {
+      return null;
+    }
     Topic topic = view.findTopic(key.partitionId());
     if (topic == null) {
       skippedPositionsByKey.put(key, lastDescriptorsPosition);
     }
-    if (topic == null || key.leaderEpoch() != topic.firstLeaderEpoch()) {
+    if (topic == null
+        || key.leaderEpoch() != topic.firstLeaderEpoch()
+        || baseOffset != topic.firstOffset()) {
       return null;
     }
     var tail = WalTail.createOpen(key, PartitionState.createEmpty(topic));

@@ -135,7 +135,7 @@ final class TailTable {
     long requiredOffset =
         bounds.endOffset() == Tail.OPEN_END ? bounds.startOffset() : bounds.endOffset();
     return tail == null
-        ? bounds.leaderEpoch() == topic.firstLeaderEpoch() && requiredOffset == 0
+        ? bounds.leaderEpoch() == topic.firstLeaderEpoch() && requiredOffset == topic.firstOffset()
         : requiredOffset <= tail.state.getHighWatermark();
   }
 

@@ -1,6 +1,5 @@
 package io.tidelog.simulation;
 
-import io.tidelog.controller.mirror.MirroredLog;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -10,6 +9,7 @@ import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.controller.mirror.MirrorStatus;
+import io.tidelog.controller.mirror.MirroredLog;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** Controllers and restores whose settings name another bucket than the cluster's. */
 class ControllerBucketTest {
-  private final SimulatedCluster cluster =
-      startCluster();
+  private final SimulatedCluster cluster = startCluster();
   private final SimulatedController controller = cluster.getController();
 
   @Test
@@ -98,7 +97,10 @@ class ControllerBucketTest {
     String key = "controller-generations/1";
     putObject(key, copy.getObjects().getContent(key));
     while (cluster.getState().getVersion() <= copy.getController().copyDisks().lastIndex()) {
-      cluster.getScheduler().awaitResult(cluster.getOperator().submitCommand(new BrokerCommand.AllocateProducerIds(1)));
+      cluster
+          .getScheduler()
+          .awaitResult(
+              cluster.getOperator().submitCommand(new BrokerCommand.AllocateProducerIds(1)));
     }
     cluster.getScheduler().runFor(70_000);
 
@@ -110,13 +112,17 @@ class ControllerBucketTest {
   @Test
   void aLeaderReportsStorageThatHasNoVolumeOfItsCluster() {
     cluster.getScheduler().runFor(10_000);
-    cluster.getVolumes().getVolumes().forEach(volume -> cluster.getVolumes().destroyVolume(volume.volumeId()));
+    cluster
+        .getVolumes()
+        .getVolumes()
+        .forEach(volume -> cluster.getVolumes().destroyVolume(volume.volumeId()));
     cluster.runUntil("the loss is reported", () -> getStatus().volumeMissing());
     assertTrue(getStatus().storageUnverified());
   }
 
   private static SimulatedCluster startCluster() {
-    return new Scenario(1, 1, 1 << 20, Map.of(SimulatedLeader.MIRROR_CAPACITY_KEY, "2097152")).cluster;
+    return new Scenario(1, 1, 1 << 20, Map.of(SimulatedLeader.MIRROR_CAPACITY_KEY, "2097152"))
+        .cluster;
   }
 
   private void assertRefusal(Set<String> expectedKeys) {

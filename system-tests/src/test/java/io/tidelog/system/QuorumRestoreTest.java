@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -225,6 +226,7 @@ class QuorumRestoreTest {
         var partition = new TopicPartition("events", 0);
         assertEquals(Map.of(partition, nextOffset + 10), consumer.endOffsets(List.of(partition)));
       }
+      verifyAddedPartition(cluster);
       runCommand(0, "history", "verify", "--read-data", "--dir", directory);
     }
   }
@@ -303,6 +305,29 @@ class QuorumRestoreTest {
                 "quorum", "restore", "--into", dataDirectory, "--dir", cluster.getDirectory()),
             Stream.of(options))
         .toArray();
+  }
+
+  /** The lost decisions may have added the partition before, and assigned its first offsets. */
+  private static void verifyAddedPartition(TestCluster cluster) {
+    var partition = new TopicPartition("events", 1);
+    try (Admin admin = cluster.createKafkaAdmin()) {
+      KafkaClients.getResult(
+          admin.createPartitions(Map.of("events", NewPartitions.increaseTo(2))).all());
+    }
+    try (var producer = KafkaClients.createProducer(cluster.getBootstrap(), Map.of())) {
+      assertEquals(
+          Wal.LOST_OFFSET_COUNT,
+          KafkaClients.getResult(producer.send(new ProducerRecord<>("events", 1, "key", "added")))
+              .offset());
+    }
+    cluster.getBroker(0).killProcess();
+    cluster.getBroker(0).restartProcess();
+    try (var consumer =
+        KafkaClients.createConsumer(
+            cluster.getBootstrap(), Map.of("auto.offset.reset", "earliest"))) {
+      consumer.assign(List.of(partition));
+      assertEquals("added", KafkaClients.pollRecords(consumer, 1).getFirst().value());
+    }
   }
 
   private static String findMirrorVolumeId(TestCluster cluster) {

@@ -25,7 +25,10 @@ final class OpenGateCommand implements Runnable {
   @Option(names = "--confirm", description = "Opens the gates. Without it, they are only listed.")
   private boolean confirmed;
 
-  @Option(names = "--force", description = "Replaces a lost mirror although the storage lists no other volume of this cluster.")
+  @Option(
+      names = "--force",
+      description =
+          "Replaces a lost mirror although the storage lists no other volume of this cluster.")
   private boolean forced;
 
   @Mixin private TargetOptions target = new TargetOptions();

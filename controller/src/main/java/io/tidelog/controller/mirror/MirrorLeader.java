@@ -75,7 +75,7 @@ public final class MirrorLeader implements AutoCloseable {
     proposer = new Proposer(context, state, consensus, leaderTerm);
     generations = new Generations(scope, context.backups());
     storageCheck = new VolumeStorageCheck(scope, context.volumeManager());
- bucketMonitor = new BucketMonitor(scope, context.backups());
+    bucketMonitor = new BucketMonitor(scope, context.backups());
   }
 
   void startTerm() {
@@ -125,9 +125,9 @@ public final class MirrorLeader implements AutoCloseable {
       return;
     }
     if (!pair.getMissingVolumeIds().isEmpty()) {
- storageCheck.listVolumesIfDue(state.getClusterId());
- }
- if (pair.isFenced()) {
+      storageCheck.listVolumesIfDue(state.getClusterId());
+    }
+    if (pair.isFenced()) {
       reportConflict(MirrorConflictException.reportFence());
     } else if (pair.isUnreachable()) {
       consensus.requestStepDown();
@@ -148,7 +148,10 @@ public final class MirrorLeader implements AutoCloseable {
     }
     boolean otherLeaderActive = check != null && check.isOtherLeaderActive();
     boolean volumeMissing =
-        !creatingPair && !otherLeaderActive && storageCheck.hasResult() && !pair.getMissingVolumeIds().isEmpty();
+        !creatingPair
+            && !otherLeaderActive
+            && storageCheck.hasResult()
+            && !pair.getMissingVolumeIds().isEmpty();
     String problem;
     if (otherLeaderActive) {
       problem = MirrorCheck.OTHER_LEADER_PROBLEM;
@@ -160,7 +163,12 @@ public final class MirrorLeader implements AutoCloseable {
       problem = scope.getLastFailure().isEmpty() ? pair.describeFailures() : scope.getLastFailure();
     }
     return new MirrorStatus(
-        pair.isReachable(), volumeMissing, problem, bucketMonitor.getProblem(), rotation == null, volumeMissing && !storageCheck.isVerified());
+        pair.isReachable(),
+        volumeMissing,
+        problem,
+        bucketMonitor.getProblem(),
+        rotation == null,
+        volumeMissing && !storageCheck.isVerified());
   }
 
   @Override

@@ -248,12 +248,16 @@ public final class MirrorRestore {
       return generations
           .verifyBucket(clusterId)
           .thenCompose(_ -> readNewestSource(clusterId, generationStart, backups))
-          .thenApply(source -> {
-            // An earlier generation has the newest backup only if a copy started the later ones.
-            LongStream.range(source.state().getNextGenerationNumber(), generationStart.state().getNextGenerationNumber())
-                .forEach(skippedGenerationNumbers::add);
-            return source;
-          });
+          .thenApply(
+              source -> {
+                // An earlier generation has the newest backup only if a copy started the later
+                // ones.
+                LongStream.range(
+                        source.state().getNextGenerationNumber(),
+                        generationStart.state().getNextGenerationNumber())
+                    .forEach(skippedGenerationNumbers::add);
+                return source;
+              });
     }
     // Only a backup that names no generation can be in a bucket without one.
     return readNewestSource(clusterId, null, backups)

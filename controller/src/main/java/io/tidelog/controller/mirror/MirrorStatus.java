@@ -15,7 +15,8 @@ public record MirrorStatus(
     boolean volumeMissing,
     String problem,
     String bucketProblem,
-    boolean starting, boolean storageUnverified) {
+    boolean starting,
+    boolean storageUnverified) {
   public static final MirrorStatus UNKNOWN = createForFollower(false);
 
   static MirrorStatus createForFollower(boolean reachable) {

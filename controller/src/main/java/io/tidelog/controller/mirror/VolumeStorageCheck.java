@@ -26,7 +26,9 @@ final class VolumeStorageCheck {
       listingDue = false;
       scheduler.onCompletion(
           manager.listVolumes(),
-          volumes -> recordResult(volumes.stream().anyMatch(volume -> volume.clientToken().contains(clusterId))),
+          volumes ->
+              recordResult(
+                  volumes.stream().anyMatch(volume -> volume.clientToken().contains(clusterId))),
           _ -> recordResult(false));
     }
   }

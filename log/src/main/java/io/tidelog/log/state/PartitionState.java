@@ -72,7 +72,7 @@ public final class PartitionState {
 
   /** Creates the state of a new partition. An internal one keeps its keyed records. */
   public static PartitionState createEmpty(Topic topic) {
-    return createEmpty(0, topic.isInternal(), topic.firstNewProducerId());
+    return createEmpty(topic.firstOffset(), topic.isInternal(), topic.firstNewProducerId());
   }
 
   /** Creates a state that knows no producer's sequence, for the start of a lost tail. */

@@ -15,6 +15,7 @@ import java.util.UUID;
  * @param defaultConfigs the cluster's current defaults, where they differ from Kafka's
  * @param firstLeaderEpoch exceeds the leader epochs of earlier topics of this name, because
  *     librdkafka ignores a lower epoch even with a new topic id
+ * @param firstOffset where a new partition starts: above any offset that a lossy restore discarded
  */
 public record Topic(
     int topicNumber,
@@ -27,7 +28,8 @@ public record Topic(
     long deletionVersion,
     Map<String, String> defaultConfigs,
     ReplicationFactors replicationFactors,
-    int firstLeaderEpoch) {
+    int firstLeaderEpoch,
+    long firstOffset) {
   public static final String CONSUMER_OFFSETS = "__consumer_offsets";
   public static final String TRANSACTION_STATE = "__transaction_state";
 
@@ -45,7 +47,24 @@ public record Topic(
         0,
         Map.of(),
         new ReplicationFactors(1, Map.of()),
+        0,
         0);
+  }
+
+  public Topic withFirstOffset(long offset) {
+    return new Topic(
+        topicNumber,
+        topicId,
+        name,
+        partitionCount,
+        configs,
+        firstNewProducerId,
+        wasCompacted,
+        deletionVersion,
+        defaultConfigs,
+        replicationFactors,
+        firstLeaderEpoch,
+        offset);
   }
 
   public Topic withPartitionCount(int count) {
@@ -60,7 +79,8 @@ public record Topic(
         deletionVersion,
         defaultConfigs,
         replicationFactors,
-        firstLeaderEpoch);
+        firstLeaderEpoch,
+        firstOffset);
   }
 
   public Topic withConfigs(Map<String, String> newConfigs) {
@@ -79,7 +99,8 @@ public record Topic(
         deletionVersion,
         newDefaults,
         replicationFactors,
-        firstLeaderEpoch);
+        firstLeaderEpoch,
+        firstOffset);
   }
 
   public Topic withDeletionVersion(long version) {
@@ -94,7 +115,8 @@ public record Topic(
         version,
         defaultConfigs,
         replicationFactors,
-        firstLeaderEpoch);
+        firstLeaderEpoch,
+        firstOffset);
   }
 
   public Topic withReplicationFactors(ReplicationFactors newFactors) {
@@ -109,7 +131,8 @@ public record Topic(
         deletionVersion,
         defaultConfigs,
         newFactors,
-        firstLeaderEpoch);
+        firstLeaderEpoch,
+        firstOffset);
   }
 
   /** Returns {@link #defaultConfigs} overridden by {@link #configs}. */

@@ -1,6 +1,7 @@
 package io.tidelog.metadata.state;
 
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import java.util.List;
 
@@ -25,6 +26,12 @@ final class RestoreTransition {
         tables.partitions.commitTransactionsIfLost(wal.walEpoch());
       }
       new WalTransitions(tables).abandonWal(wal.walEpoch());
+    }
+    // The lost decisions may have added partitions to any topic but an internal one.
+    for (Topic topic : List.copyOf(tables.topics.getTopics())) {
+      if (!topic.isInternal()) {
+        tables.topics.putTopic(topic.withFirstOffset(topic.firstOffset() + Wal.LOST_OFFSET_COUNT));
+      }
     }
     tables.partitions.skipLeaderEpochs(SKIPPED_LEADER_EPOCH_COUNT);
   }

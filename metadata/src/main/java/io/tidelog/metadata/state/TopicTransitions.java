@@ -118,7 +118,8 @@ final class TopicTransitions {
             /* deletionVersion= */ 0,
             defaultConfigs,
             new ReplicationFactors(newTopic.replicationFactor(), Map.of()),
-            topics.getFirstLeaderEpoch(name)),
+            topics.getFirstLeaderEpoch(name),
+            /* firstOffset= */ 0),
         owners);
   }
 
@@ -169,8 +170,10 @@ final class TopicTransitions {
               topic.firstLeaderEpoch(),
               walEpoch,
               null,
-              0,
-              List.of(new Tail(topic.firstLeaderEpoch(), walEpoch, 0, Tail.OPEN_END))));
+              topic.firstOffset(),
+              List.of(
+                  new Tail(
+                      topic.firstLeaderEpoch(), walEpoch, topic.firstOffset(), Tail.OPEN_END))));
     }
   }
 
