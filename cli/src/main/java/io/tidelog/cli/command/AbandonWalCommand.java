@@ -10,6 +10,7 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Tail;
@@ -18,6 +19,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Precondition;
 import io.tidelog.rpc.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -121,14 +123,24 @@ public final class AbandonWalCommand implements Runnable {
       Topic topic = view.findTopic(partition.partitionId());
       for (Tail tail : partition.tails()) {
         if (topic != null && tail.walEpoch() == walEpoch) {
-          System.out.printf(
-              "%s-%d loses %s.%n",
-              topic.name(),
-              PartitionIds.getPartitionIndex(partition.partitionId()),
-              describeLoss(topic, tail));
+          for (String loss : describeLosses(topic, tail)) {
+            System.out.printf(
+                "%s-%d loses %s.%n",
+                topic.name(), PartitionIds.getPartitionIndex(partition.partitionId()), loss);
+          }
         }
       }
     }
+  }
+
+  static List<String> describeLosses(Topic topic, Tail tail) {
+    List<String> losses = new ArrayList<>(List.of(describeLoss(topic, tail)));
+    for (OpenTransaction open : tail.listTransactionsToAbort()) {
+      losses.add(
+          "the transaction of producer %d from offset %d, which is aborted even if it committed"
+              .formatted(open.producerId(), open.firstOffset()));
+    }
+    return losses;
   }
 
   private static String describeLoss(Topic topic, Tail tail) {

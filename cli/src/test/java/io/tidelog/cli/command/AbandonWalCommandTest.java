@@ -1,0 +1,26 @@
+package io.tidelog.cli.command;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.metadata.model.OpenTransaction;
+import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.Topic;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class AbandonWalCommandTest {
+  @Test
+  void listsUploadedTransactionsWhoseMarkersMayBeLost() {
+    var ended = new OpenTransaction(7, (short) 0, 3);
+    var spanning = new OpenTransaction(8, (short) 0, 4);
+    assertEquals(
+        List.of(
+            "offsets 10 to 19",
+            "the transaction of producer 7 from offset 3, which is aborted even if it committed"),
+        AbandonWalCommand.describeLosses(
+            new Topic(1, new UUID(1, 1), "events", 1, Map.of()),
+            new Tail(0, 1, 10, 20, List.of(ended, spanning), List.of(spanning))));
+  }
+}

@@ -1,0 +1,45 @@
+package io.tidelog.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.common.ExpectedFailure;
+import io.tidelog.controller.mirror.MirrorRestore;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Losses of storage that are outside the failure model. */
+class StorageLossTest {
+  private final Scenario scenario = new Scenario(2, 1);
+  private final SimulatedCluster cluster = scenario.cluster;
+
+  @BeforeEach
+  void produceRecords() {
+    scenario.produceBytes(scenario.createProducer(100), 10_000, 1_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J34")
+  void aPartitionSurvivesTheLossOfItsBrokerAndVolume() {
+    cluster.getBroker(0).killProcess(false);
+    cluster.getVolumes().destroyVolume(scenario.getOwningWal().volumeId());
+    cluster.getScheduler().runFor(30_000);
+    assertTrue(scenario.isServedBy(1));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J35")
+  void aRestoreNeedsOnlyOneMirrorVolume() {
+    cluster.getController().loseDisks(0);
+    cluster
+        .getVolumes()
+        .destroyVolume(cluster.getController().getLastLeader().log.getVolumeIds().getFirst());
+    var context =
+        SimulatedLeader.createContext(
+            cluster, cluster.createProcess("restore"), cluster.getVolumes().createHost("restore"));
+    assertTrue(
+        cluster
+            .getScheduler()
+            .awaitResult(new MirrorRestore(context, null).inspectMirror())
+            .lossless());
+  }
+}
