@@ -61,3 +61,4 @@ If a majority of the disks loses only unconfirmed entries, no write of such an e
 restarted controllers have written their own entry at that position. It would overwrite the newer frame on that volume.
 The loss of all disks does not need the assumption, because a restore moves to a new pair. `model/mirror.pml` has no such
 write, and has one unconfirmed entry at a time.
+`J13.md` describes the claims that have since narrowed this assumption.
