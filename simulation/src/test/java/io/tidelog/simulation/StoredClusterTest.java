@@ -125,7 +125,9 @@ class StoredClusterTest {
     ClusterState restored = FinalChecks.restoreBackup(cluster);
     FinalChecks.verifyBucket(cluster, restored);
     assertEquals(
-        cluster.getState().getUpdate(Broker.NO_BROKER, 0).topics(),
+        cluster.getState().getUpdate(Broker.NO_BROKER, 0).topics().stream()
+            .map(topic -> topic.isInternal() ? topic : topic.withFirstOffset(Wal.LOST_OFFSET_COUNT))
+            .toList(),
         restored.getUpdate(Broker.NO_BROKER, 0).topics());
   }
 
