@@ -30,3 +30,8 @@ also covered the write.
 **Tests.** `RequestErrorTest.commitsNoMergeWhoseOutputWasNotStored` lost the inputs for two kinds of error before the fix.
 `S3ErrorCodeTest` answers seven kinds of request with each of 112 errors from the S3 API's model and RGW's source; three failed
 before. `RequestErrorTest.keepsEveryRecordThroughAllJobs` injects each resulting kind into each request while all jobs run.
+
+**A replaced test.** `ObjectStoreFaultTest.deletesTheUncommittedObjectsOfAKilledBroker` lost every response, and killed the owner
+after four PUTs of any node. Since brokers verify the bucket before a PUT, that fault can stop the owner before its first one. In a
+failed run, the logs showed only another broker's PUTs, so there was no orphan. The test now uses late PUTs, and kills the owner
+once the bucket has its uncommitted object. Its assertions and limits are the same.

@@ -111,10 +111,10 @@ final class ObjectStoreFaultTest {
     TopicPartition partition = HISTORY.createTopic("orphans", Map.of());
     long partitionId = HISTORY.getPartitionId(partition);
     LocalNode owner = HISTORY.cluster.getBroker(HISTORY.getOwnerId(partition));
-    long putCount = SERVICE.getUsage().putCount();
-    setFaultProbabilities(1, ObjectFault.LOST_RESPONSE);
+    setFaultProbabilities(1, ObjectFault.LATE_PUT);
     HISTORY.produceRecords(partition, 0, 100, timeMs);
-    TestCluster.waitUntil("a PUT is retried", () -> SERVICE.getUsage().putCount() >= putCount + 4);
+    TestCluster.waitUntil(
+        "an uncommitted object is stored", () -> !HISTORY.findDataObjects(partitionId).isEmpty());
     owner.killProcess();
     clearFaults();
 
