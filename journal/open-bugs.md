@@ -9,17 +9,17 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 
 | Bug | State | Expected-to-fail test |
 |---|---|---|
-| J34 | Not tried | See its file |
-| J35 | Not tried | See its file |
+| J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |
+| J35 | See [J35.md](J35.md) | `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` |
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
-| J13 | Not tried | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
+| J13 | See [J13.md](J13.md) | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
 | clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
 | J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
-| recovery-5 | Not tried | See its file |
-| J12 | Not tried | See its file |
+| recovery-5 | See [recovery-5.md](recovery-5.md) | `StoredClusterTest.aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart` |
+| J12 | See [J12.md](J12.md) | `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning` |
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
-| coordinators-15 | See [coordinators-15.md](coordinators-15.md) | See its file |
+| coordinators-15 | See [coordinators-15.md](coordinators-15.md) | `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator` |
 | J31 | See [J31.md](J31.md) | `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches` |
 | J38 | Not tried | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum` |
 | history-7 | Not tried | `findings/history/merge_extends_retention.py` |
@@ -34,7 +34,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | guards-8 | Not tried | `findings/guards/consumer-assignments-exhaust-heap.py --min-memory` |
 | guards-9 | Not tried | `findings/guards/streams-topology-exhausts-heap.py` |
 | guards-10 | Not tried | `findings/guards/metadata-burst-exhausts-heap.py` |
-| guards-4 | Not tried | `findings/guards/recompression-exhausts-heap.py` |
+| guards-4 | See [guards-4.md](guards-4.md) | `findings/guards/recompression-exhausts-heap.py` |
 | core-6 | Not tried | `findings/core/large-batch-heap` |
 | storage-5 | Not tried | `findings/storage/small_fetches_retain_extents.py` |
 | core-10 | Not tried | `findings/core/retired-wal-memory` |
@@ -80,11 +80,11 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J33 | Not tried | None: CI does not install franz-go, and the part about librdkafka was found by reading |
 | core-8 | Not tried | `findings/history/large_limit_blocks_tail_reads.py` |
 | history-9 | Not tried | `findings/history/waiting_partitions_block_others.py` |
-| core-9 | Not tried | `findings/core/commit-behind-full-wal` |
+| core-9 | See [core-9.md](core-9.md) | `findings/core/commit-behind-full-wal` |
 | coordinators-14 | Not tried | `findings/coordinators/large-group-locks-out-others.py` |
 | trace-3 | Not tried | `findings/trace/large-transactions-evict-ids.py` |
 | storage-8 | Not tried | `findings/storage/slow_read_of_many_partitions.py` |
-| core-11 | Not tried | `findings/core/request-behind-moving-fetch` |
+| core-11 | See [core-11.md](core-11.md) | `findings/core/request-behind-moving-fetch` |
 | history-17 | Not tried | `findings/history/cold_response_exceeds_limit.py` |
 | history-19 | Not tried | `ColdFetchTest.waitsForMinBytesOfColdRecords` |
 | clients-9 | Not tried | `findings/clients/find-hanging` |
@@ -94,9 +94,9 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | guards-5 | Not tried | `findings/guards/user-name-breaks-status.py` |
 | guards-16 | Not tried | `findings/guards/lag-scrapes-block-console.py` |
 | J29 | Not tried | None: no known fault produces such a range |
-| operator-7 | Not tried | `findings/operator/restore_hangs_with_host_id.py` |
 | operator-6 | Not tried | `findings/operator/inspect_wal_detached.py` |
 | operator-23 | Not tried | `findings/operator/comma_in_directory.py` |
+| operator-20 | Not tried | `findings/operator/topic_defaults_refuse_units.py` |
 | history-16 | Not tried | `findings/history/late_object_deletion.py` |
 | J52 | Not tried | None: found by reading, and the window lies between two consecutive system calls |
 | console-1 | Not tried | `ConsoleAccuracyTest.showsNoLatencyWhileNoBrokerAnswers` |

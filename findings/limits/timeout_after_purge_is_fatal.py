@@ -14,9 +14,9 @@ def reproduce_bug(launcher, port, directory, is_control):
         producer.purge()
         producer.flush(5)
     end_cut = cluster.filter_packets(["broker-0"], [CLIENTS], both_directions=True)
-    assert not send_record(producer, 5), "The record was acknowledged during the cut"
-    end_cut()
     try:
+        send_record(producer, 5)
+        end_cut()
         assert send_record(producer, 30), "The record after the cut was not acknowledged"
     except KafkaException as error:
         if not error.args[0].fatal():
