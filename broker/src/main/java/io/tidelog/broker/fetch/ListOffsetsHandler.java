@@ -102,20 +102,12 @@ public final class ListOffsetsHandler implements ApiHandler {
 
   private CompletableFuture<TimestampedOffset> findOffset(
       ReadablePartition leader, long timestamp, boolean readCommitted, ClientState client) {
-    long endOffset = readCommitted ? leader.getLastStableOffset() : leader.getHighWatermark();
+    long endOffset = getEndOffset(leader, readCommitted);
     if (timestamp != ListOffsetsRequest.LATEST_TIMESTAMP) {
       client.getLostRanges().recordLookup(leader.getPartitionId());
     }
     if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
-      var search = timestamp >= 0 ? leader.findOffset(timestamp) : leader.findMaxTimestamp();
-      var result =
-          search.thenApply(
-              found ->
-                  found
-                      .filter(value -> value.offset() < endOffset)
-                      .orElse(OffsetLookups.NOT_FOUND));
-      var _ = Completions.cancelWith(result, search);
-      return result;
+      return searchTimestamp(leader, timestamp, readCommitted);
     }
     TimestampedOffset value = OffsetLookups.NOT_FOUND;
     if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
@@ -132,6 +124,18 @@ public final class ListOffsetsHandler implements ApiHandler {
       value = new TimestampedOffset(offset, -1, getEarliestLeaderEpoch(leader, offset));
     }
     return CompletableFuture.completedFuture(value);
+  }
+
+  static CompletableFuture<TimestampedOffset> searchTimestamp(ReadablePartition leader, long timestamp, boolean readCommitted) {
+    var search = timestamp >= 0 ? leader.findOffset(timestamp) : leader.findMaxTimestamp();
+    // The search can find a record that was confirmed after its start.
+    var result = search.thenApply(found -> found.filter(value -> value.offset() < getEndOffset(leader, readCommitted)).orElse(OffsetLookups.NOT_FOUND));
+    var _ = Completions.cancelWith(result, search);
+    return result;
+  }
+
+  private static long getEndOffset(ReadablePartition leader, boolean readCommitted) {
+    return readCommitted ? leader.getLastStableOffset() : leader.getHighWatermark();
   }
 
   /**
