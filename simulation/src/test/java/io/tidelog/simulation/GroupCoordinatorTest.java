@@ -9,6 +9,7 @@ import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.group.EmbeddedGroups;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +19,15 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.HeartbeatRequest;
+import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +108,27 @@ class GroupCoordinatorTest {
     cluster.getScheduler().runFor(60_000);
 
     assertEquals(Errors.GROUP_ID_NOT_FOUND, awaitHeartbeat(sendHeartbeat(-1)));
+  }
+
+  @Test
+  void refusesAListingWhileACoordinatorMovesToItsBroker() {
+    SimulatedBroker target = cluster.getBroker(1);
+    long partitionId = TopicLookup.findPartitionId(broker.getView(), Topic.CONSUMER_OFFSETS, 0);
+    var request = new ListGroupsRequest(new ListGroupsRequestData(), (short) 5);
+    cluster.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, 1)));
+    cluster
+        .getScheduler()
+        .runUntil(() -> target.getView().findPartition(partitionId).attempt() != null, 10_000);
+
+    var during = target.getListener().getGroups().handleRequest(request);
+    cluster.getScheduler().runFor(5000);
+    var after = target.getListener().getGroups().handleRequest(request);
+
+    assertEquals(
+        Errors.COORDINATOR_LOAD_IN_PROGRESS.code(),
+        ((ListGroupsResponseData) during.resultNow()).errorCode());
+    assertEquals(
+        0, ((ListGroupsResponseData) cluster.getScheduler().awaitResult(after)).errorCode());
   }
 
   private CompletableFuture<ApiMessage> sendHeartbeat(int memberEpoch) {

@@ -173,6 +173,19 @@ public final class LogAccess implements Log.Listener {
             });
   }
 
+  /** As {@link #confirmListing} for a client, which cannot tell that no broker listed a shard. */
+  public <S extends ShardTable.Shard, T> CompletableFuture<T> confirmCompleteListing(
+      ShardTable<S> table, List<S> shards, T answer) {
+    return confirmListing(shards, answer)
+        .thenCompose(
+            _ ->
+                callOnLogThread(
+                    () -> {
+                      table.requireCompleteListing(shards);
+                      return CompletableFuture.completedFuture(answer);
+                    }));
+  }
+
   /**
    * Completes with {@code answer} once {@code commitSequence} is confirmed. Requires the log's
    * thread.

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,24 @@ public final class ShardTable<S extends ShardTable.Shard> implements Log.Listene
 
   public List<S> getShards() {
     return List.copyOf(shardsByIndex.values());
+  }
+
+  /**
+   * Throws COORDINATOR_LOAD_IN_PROGRESS if {@code listed} lacks a partition that has arrived or is
+   * moving. Its former owner may not list it either, so the client must ask this broker again.
+   */
+  public void requireCompleteListing(List<S> listed) {
+    Topic internalTopic = log.getView().topicsByName().get(topic.getTopicName());
+    for (int index = 0; internalTopic != null && index < internalTopic.partitionCount(); index++) {
+      long partitionId = PartitionIds.of(internalTopic.topicNumber(), index);
+      Partition partition = log.getView().findPartition(partitionId);
+      if ((log.findPartition(partitionId) != null
+              || (partition != null && partition.attempt() != null))
+          && listed.stream()
+              .noneMatch(shard -> shard.getPartition().getPartitionId() == partitionId)) {
+        throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+      }
+    }
   }
 
   @Override

@@ -126,10 +126,16 @@ public final class ListOffsetsHandler implements ApiHandler {
     return CompletableFuture.completedFuture(value);
   }
 
-  static CompletableFuture<TimestampedOffset> searchTimestamp(ReadablePartition leader, long timestamp, boolean readCommitted) {
+  static CompletableFuture<TimestampedOffset> searchTimestamp(
+      ReadablePartition leader, long timestamp, boolean readCommitted) {
     var search = timestamp >= 0 ? leader.findOffset(timestamp) : leader.findMaxTimestamp();
     // The search can find a record that was confirmed after its start.
-    var result = search.thenApply(found -> found.filter(value -> value.offset() < getEndOffset(leader, readCommitted)).orElse(OffsetLookups.NOT_FOUND));
+    var result =
+        search.thenApply(
+            found ->
+                found
+                    .filter(value -> value.offset() < getEndOffset(leader, readCommitted))
+                    .orElse(OffsetLookups.NOT_FOUND));
     var _ = Completions.cancelWith(result, search);
     return result;
   }

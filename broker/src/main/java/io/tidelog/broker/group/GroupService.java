@@ -286,7 +286,8 @@ public final class GroupService implements Log.Listener, AutoCloseable {
             owned ->
                 Futures.mapConcurrently(owned, GroupShard::getLoading)
                     .thenCompose(_ -> operation.apply(coordinator.join()))
-                    .thenCompose(answer -> logAccess.confirmListing(owned, answer)));
+                    .thenCompose(
+                        answer -> logAccess.confirmCompleteListing(shards, owned, answer)));
   }
 
   /**

@@ -180,7 +180,8 @@ final class TransactionCoordinator {
     return logAccess.callOnLogThread(
         () -> {
           List<TransactionShard> owned = shards.getShards();
-          return logAccess.confirmListing(
+          return logAccess.confirmCompleteListing(
+              shards,
               owned,
               owned.stream()
                   .flatMap(shard -> shard.getTable().getRecords().entrySet().stream())
