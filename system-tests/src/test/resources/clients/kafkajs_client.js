@@ -2,6 +2,7 @@
 const readline = require('node:readline');
 const { Kafka, Partitioners, logLevel } = require('kafkajs');
 
+const RECORDS_PER_CALL = 10;
 const [mode, bootstrap, topic] = process.argv.slice(2);
 const kafka = new Kafka({
   brokers: [bootstrap],
@@ -12,8 +13,15 @@ const kafka = new Kafka({
 async function produceLines() {
   const producer = kafka.producer({ createPartitioner: Partitioners.DefaultPartitioner });
   await producer.connect();
+  const messages = [];
   for await (const line of readline.createInterface({ input: process.stdin })) {
-    await producer.send({ topic, messages: [{ key: line, value: line }] });
+    messages.push({ key: messages.length % 2 === 0 ? line : null, value: line });
+    if (messages.length === RECORDS_PER_CALL) {
+      await producer.send({ topic, messages: messages.splice(0) });
+    }
+  }
+  if (messages.length > 0) {
+    await producer.send({ topic, messages });
   }
   await producer.disconnect();
 }

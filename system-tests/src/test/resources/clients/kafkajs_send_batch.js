@@ -1,16 +1,24 @@
-// For KafkaJsMoveTest. Sends each line of its input to all topics in one call, and then prints it.
+// For KafkaJsMoveTest. For each input line, each producer makes one call with RECORD_COUNT records
+// for each topic, whose values are "LINE-PRODUCER-INDEX". The line is printed when all have resolved.
 const readline = require('node:readline');
 const { Kafka, Partitioners, logLevel } = require('kafkajs');
 
-const [bootstrap, ...topics] = process.argv.slice(2);
+const RECORD_COUNT = 10;
+const [bootstrap, options, ...topics] = process.argv.slice(2);
+const { keyed = false, idempotent = false, producerCount = 1 } = JSON.parse(options);
 
 async function produceLines() {
   const kafka = new Kafka({ brokers: [bootstrap], logLevel: logLevel.NOTHING, connectionTimeout: 30000 });
-  const producer = kafka.producer({ createPartitioner: Partitioners.DefaultPartitioner, retry: { retries: 10 } });
-  await producer.connect();
-  for await (const value of readline.createInterface({ input: process.stdin })) {
-    await producer.sendBatch({ topicMessages: topics.map((topic) => ({ topic, messages: [{ value }] })) });
-    console.log(value);
+  const producers = Array.from({ length: producerCount }, () =>
+    kafka.producer({ createPartitioner: Partitioners.DefaultPartitioner, idempotent, retry: { retries: 10 } }));
+  await Promise.all(producers.map((producer) => producer.connect()));
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    await Promise.all(producers.map((producer, producerIndex) => {
+      const messages = Array.from({ length: RECORD_COUNT }, (_, index) =>
+        ({ key: keyed ? `key-${index}` : null, value: `${line}-${producerIndex}-${index}` }));
+      return producer.sendBatch({ topicMessages: topics.map((topic) => ({ topic, messages })) });
+    }));
+    console.log(line);
   }
 }
 

@@ -42,6 +42,7 @@ public final class ApiVersionsHandler implements EncodingHandler {
     if (error != Errors.NONE) {
       return CompletableFuture.failedFuture(error.exception());
     }
+    client.setApiVersionsVersion(request.getVersion());
     client.recordClientId(request.context().clientId());
     client.setInformation(
         new ClientInformation(

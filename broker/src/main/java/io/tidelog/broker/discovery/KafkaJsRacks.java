@@ -2,60 +2,79 @@ package io.tidelog.broker.discovery;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.netty.util.NetUtil;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.model.Partition;
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.model.Topic;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.TreeSet;
-import java.util.function.Function;
-import org.apache.kafka.common.requests.MetadataRequest;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 
-/// Keeps KafkaJS from dropping the records of a partition that moves during a `send()`.
+/// Keeps KafkaJS from dropping records when it retries a `send()`.
 ///
-/// Its retry skips each broker that has already answered that call, even one that has since become
-/// the leader of a refused partition. But it takes a broker whose rack has changed for a new one.
-/// So its producers get racks that end with a hash of the broker's partitions. The replacement also
-/// fails the requests in flight. That stops a consumer, and makes an idempotent producer reuse its
-/// sequences, so both get the real racks. See `journal/kafkajs.md`.
+/// The retry partitions all records again, and then skips each broker object that has already
+/// answered that call. A new rack makes KafkaJS replace a broker's object, so every response to its
+/// producers has new racks. It would still reuse its seed object for an equal host string, so the
+/// hosts get a new, equivalent notation too.
+///
+/// The replacement also fails the requests in flight. That stops a consumer, and makes an
+/// idempotent producer reuse its sequences, so both get the real values. See
+/// `journal/clients-7.md`.
 final class KafkaJsRacks {
-  /** KafkaJS sends no software name. No other current client's producer uses this version. */
+  private static final short API_VERSIONS_VERSION = 2;
   private static final short METADATA_VERSION = 6;
+  private static final short PRODUCE_VERSION = 7;
+  private static final int IPV6_GROUP_DIGIT_COUNT = 4;
 
   private KafkaJsRacks() {}
 
-  /** Returns the rack that the response to {@code request} reports for a broker. */
-  static Function<Broker, @Nullable String> selectRacks(
-      ClientState client, MetadataRequest request, ClusterView view) {
-    if (request.version() != METADATA_VERSION
-        || !client.isNonIdempotentProducer()
-        || request.isAllTopics()) {
-      return Broker::getRack;
-    }
-    Map<Integer, Long> hashesByBrokerId = new HashMap<>();
-    for (String name : new TreeSet<>(request.topics())) {
-      Topic topic = view.topicsByName().get(name);
-      for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
-        Partition partition = view.findPartition(PartitionIds.of(topic.topicNumber(), index));
-        if (partition != null) {
-          hashesByBrokerId.merge(view.getLeaderId(partition), hashLeadership(partition), Long::sum);
-        }
-      }
-    }
-    return broker ->
-        "%s#%x"
-            .formatted(
-                requireNonNullElse(broker.getRack(), ""),
-                hashesByBrokerId.getOrDefault(broker.brokerId(), 0L));
+  /**
+   * Returns whether the connection belongs to a KafkaJS producer without idempotence. KafkaJS sends
+   * no software name, but no Kafka release has its combination of versions. It sends ApiVersions
+   * only to its seed.
+   */
+  static boolean isKafkaJsProducer(ClientState client, short metadataVersion) {
+    short apiVersionsVersion = client.getApiVersionsVersion();
+    return metadataVersion == METADATA_VERSION
+        && client.getNonIdempotentProduceVersion() == PRODUCE_VERSION
+        && (apiVersionsVersion < 0 || apiVersionsVersion == API_VERSIONS_VERSION);
   }
 
-  private static long hashLeadership(Partition partition) {
-    return new SplittableRandom(partition.partitionId() ^ Long.reverse(partition.leaderEpoch()))
-        .nextLong();
+  static String randomizeRack(Broker broker) {
+    return "%s#%x"
+        .formatted(
+            requireNonNullElse(broker.getRack(), ""), ThreadLocalRandom.current().nextLong());
+  }
+
+  /**
+   * Returns a name in random letter case, or an IP address in IPv6 notation with random letter case
+   * and leading zeros. An IPv4 address becomes IPv4-mapped, so the connection still uses IPv4.
+   */
+  static String randomizeHost(String host) {
+    String mappedHost = NetUtil.isValidIpV4Address(host) ? "0:0:0:0:0:ffff:" + host : host;
+    if (mappedHost.contains("%")) {
+      return host; // The name of an IPv6 zone is case-sensitive.
+    }
+    return randomizeCase(
+        NetUtil.isValidIpV6Address(mappedHost)
+            ? Arrays.stream(mappedHost.split(":", -1))
+                .map(KafkaJsRacks::addLeadingZeros)
+                .collect(Collectors.joining(":"))
+            : mappedHost);
+  }
+
+  private static String addLeadingZeros(String group) {
+    int maxZeroCount = group.isEmpty() ? 0 : Math.max(0, IPV6_GROUP_DIGIT_COUNT - group.length());
+    return "0".repeat(ThreadLocalRandom.current().nextInt(maxZeroCount + 1)) + group;
+  }
+
+  private static String randomizeCase(String host) {
+    char[] characters = host.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      char character = characters[index];
+      if (character >= 'a' && character <= 'z' && ThreadLocalRandom.current().nextBoolean()) {
+        characters[index] = Character.toUpperCase(character);
+      }
+    }
+    return new String(characters);
   }
 }

@@ -173,7 +173,7 @@ public final class MetadataHandler implements EncodingHandler {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
-    Function<Broker, @Nullable String> getRack = KafkaJsRacks.selectRacks(client, body, view);
+    boolean kafkaJsProducer = KafkaJsRacks.isKafkaJsProducer(client, version);
     boolean rebootstrap = version >= FIRST_ERROR_VERSION && client.consumeRebootstrapRequest();
     List<byte[]> topics =
         body.isAllTopics()
@@ -193,7 +193,7 @@ public final class MetadataHandler implements EncodingHandler {
         throttleTimeMs ->
             Unpooled.wrappedBuffer(
                 encodePrefix(
-                    view, brokers, getRack, version, client.getListenerName(), throttleTimeMs),
+                    view, brokers, kafkaJsProducer, version, client.getListenerName(), throttleTimeMs),
                 topics == null ? cache.getAllTopics(view) : cache.encodeArray(topics),
                 encodeSuffix(context, body, rebootstrap)));
   }
@@ -218,7 +218,7 @@ public final class MetadataHandler implements EncodingHandler {
   private static ByteBuf encodePrefix(
       ClusterView view,
       List<Broker> brokers,
-      Function<Broker, @Nullable String> getRack,
+      boolean kafkaJsProducer,
       short version,
       String listenerName,
       int throttleTimeMs) {
@@ -227,7 +227,13 @@ public final class MetadataHandler implements EncodingHandler {
     if (version >= FIRST_THROTTLE_VERSION) {
       writer.getBuffer().writeInt(throttleTimeMs);
     }
-    ClusterNodes.writeNodes(writer, brokers, listenerName, version > 0 ? getRack : null);
+    if (kafkaJsProducer) {
+      ClusterNodes.writeNodes(
+          writer, brokers, listenerName, KafkaJsRacks::randomizeHost, KafkaJsRacks::randomizeRack);
+    } else {
+      ClusterNodes.writeNodes(
+          writer, brokers, listenerName, host -> host, version > 0 ? Broker::getRack : null);
+    }
     if (version >= FIRST_CLUSTER_ID_VERSION) {
       writer.writeString(view.clusterId());
     }

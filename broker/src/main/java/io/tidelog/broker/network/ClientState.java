@@ -33,8 +33,9 @@ public final class ClientState {
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private volatile ClientInformation information = ClientInformation.EMPTY;
   private volatile boolean hasLibrdkafkaClientId;
+  private volatile short apiVersionsVersion = -1;
   private volatile boolean consumer;
-  private volatile boolean nonIdempotentProducer;
+  private volatile short nonIdempotentProduceVersion = -1;
   private volatile boolean bootstrapConnection;
   private volatile boolean idleCloseRequested;
   private volatile long noticeTimeNs;
@@ -101,6 +102,15 @@ public final class ClientState {
     this.information = information;
   }
 
+  public void setApiVersionsVersion(short version) {
+    apiVersionsVersion = version;
+  }
+
+  /** Returns the version of the connection's ApiVersions request, or -1 if there was none. */
+  public short getApiVersionsVersion() {
+    return apiVersionsVersion;
+  }
+
   public void recordClientId(@Nullable String clientId) {
     hasLibrdkafkaClientId = clientId != null && clientId.equals("rdkafka");
   }
@@ -143,12 +153,13 @@ public final class ClientState {
     return idleCloseRequested || (bootstrapConnection && isJavaClient());
   }
 
-  public void markAsNonIdempotentProducer() {
-    nonIdempotentProducer = true;
+  public void markAsNonIdempotentProducer(short produceVersion) {
+    nonIdempotentProduceVersion = produceVersion;
   }
 
-  public boolean isNonIdempotentProducer() {
-    return nonIdempotentProducer;
+  /** Returns the version of the first valid Produce request if it had no producer id, or -1. */
+  public short getNonIdempotentProduceVersion() {
+    return nonIdempotentProduceVersion;
   }
 
   public void markAsConsumer() {

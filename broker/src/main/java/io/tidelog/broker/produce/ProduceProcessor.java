@@ -92,7 +92,7 @@ final class ProduceProcessor implements RequestProcessor {
     if (!hasValidatedRequest && request.entryCount > 0 && !request.entries[0].decided) {
       hasValidatedRequest = true;
       if (request.entries[0].producerId < 0) {
-        connection.getClient().markAsNonIdempotentProducer();
+        connection.getClient().markAsNonIdempotentProducer(request.version);
       }
     }
     if (connection.getClient().isRefreshPending()) {

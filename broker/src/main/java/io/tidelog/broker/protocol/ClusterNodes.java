@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The brokers that clients are told about. */
@@ -53,6 +54,7 @@ public final class ClusterNodes {
       WireWriter writer,
       Collection<Broker> brokers,
       String listenerName,
+      UnaryOperator<String> formatHost,
       @Nullable Function<Broker, @Nullable String> getRack) {
     List<Broker> reachable =
         brokers.stream().filter(broker -> findAddress(broker, listenerName) != null).toList();
@@ -60,7 +62,7 @@ public final class ClusterNodes {
     for (Broker broker : reachable) {
       Address address = requireNonNull(findAddress(broker, listenerName));
       writer.getBuffer().writeInt(broker.brokerId());
-      writer.writeString(address.host());
+      writer.writeString(formatHost.apply(address.host()));
       writer.getBuffer().writeInt(address.port());
       if (getRack != null) {
         writer.writeString(getRack.apply(broker));
