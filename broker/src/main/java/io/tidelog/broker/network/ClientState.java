@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
@@ -31,6 +32,7 @@ public final class ClientState {
   private final LostRangeTracker lostRanges = new LostRangeTracker();
   private final AtomicBoolean refreshPending = new AtomicBoolean();
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
+  private final AtomicReference<@Nullable Object> deferredCommit = new AtomicReference<>();
   private volatile ClientInformation information = ClientInformation.EMPTY;
   private volatile boolean hasLibrdkafkaClientId;
   private volatile short apiVersionsVersion = -1;
@@ -160,6 +162,11 @@ public final class ClientState {
   /** Returns the version of the first valid Produce request if it had no producer id, or -1. */
   public short getNonIdempotentProduceVersion() {
     return nonIdempotentProduceVersion;
+  }
+
+  /** Returns false if the connection's previous deferred commit had the same producer and epoch. */
+  public boolean tryDeferCommit(Object producerIdentity) {
+    return !producerIdentity.equals(deferredCommit.getAndSet(producerIdentity));
   }
 
   public void markAsConsumer() {

@@ -138,8 +138,27 @@ final class ProducerHandlers {
               return new EndTxnResponseData()
                   .setProducerId(identity.id())
                   .setProducerEpoch(identity.epoch())
-                  .setErrorCode(toErrorCode(failure, request.getVersion() >= 2));
+                  .setErrorCode(toEndTxnErrorCode(request, failure));
             });
+  }
+
+  /**
+   * The Java producer commits only a transaction in which it has sent something, but its EndTxn can
+   * precede those records. It sends them before it retries, so a commit without an ongoing
+   * transaction first gets a retriable error. See {@code journal/J15.md}.
+   */
+  private static short toEndTxnErrorCode(KafkaRequest request, @Nullable Throwable failure) {
+    EndTxnRequestData data = request.getBody(EndTxnRequest.class).data();
+    short errorCode = toErrorCode(failure, request.getVersion() >= 2);
+    boolean deferred =
+        errorCode == Errors.INVALID_TXN_STATE.code()
+            && data.committed()
+            && request.getVersion() >= FIRST_NEW_EPOCH_END_TXN_VERSION
+            && request.client().isJavaClient()
+            && request
+                .client()
+                .tryDeferCommit(new ProducerIdentity(data.producerId(), data.producerEpoch()));
+    return deferred ? Errors.COORDINATOR_LOAD_IN_PROGRESS.code() : errorCode;
   }
 
   private static AddPartitionsToTxnResponseData buildAddPartitionsResponse(
