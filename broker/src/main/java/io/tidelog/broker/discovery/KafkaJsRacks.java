@@ -6,8 +6,11 @@ import io.netty.util.NetUtil;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.metadata.model.Broker;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.requests.RequestHeader;
 
 /// Keeps KafkaJS from dropping records when it retries a `send()`.
 ///
@@ -23,6 +26,8 @@ final class KafkaJsRacks {
   private static final short API_VERSIONS_VERSION = 2;
   private static final short METADATA_VERSION = 6;
   private static final short PRODUCE_VERSION = 7;
+  private static final long REFRESH_DELAY_MS = 100;
+  private static final int MAX_SASL_REQUEST_COUNT = 3;
   private static final int IPV6_GROUP_DIGIT_COUNT = 4;
 
   private KafkaJsRacks() {}
@@ -37,6 +42,23 @@ final class KafkaJsRacks {
     return metadataVersion == METADATA_VERSION
         && client.getNonIdempotentProduceVersion() == PRODUCE_VERSION
         && (apiVersionsVersion < 0 || apiVersionsVersion == API_VERSIONS_VERSION);
+  }
+
+  /**
+   * Delays a producer's refresh, so that its other refused calls share it. A call that fails later
+   * starts a second refresh as the first request of a new connection, which gets the real values.
+   * That one is delayed too, because KafkaJS waits for its request timeout if it replaces an object
+   * that is still connecting.
+   */
+  static CompletableFuture<Boolean> awaitConcurrentCalls(ClientState client, RequestHeader header) {
+    boolean newConnection =
+        header.apiVersion() == METADATA_VERSION
+            && client.getApiVersionsVersion() < 0
+            && header.correlationId() <= MAX_SASL_REQUEST_COUNT;
+    return newConnection || isKafkaJsProducer(client, header.apiVersion())
+        ? new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, REFRESH_DELAY_MS, TimeUnit.MILLISECONDS)
+        : CompletableFuture.completedFuture(true);
   }
 
   static String randomizeRack(Broker broker) {

@@ -92,7 +92,8 @@ public final class MetadataHandler implements EncodingHandler {
     Map<String, CompletableFuture<Errors>> creations = startCreations(request.context(), body);
     Supplier<CompletableFuture<ResponseBody>> encoder =
         () ->
-            awaitView(client)
+            KafkaJsRacks.awaitConcurrentCalls(client, request.context().header)
+                .thenCompose(_ -> awaitView(client))
                 .thenApplyAsync(
                     view -> createResponse(request.context(), body, creations, client, view),
                     request.executor());
@@ -193,7 +194,12 @@ public final class MetadataHandler implements EncodingHandler {
         throttleTimeMs ->
             Unpooled.wrappedBuffer(
                 encodePrefix(
-                    view, brokers, kafkaJsProducer, version, client.getListenerName(), throttleTimeMs),
+                    view,
+                    brokers,
+                    kafkaJsProducer,
+                    version,
+                    client.getListenerName(),
+                    throttleTimeMs),
                 topics == null ? cache.getAllTopics(view) : cache.encodeArray(topics),
                 encodeSuffix(context, body, rebootstrap)));
   }

@@ -201,8 +201,7 @@ public final class KafkaFixture implements AutoCloseable {
     cluster.close();
   }
 
-  void awaitPropagation(
-      String topicName, Predicate<List<MetadataResponsePartition>> condition) {
+  void awaitPropagation(String topicName, Predicate<List<MetadataResponsePartition>> condition) {
     for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
       awaitMetadata(brokerId, topicName, condition);
     }

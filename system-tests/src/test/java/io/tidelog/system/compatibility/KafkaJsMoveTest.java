@@ -66,7 +66,9 @@ class KafkaJsMoveTest {
       movePartition(topic, index, index % 3);
     }
     String seed =
-        advertisedSeed ? sharedFixture.getCluster().getKafkaAddress(1).toString() : sharedFixture.getBootstrap();
+        advertisedSeed
+            ? sharedFixture.getCluster().getKafkaAddress(1).toString()
+            : sharedFixture.getBootstrap();
     try (var run = new ProducerRun(seed, keyed, false, 1, List.of(topic))) {
       run.sendRecords("initial");
       for (int index = 0; index < PARTITION_COUNT; index++) {
