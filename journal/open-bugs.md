@@ -9,9 +9,14 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 
 | Bug | State | Expected-to-fail test |
 |---|---|---|
+| J2 | Not tried | `KafkaJsMoveTest.storesRecordsOfIdempotentProducer` |
+| J3 | Not tried | `KafkaJsMoveTest.storesRecordsAfterRefreshOnConnectionWithoutProduce` |
+| J15 | Not tried | `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord` |
 | J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |
 | J35 | See [J35.md](J35.md) | `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` |
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
+| coordinators-3 | See [coordinators-3.md](coordinators-3.md) | `ClockAgreementTest.storesNoEarlyTimeIfASlowHostStartsAlone` |
+| operator-1 | See [operator-1.md](operator-1.md) | None for what remains, which cannot be told from a deliberate change |
 | J13 | See [J13.md](J13.md) | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
 | clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
 | J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
@@ -34,11 +39,11 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | guards-8 | Not tried | `findings/guards/consumer-assignments-exhaust-heap.py --min-memory` |
 | guards-9 | Not tried | `findings/guards/streams-topology-exhausts-heap.py` |
 | guards-10 | Not tried | `findings/guards/metadata-burst-exhausts-heap.py` |
-| guards-4 | See [guards-4.md](guards-4.md) | `findings/guards/recompression-exhausts-heap.py` |
 | core-6 | Not tried | `findings/core/large-batch-heap` |
 | storage-5 | Not tried | `findings/storage/small_fetches_retain_extents.py` |
 | core-10 | Not tried | `findings/core/retired-wal-memory` |
 | fleet-10 | Not tried | `findings/fleet/large-wal-exhausts-recoverer-heap` |
+| guards-3 | See [guards-3.md](guards-3.md) | None for what remains, which needs over 128 MiB of topics from `8f42828f` |
 | record-10 | Not tried | `findings/record/shutdown-halts` |
 | J18 | Not tried | Those of record-10 and core-10, which end in that halt |
 | J17 | Not tried | None: no input is known that makes a job end its broker |
@@ -80,11 +85,9 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J33 | Not tried | None: CI does not install franz-go, and the part about librdkafka was found by reading |
 | core-8 | Not tried | `findings/history/large_limit_blocks_tail_reads.py` |
 | history-9 | Not tried | `findings/history/waiting_partitions_block_others.py` |
-| core-9 | See [core-9.md](core-9.md) | `findings/core/commit-behind-full-wal` |
 | coordinators-14 | Not tried | `findings/coordinators/large-group-locks-out-others.py` |
 | trace-3 | Not tried | `findings/trace/large-transactions-evict-ids.py` |
 | storage-8 | Not tried | `findings/storage/slow_read_of_many_partitions.py` |
-| core-11 | See [core-11.md](core-11.md) | `findings/core/request-behind-moving-fetch` |
 | history-17 | Not tried | `findings/history/cold_response_exceeds_limit.py` |
 | history-19 | Not tried | `ColdFetchTest.waitsForMinBytesOfColdRecords` |
 | clients-9 | Not tried | `findings/clients/find-hanging` |
