@@ -203,11 +203,7 @@ public final class KafkaListener implements AutoCloseable {
     try {
       server.claimBootstrapPort(replacement);
     } finally {
-      server.forEachConnection(
-          connection -> {
-            connection.getClient().requestMetadataRefresh();
-            connection.wakeUp();
-          });
+      server.requestMetadataRefresh();
     }
   }
 }

@@ -39,6 +39,7 @@ public final class SocketServer implements AutoCloseable {
       new IntegerUnixChannelOption("SO_BINDTOIFINDEX", /* level= */ 1, /* optname= */ 62);
   private static final int LOOPBACK_INTERFACE_INDEX = 1;
 
+  private static final AttributeKey<ClientState> CLIENT = AttributeKey.valueOf(SocketServer.class, "client");
   private static final AttributeKey<String> LISTENER_NAME = AttributeKey.valueOf("listenerName");
 
   /**
@@ -174,6 +175,17 @@ public final class SocketServer implements AutoCloseable {
     forEachConnection(connection -> connection.getClient().requestCloseWhenIdle());
   }
 
+  /** Gives each client its notice before it returns, so that no later response precedes that. */
+  public void requestMetadataRefresh() {
+    for (Channel channel : clientChannels) {
+      ClientState client = channel.attr(CLIENT).get();
+      if (client != null) {
+        client.requestMetadataRefresh();
+      }
+    }
+    forEachConnection(Connection::wakeUp);
+  }
+
   /** Applies {@code action} to each connection, later and on its event loop. */
   public void forEachConnection(Consumer<Connection> action) {
     loops.getLoops().forEach(loop -> loop.forEachConnection(action));
@@ -192,6 +204,7 @@ public final class SocketServer implements AutoCloseable {
     var client =
         new ClientState(
             (InetSocketAddress) channel.remoteAddress(), channel.attr(LISTENER_NAME).get());
+    channel.attr(CLIENT).set(client);
     if (((InetSocketAddress) channel.localAddress()).getPort() == bootstrapPort) {
       client.markAsBootstrapConnection();
     }
