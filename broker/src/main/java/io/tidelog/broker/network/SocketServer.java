@@ -39,7 +39,8 @@ public final class SocketServer implements AutoCloseable {
       new IntegerUnixChannelOption("SO_BINDTOIFINDEX", /* level= */ 1, /* optname= */ 62);
   private static final int LOOPBACK_INTERFACE_INDEX = 1;
 
-  private static final AttributeKey<ClientState> CLIENT = AttributeKey.valueOf(SocketServer.class, "client");
+  private static final AttributeKey<ClientState> CLIENT =
+      AttributeKey.valueOf(SocketServer.class, "client");
   private static final AttributeKey<String> LISTENER_NAME = AttributeKey.valueOf("listenerName");
 
   /**

@@ -4,6 +4,7 @@ import static io.tidelog.system.CommandRun.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,6 +93,35 @@ class UpgradeTest {
       ClusterArchive.writeArchive(cluster.getDirectory(), fixture.resolve(DATA_FILE_NAME));
       Files.writeString(fixture.resolve(CONTENT_FILE_NAME), content);
     }
+    verifyUpgrade(content);
+  }
+
+  /** The release must be of format version 2 or later. */
+  @Test
+  @EnabledIfSystemProperty(named = "rolling.release.launcher", matches = ".+")
+  void upgradesAnInstalledReleaseNodeByNodeUnderLoad() {
+    String content = runReleaseWorkload();
+    String target = "--dir=" + cluster.getDirectory();
+    try (var workload = new UpgradeWorkload(cluster.getBootstrap())) {
+      workload.verifyLoadDuring(
+          () -> {
+            runCommand(0, "restart", Role.CONTROLLER, "--all", target);
+            runCommand(0, "restart", Role.BROKER, 0, target);
+            runCommand(0, "move", "events", 0, 0, target);
+
+            // The release recovers the current code's WAL, and starts from its Raft directory.
+            cluster.getBroker(0).killProcess();
+            runRelease("restart", Role.BROKER, 0, target);
+            runRelease("restart", Role.CONTROLLER, "--all", target);
+
+            for (Role role :
+                List.of(Role.CONTROLLER, Role.VOLUME_SERVICE, Role.OBJECT_SERVICE, Role.BROKER)) {
+              runCommand(0, "restart", role, "--all", target);
+            }
+            runCommand(0, "finish-upgrade", target);
+          });
+    }
+    cluster.getCluster().stopCluster();
     verifyUpgrade(content);
   }
 
@@ -189,7 +220,11 @@ class UpgradeTest {
   }
 
   private static CommandRun startRelease(Object... arguments) {
-    List<String> command = new ArrayList<>(List.of(System.getProperty("release.launcher")));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                System.getProperty(
+                    "release.launcher", System.getProperty("rolling.release.launcher"))));
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     var builder = new ProcessBuilder(command);
     builder.environment().put("TIDELOG_KAFKA_ADMIN_PASSWORD", UpgradeWorkload.PASSWORD);

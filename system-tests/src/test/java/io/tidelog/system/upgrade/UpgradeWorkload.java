@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -120,6 +122,27 @@ final class UpgradeWorkload implements AutoCloseable {
     producer.beginTransaction();
     sendRecords(producer, List.of(PENDING), "open", 3);
     producer.close(Duration.ZERO);
+  }
+
+  /**
+   * Sends to a temporary topic while {@code action} runs, and then expects each record in order.
+   */
+  void verifyLoadDuring(Runnable action) {
+    var partition = new TopicPartition("load", 0);
+    getResult(admin.createTopics(List.of(new NewTopic(partition.topic(), 1, (short) 1))).all());
+    var completion = CompletableFuture.runAsync(action);
+    int sentCount = 0;
+    try (var producer = createProducer("admin", Map.of())) {
+      for (; !completion.isDone(); sentCount++) {
+        var record = new ProducerRecord<String, String>(partition.topic(), "" + sentCount);
+        assertEquals(sentCount, getResult(producer.send(record)).offset());
+      }
+    }
+    completion.join();
+    assertEquals(
+        IntStream.range(0, sentCount).mapToObj(String::valueOf).toList(),
+        readRecords(partition, "read_committed").stream().map(record -> record.value()).toList());
+    getResult(admin.deleteTopics(List.of(partition.topic())).all());
   }
 
   /** Returns sorted lines that cover everything but the open transaction, which may time out. */
