@@ -1,5 +1,7 @@
 # KafkaJS drops records when a partition moves
 
+[clients-7](clients-7.md) has since replaced the hash that this page chose.
+
 ## The problem
 
 KafkaJS 2.2.4 keeps a map from broker object to response for each `send()`. Its retry sends only to the brokers that are not yet in
