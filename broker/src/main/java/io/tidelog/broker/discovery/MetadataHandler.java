@@ -175,7 +175,9 @@ public final class MetadataHandler implements EncodingHandler {
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
     boolean kafkaJsProducer = KafkaJsRacks.isKafkaJsProducer(client, version);
-    boolean rebootstrap = version >= FIRST_ERROR_VERSION && client.consumeRebootstrapRequest();
+    boolean rebootstrap = version >= FIRST_ERROR_VERSION && client.consumeRebootstrapRequest()
+        && !body.isAllTopics() && detector.affectsProducersOf(body.topics());
+    client.recordMetadataResponse();
     List<byte[]> topics =
         body.isAllTopics()
             ? encodeVisibleTopics(context, body, view, cache)

@@ -3,13 +3,19 @@ package io.tidelog.broker.discovery;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -31,6 +37,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   private final int brokerId;
   private final Consumer<CompletableFuture<Void>> onUnresponsiveBroker;
   private final Map<Broker, CompletableFuture<Void>> replacementsByFencedBroker = new HashMap<>();
+  private final Set<String> affectedTopics = new HashSet<>();
   private ClusterView lastView;
   private CompletableFuture<Void> probes = CompletableFuture.completedFuture(null);
 
@@ -57,6 +64,14 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
     return probes;
   }
 
+  /**
+   * Returns whether a producer of {@code topicNames} may be waiting for a failed broker. Other clients must not rebootstrap, since that stops one whose
+   * bootstrap address no longer answers.
+   */
+  synchronized boolean affectsProducersOf(List<String> topicNames) {
+    return topicNames.stream().anyMatch(affectedTopics::contains);
+  }
+
   @Override
   public synchronized void onViewChanged(ClusterView view) {
     for (Broker broker : view.brokers().values()) {
@@ -66,6 +81,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
           && previous != null
           && previous.isRunning()
           && !previous.isEvacuated()) {
+        recordAffectedTopics(broker);
         var replacement = new CompletableFuture<Void>();
         replacementsByFencedBroker.put(broker, replacement);
         probes =
@@ -91,6 +107,23 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
             entry ->
                 !entry.getKey().equals(view.brokers().get(entry.getKey().brokerId()))
                     && entry.getValue().complete(null));
+  }
+
+  private void recordAffectedTopics(Broker failedBroker) {
+    if (replacementsByFencedBroker.isEmpty()) {
+      affectedTopics.clear();
+    }
+    for (Topic topic : lastView.topicsByName().values()) {
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        Partition partition = lastView.findPartition(PartitionIds.of(topic.topicNumber(), index));
+        int leaderId = partition == null ? Broker.NO_BROKER : lastView.getLeaderId(partition);
+        // The failed broker's WAL may have been revoked in an earlier view.
+        if (leaderId == failedBroker.brokerId() || leaderId == Broker.NO_BROKER) {
+          affectedTopics.add(topic.name());
+          break;
+        }
+      }
+    }
   }
 
   private void probeBroker(Broker broker, CompletableFuture<Void> replacement) {

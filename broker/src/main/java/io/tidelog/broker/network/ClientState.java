@@ -39,6 +39,7 @@ public final class ClientState {
   private volatile boolean consumer;
   private volatile short nonIdempotentProduceVersion = -1;
   private volatile boolean bootstrapConnection;
+  private volatile boolean metadataAnswered;
   private volatile boolean idleCloseRequested;
   private volatile long noticeTimeNs;
   private volatile SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
@@ -149,10 +150,15 @@ public final class ClientState {
 
   /**
    * A Java client keeps its bootstrap connection, and reuses it when it rebootstraps. It would then
-   * wait for its request timeout if this is the broker that froze.
+   * wait for its request timeout if this is the broker that froze. A consumer that polls on a
+   * schedule needs the connection until its first Metadata response.
    */
   boolean shouldCloseWhenIdle() {
-    return idleCloseRequested || (bootstrapConnection && isJavaClient());
+    return idleCloseRequested || (bootstrapConnection && metadataAnswered && isJavaClient());
+  }
+
+  public void recordMetadataResponse() {
+    metadataAnswered = true;
   }
 
   public void markAsNonIdempotentProducer(short produceVersion) {

@@ -16,6 +16,9 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import io.tidelog.cli.admin.Polling;
+import java.time.Duration;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,13 +56,17 @@ class BrokerIsolationTest {
   }
 
   @Test
-  void closesIdleBootstrapConnectionOfJavaClient() {
+  void closesIdleBootstrapConnectionOfJavaClientOnlyAfterMetadata() {
     try (var client = new WireClient(Address.parseAddress(FIXTURE.cluster.getBootstrap()))) {
       client.sendRequest(
           new ApiVersionsRequestData()
               .setClientSoftwareName("apache-kafka-java")
               .setClientSoftwareVersion("4.4.0"),
           3);
+      client.receiveResponse();
+      // A consumer that polls on a schedule sends Metadata only in its next poll().
+      Polling.sleepFor(Duration.ofSeconds(3));
+      client.sendRequest(new MetadataRequestData(), 13);
       client.receiveResponse();
 
       assertTrue(client.isClosedByServer());

@@ -27,6 +27,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -181,9 +182,17 @@ class MetadataProtocolTest {
 
   @Test
   void requestsOneRebootstrapOfJavaClientsOnlyAfterBrokerFreezes() {
+    for (int brokerId : List.of(0, 1)) {
+      FIXTURE.createTopic("leader-" + brokerId, 1).close();
+      FIXTURE.moveTopic("leader-" + brokerId, brokerId).close();
+    }
     try (WireClient javaClient = FIXTURE.connectTo(0);
+        WireClient unaffectedClient = FIXTURE.connectTo(0);
+        WireClient adminClient = FIXTURE.connectTo(0);
         WireClient otherClient = FIXTURE.connectTo(0)) {
       identifyClient(javaClient, "apache-kafka-java");
+      identifyClient(unaffectedClient, "apache-kafka-java");
+      identifyClient(adminClient, "apache-kafka-java");
       identifyClient(otherClient, "librdkafka");
       LocalNode frozen = FIXTURE.failover.getBroker(1);
       frozen.pauseProcess();
@@ -194,14 +203,18 @@ class MetadataProtocolTest {
         TestCluster.waitUntil(
             "a rebootstrap is requested",
             () -> {
-              MetadataResponseData response = fetchMetadata(javaClient, "missing", false);
+              MetadataResponseData response = fetchMetadata(javaClient, "leader-1", false);
               boolean requested = response.errorCode() == Errors.REBOOTSTRAP_REQUIRED.code();
               // A rebootstrap closes only the connections to the brokers of the previous response.
               assertTrue(requested || response.brokers().find(1) != null);
               return requested;
             });
+        assertError(Errors.NONE, fetchMetadata(unaffectedClient, "leader-0", false).errorCode());
+        assertError(
+            Errors.NONE,
+            adminClient.<MetadataResponseData>callBroker(new MetadataRequestData(), 13).errorCode());
         for (WireClient client : List.of(javaClient, otherClient)) {
-          MetadataResponseData response = fetchMetadata(client, "missing", false);
+          MetadataResponseData response = fetchMetadata(client, "leader-1", false);
           assertError(Errors.NONE, response.errorCode());
           assertNull(response.brokers().find(1));
         }
