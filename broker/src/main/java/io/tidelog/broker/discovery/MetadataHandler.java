@@ -175,8 +175,11 @@ public final class MetadataHandler implements EncodingHandler {
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
     boolean kafkaJsProducer = KafkaJsRacks.isKafkaJsProducer(client, version);
-    boolean rebootstrap = version >= FIRST_ERROR_VERSION && client.consumeRebootstrapRequest()
-        && !body.isAllTopics() && detector.affectsProducersOf(body.topics());
+    boolean rebootstrap =
+        version >= FIRST_ERROR_VERSION
+            && client.consumeRebootstrapRequest()
+            && !body.isAllTopics()
+            && detector.affectsProducersOf(body.topics());
     client.recordMetadataResponse();
     List<byte[]> topics =
         body.isAllTopics()

@@ -65,8 +65,8 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   }
 
   /**
-   * Returns whether a producer of {@code topicNames} may be waiting for a failed broker. Other clients must not rebootstrap, since that stops one whose
-   * bootstrap address no longer answers.
+   * Returns whether a producer of {@code topicNames} may be waiting for a failed broker. Other
+   * clients must not rebootstrap, since that stops one whose bootstrap address no longer answers.
    */
   synchronized boolean affectsProducersOf(List<String> topicNames) {
     return topicNames.stream().anyMatch(affectedTopics::contains);

@@ -212,7 +212,9 @@ class MetadataProtocolTest {
         assertError(Errors.NONE, fetchMetadata(unaffectedClient, "leader-0", false).errorCode());
         assertError(
             Errors.NONE,
-            adminClient.<MetadataResponseData>callBroker(new MetadataRequestData(), 13).errorCode());
+            adminClient
+                .<MetadataResponseData>callBroker(new MetadataRequestData(), 13)
+                .errorCode());
         for (WireClient client : List.of(javaClient, otherClient)) {
           MetadataResponseData response = fetchMetadata(client, "leader-1", false);
           assertError(Errors.NONE, response.errorCode());
