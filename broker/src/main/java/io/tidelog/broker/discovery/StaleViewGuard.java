@@ -20,6 +20,9 @@ public final class StaleViewGuard implements EncodingHandler {
   private static final Set<ApiKeys> VIEW_APIS =
       Set.of(
           ApiKeys.API_VERSIONS,
+          // After a failed handshake, kafka-python takes an answer to these for a broker of 0.9.
+          ApiKeys.LIST_GROUPS,
+          ApiKeys.OFFSET_FETCH,
           ApiKeys.METADATA,
           ApiKeys.FIND_COORDINATOR,
           ApiKeys.DESCRIBE_CLUSTER,

@@ -1,5 +1,8 @@
 package io.tidelog.system.protocol;
 
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static io.tidelog.system.protocol.ProtocolFixture.describePartition;
@@ -42,10 +45,14 @@ class IsolatedBrokerTest {
         assertError(Errors.NOT_LEADER_OR_FOLLOWER, fetchPartition(client, TOPIC, 0).errorCode());
         client.sendRequest(new MetadataRequestData(), 12);
         assertTrue(client.isClosedByServer());
-        try (WireClient reconnected = fixture.connectTo(0)) {
-          reconnected.sendRequest(new ApiVersionsRequestData(), 0);
-          assertTrue(reconnected.isClosedByServer());
-        }
+        // kafka-python infers an old broker version from an answer to any of these.
+        Map<ApiMessage, Integer> versionsByProbe = Map.of(new ApiVersionsRequestData(), 0, new ListGroupsRequestData(), 0, new OffsetFetchRequestData(), 1);
+        versionsByProbe.forEach((probe, version) -> {
+          try (WireClient reconnected = fixture.connectTo(0)) {
+            reconnected.sendRequest(probe, version);
+            assertTrue(reconnected.isClosedByServer());
+          }
+        });
       } finally {
         controller.resumeProcess();
       }
