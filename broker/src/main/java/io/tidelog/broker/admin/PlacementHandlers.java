@@ -80,12 +80,16 @@ final class PlacementHandlers {
             moves ->
                 moves.replicationFactors().isEmpty()
                     ? CompletableFuture.completedFuture(moves.response())
-                    : submitter.submitChange(
-                        data.timeoutMs(),
-                        _ ->
-                            Decision.createDecision(
-                                new TopicCommand.SetReplicationFactors(moves.replicationFactors()),
-                                moves.response())));
+                    // The first command would conflict with the version of the request's arrival.
+                    : controller
+                        .createSubmitter(request)
+                        .submitChange(
+                            data.timeoutMs(),
+                            _ ->
+                                Decision.createDecision(
+                                    new TopicCommand.SetReplicationFactors(
+                                        moves.replicationFactors()),
+                                    moves.response())));
   }
 
   CompletableFuture<ListPartitionReassignmentsResponseData> listReassignments(

@@ -8,6 +8,7 @@ import io.tidelog.metadata.protocol.Precondition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -20,22 +21,32 @@ import org.jspecify.annotations.Nullable;
  * otherwise computed again. Thread-safe.
  *
  * <p>A client repeats its request elsewhere once its connection has closed. So the connection must
- * be open after each read: a repetition then follows the read, and causes a conflict.
+ * be open after each read: a repetition then follows the read, and causes a conflict. librdkafka
+ * leaves the connection open after a timeout, so an old request does not adopt a newer version.
  */
 public final class ChangeSubmitter {
+  private static final int MAX_REBASE_AGE_MS = 1000;
+
   private final ControllerAccess controller;
   private final @Nullable Broker registration;
   private final BooleanSupplier isCancelled;
   private final Executor executor;
+  private final long rebaseDeadlineNs;
 
-  /** {@code registration} is this broker's when the request arrived. */
+  /** The latest version that precedes any request that the client sent after giving up this one. */
+  private final AtomicLong maxBaseVersion;
+
+  /** {@code arrivalView} is this broker's view when the request arrived. */
   ChangeSubmitter(
       ControllerAccess controller,
-      @Nullable Broker registration,
+      ClusterView arrivalView,
+      int brokerId,
       BooleanSupplier isCancelled,
       Executor executor) {
     this.controller = controller;
-    this.registration = registration;
+    registration = arrivalView.brokers().get(brokerId);
+    maxBaseVersion = new AtomicLong(arrivalView.version());
+    rebaseDeadlineNs = controller.computeDeadlineNs(MAX_REBASE_AGE_MS);
     this.isCancelled = isCancelled;
     this.executor = executor;
   }
@@ -70,14 +81,17 @@ public final class ChangeSubmitter {
         .thenComposeAsync(
             view -> {
               long brokerEpoch = verifyRequest(view);
+              boolean mayRebase = controller.getRemainingMs(rebaseDeadlineNs) > 0;
+              long baseVersion =
+                  Math.min(
+                      view.version(),
+                      maxBaseVersion.accumulateAndGet(mayRebase ? view.version() : 0, Math::max));
               Decision<T> decision = computeDecision.apply(view);
               if (decision.command() == null) {
                 return CompletableFuture.completedFuture(decision.buildAnswer().apply(List.of()));
               }
               Command command =
-                  decision
-                      .command()
-                      .withPrecondition(new Precondition(view.version(), brokerEpoch));
+                  decision.command().withPrecondition(new Precondition(baseVersion, brokerEpoch));
               return controller
                   .sendCommand(command, deadlineNs)
                   .thenCompose(
@@ -86,6 +100,10 @@ public final class ChangeSubmitter {
                           return controller
                               .awaitVersion(result.version(), deadlineNs)
                               .thenApply(_ -> decision.buildAnswer().apply(result.items()));
+                        }
+                        if (result.status() == CommandResult.Status.CONFLICT && !mayRebase) {
+                          throw Errors.NOT_CONTROLLER.exception(
+                              "The resource changed while this request waited for the controller. Repeat the request.");
                         }
                         return controller
                             .prepareRetry(result, deadlineNs)

@@ -69,16 +69,12 @@ public final class ControllerAccess {
   /** Must be called before the request waits for anything. */
   public ChangeSubmitter createSubmitter(KafkaRequest request) {
     return new ChangeSubmitter(
-        this,
-        logAccess.getView().brokers().get(brokerId),
-        request.isCancelled(),
-        request.executor());
+        this, logAccess.getView(), brokerId, request.isCancelled(), request.executor());
   }
 
   /** As {@link #createSubmitter}, for a change that several requests share. */
   public ChangeSubmitter createSharedSubmitter() {
-    return new ChangeSubmitter(
-        this, logAccess.getView().brokers().get(brokerId), () -> false, executor);
+    return new ChangeSubmitter(this, logAccess.getView(), brokerId, () -> false, executor);
   }
 
   public <R> CompletableFuture<R> runQuery(Query<R> query, int timeoutMs) {
@@ -183,7 +179,7 @@ public final class ControllerAccess {
             timeoutMs <= 0 ? DEFAULT_TIMEOUT_MS : Math.min(timeoutMs, MAX_TIMEOUT_MS));
   }
 
-  private long getRemainingMs(long deadlineNs) {
+  long getRemainingMs(long deadlineNs) {
     return Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNs - scheduler.getTimeNs()));
   }
 }

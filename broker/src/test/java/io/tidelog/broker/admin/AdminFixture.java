@@ -42,7 +42,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 final class AdminFixture implements ControllerClient, AutoCloseable {
   final ClusterState state = new ClusterState();
   boolean connectionClosed;
-  private final ManualScheduler scheduler = new ManualScheduler();
+  final ManualScheduler scheduler = new ManualScheduler();
   private final ArrayDeque<Runnable> calls = new ArrayDeque<>();
   private final ApiRegistry registry = new ApiRegistry();
   private final LogAccess logAccess;

@@ -126,6 +126,25 @@ class StaleAdminRequestTest {
   }
 
   @Test
+  void keepsALaterChangeWhenARequestHasWaitedOnAnOpenConnection() {
+    var errors = fixture.startRequest(editTopic(OpType.SET, "retention.ms", "1000"));
+    fixture.scheduler.runFor(2000);
+    setConfigElsewhere("retention.ms", "-1");
+    fixture.deliverAllCalls();
+    assertEquals(Map.of("retention.ms", "-1"), getTopic().configs());
+    assertEquals(Set.of(Errors.NOT_CONTROLLER), errors.resultNow());
+  }
+
+  @Test
+  void appliesARequestThatHasWaitedIfItsResourceIsUnchanged() {
+    var errors = fixture.startRequest(editTopic(OpType.SET, "retention.ms", "1000"));
+    fixture.scheduler.runFor(2000);
+    fixture.deliverAllCalls();
+    assertEquals(Map.of("retention.ms", "1000"), getTopic().configs());
+    assertEquals(SUCCESS, errors.resultNow());
+  }
+
+  @Test
   void keepsALaterChangeWhenAnAppliedCommandIsRepeated() {
     var _ = fixture.startRequest(editTopic(OpType.SET, "retention.ms", "1000"));
     fixture.deliverNextCall();

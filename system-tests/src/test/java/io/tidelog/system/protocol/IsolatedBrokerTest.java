@@ -1,8 +1,5 @@
 package io.tidelog.system.protocol;
 
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.message.ListGroupsRequestData;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static io.tidelog.system.protocol.ProtocolFixture.describePartition;
@@ -17,7 +14,10 @@ import io.tidelog.system.compatibility.WireClient;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -46,13 +46,21 @@ class IsolatedBrokerTest {
         client.sendRequest(new MetadataRequestData(), 12);
         assertTrue(client.isClosedByServer());
         // kafka-python infers an old broker version from an answer to any of these.
-        Map<ApiMessage, Integer> versionsByProbe = Map.of(new ApiVersionsRequestData(), 0, new ListGroupsRequestData(), 0, new OffsetFetchRequestData(), 1);
-        versionsByProbe.forEach((probe, version) -> {
-          try (WireClient reconnected = fixture.connectTo(0)) {
-            reconnected.sendRequest(probe, version);
-            assertTrue(reconnected.isClosedByServer());
-          }
-        });
+        Map<ApiMessage, Integer> versionsByProbe =
+            Map.of(
+                new ApiVersionsRequestData(),
+                0,
+                new ListGroupsRequestData(),
+                0,
+                new OffsetFetchRequestData(),
+                1);
+        versionsByProbe.forEach(
+            (probe, version) -> {
+              try (WireClient reconnected = fixture.connectTo(0)) {
+                reconnected.sendRequest(probe, version);
+                assertTrue(reconnected.isClosedByServer());
+              }
+            });
       } finally {
         controller.resumeProcess();
       }
