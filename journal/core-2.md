@@ -10,8 +10,7 @@ tails and of objects.
 
 **Cost.** None.
 
-**Not changed.** By reading, the Snappy library still allocates a whole stored block, of up to 256 MiB, for each running search or
-rewrite. No failure from that has been reproduced.
+[Large Snappy blocks](snappy-blocks.md) were another site of this cause.
 
 **Test.** `TimestampLookupTest.allocatesNoHeadersOfTheSearchedRecords` failed for all five codecs before the fix, with 75 MB for
 500,000 headers.

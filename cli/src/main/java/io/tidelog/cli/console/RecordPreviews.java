@@ -2,6 +2,7 @@ package io.tidelog.cli.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidelog.history.api.RecordStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordPreviews {
   static final int MAX_FIELD_BYTES = 1024;
+  private static final int MAX_SNAPPY_WINDOW_BYTES = 16 << 20;
 
   /** A null key or value is null. Invalid UTF-8 is replaced, and cut text ends in an ellipsis. */
   record RecordRow(long offset, long timestampMs, @Nullable String key, @Nullable String value) {}
@@ -32,9 +34,14 @@ final class RecordPreviews {
   static List<RecordRow> decodeRecords(ByteBuffer batches, long startOffset, long endOffset)
       throws IOException {
     List<RecordRow> rows = new ArrayList<>();
+    int position = batches.position();
     for (var element : MemoryRecords.readableRecords(batches).batches()) {
+      ByteBuffer source = batches.slice(position, element.sizeInBytes());
+      position += element.sizeInBytes();
       if (element instanceof DefaultRecordBatch batch && !batch.isControlBatch()) {
-        try (InputStream input = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
+        try (InputStream input =
+            RecordStreams.openStream(
+                batch, source, BufferSupplier.NO_CACHING, MAX_SNAPPY_WINDOW_BYTES)) {
           for (int remaining = batch.countOrNull(); remaining > 0; remaining--) {
             RecordRow row = readRecord(batch, input);
             if (row.offset() >= startOffset && row.offset() < endOffset) {

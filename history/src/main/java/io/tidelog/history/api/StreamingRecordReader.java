@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -44,15 +43,7 @@ public final class StreamingRecordReader implements AutoCloseable {
    */
   public void openBatch(RecordBatch batch, ByteBuffer source) throws IOException {
     input.close();
-    input =
-        Compression.of(batch.compressionType())
-            .build()
-            .wrapForInput(
-                source.slice(
-                    RecordBatches.HEADER_SIZE_BYTES,
-                    source.limit() - RecordBatches.HEADER_SIZE_BYTES),
-                batch.magic(),
-                buffers);
+    input = RecordStreams.openStream(batch, source, buffers, Integer.MAX_VALUE);
     baseOffset = batch.baseOffset();
     baseTimestamp = source.getLong(RecordBatches.BASE_TIMESTAMP_OFFSET);
     remainingCount = source.getInt(RecordBatches.RECORD_COUNT_OFFSET);
