@@ -12,6 +12,10 @@ response, the client would ask the same broker again. The evidence is that of [r
 in order to fetch, and prefers an open or opening connection for Metadata. So ApiVersions is refused too, and without a wait once a fence
 read has failed or is overdue.
 
+**The age of descriptions.** A broker that loses only its controllers describes old settings and ACLs until its takeover fences it: after
+10 s, or after 12 session timeouts if most brokers are cut off. If no standby can fence it, it cannot tell the cut from an outage of the
+controllers, in which it must keep serving and enforce those ACLs, so it keeps describing them.
+
 **Cost.** During a controller outage, a broker without a working WAL accepts no new client.
 
 **Tests.** `IsolatedBrokerTest`, `FenceCheckTest`.

@@ -31,6 +31,7 @@ final class TailManager {
   private final TailReader reader;
   private final HandoffSender handoffSender;
   private final Flusher flusher;
+  private final Version1TransactionScanner transactionScanner;
   private boolean backlogShrank;
 
   TailManager(
@@ -48,6 +49,14 @@ final class TailManager {
     reader = new TailReader(context, tails, segments, hotCache);
     handoffSender = new HandoffSender(context, wal, holder);
     flusher = new Flusher(context, wal, tails, segments);
+    transactionScanner =
+        new Version1TransactionScanner(
+            context,
+            holder::isClosed,
+            partition -> {
+              reconcilePartition(partition.partitionId(), partition);
+              finishReconciliation();
+            });
   }
 
   TailReader getReader() {
@@ -60,7 +69,10 @@ final class TailManager {
       for (Tail bounds : partition.tails()) {
         if (bounds.walEpoch() == wal.walEpoch()
             && tails.findTail(new TailKey(partitionId, bounds.leaderEpoch())) == null) {
-          tails.addTail(createTail(partitionId, bounds));
+          WalTail created = createTail(partition, bounds);
+          if (created != null) {
+            tails.addTail(created);
+          }
         }
       }
     }
@@ -109,10 +121,15 @@ final class TailManager {
         backlog, holder.isWritable() && broker != null && broker.phase() == Broker.Phase.ACTIVE);
   }
 
-  private WalTail createTail(long partitionId, Tail bounds) {
+  /** Returns null while the open transactions of a lost tail are unknown. */
+  private @Nullable WalTail createTail(Partition partition, Tail bounds) {
+    long partitionId = partition.partitionId();
     Topic topic = requireNonNull(context.getView().findTopic(partitionId));
     if (segments instanceof LostTails lostTails) {
-      return lostTails.createTail(partitionId, bounds, topic.isInternal());
+      Tail completed = transactionScanner.completeTail(topic, partition, bounds);
+      return completed == null
+          ? null
+          : lostTails.createTail(partitionId, completed, topic.isInternal());
     }
     checkState(
         bounds.leaderEpoch() == topic.firstLeaderEpoch(),

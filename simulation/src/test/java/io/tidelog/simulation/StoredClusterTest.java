@@ -30,6 +30,8 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.wal.WalLayout;
@@ -200,7 +202,48 @@ class StoredClusterTest {
     }
   }
 
-  /** If its WAL is abandoned, a tail aborts only the transactions that it lists. */
+  @Test
+  void abandoningAnOpenTailOfVersion1AbortsItsUploadedTransactions() throws IOException {
+    SimulatedCluster cluster =
+        StoredCluster.readFile(FIXTURE_DIRECTORY.resolve("0.1.0").resolve(DATA_FILE_NAME))
+            .loadCluster();
+    Partition stored = cluster.getState().getPartitions().getPartition(PartitionIds.of(1, 0));
+    long startOffset = stored.tails().getLast().startOffset();
+    List<Command> commands = new ArrayList<>();
+    for (Broker broker : cluster.getState().getFleet().getBrokers()) {
+      commands.add(new SupervisorCommand.FenceBroker(broker.brokerId(), broker.brokerEpoch()));
+    }
+    commands.add(new OperatorCommand.AbandonWal(stored.walEpoch()));
+    cluster.getController().electLeader();
+    for (Command command : commands) {
+      CommandResult applied =
+          cluster.getScheduler().awaitResult(cluster.getOperator().submitCommand(command));
+      assertEquals(CommandResult.Status.OK, applied.status(), applied::toString);
+    }
+    startBrokers(cluster);
+    cluster.runUntil(
+        "the WAL is removed",
+        () -> cluster.getState().getFleet().findWal(stored.walEpoch()) == null);
+    cluster.getScheduler().runFor(10_000);
+
+    assertEquals(
+        1,
+        cluster.getState().getPartitions().getPartition(stored.partitionId()).lostRanges().size());
+    Set<Long> openProducerIds = listOpenProducerIds(cluster, stored, startOffset);
+    assertFalse(openProducerIds.isEmpty());
+    LeaderPartition owner = findOwner(cluster, stored.partitionId());
+    ReadResult result =
+        cluster.getScheduler().awaitResult(owner.readCold(startOffset - 1, startOffset, 1 << 20));
+    result.batches().release();
+    assertEquals(
+        openProducerIds,
+        result.abortedTransactions().stream()
+            .filter(aborted -> aborted.markerOffset() >= startOffset)
+            .map(AbortedTransaction::producerId)
+            .collect(Collectors.toSet()));
+  }
+
+  /** If its WAL is abandoned, a sealed tail aborts only the transactions that it lists. */
   @Test
   @ExpectedFailure(bug = "recovery-5")
   void aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart() throws IOException {
@@ -222,7 +265,7 @@ class StoredClusterTest {
     cluster.getScheduler().runFor(10_000);
 
     for (Partition stored : storedPartitions) {
-      for (Tail tail : stored.tails()) {
+      for (Tail tail : stored.tails().subList(0, stored.tails().size() - 1)) {
         assertEquals(
             listOpenProducerIds(cluster, stored, tail.startOffset()),
             tail.openAtStart().stream().map(open -> open.producerId()).collect(Collectors.toSet()));
