@@ -9,18 +9,24 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 
 | Bug | State | Expected-to-fail test |
 |---|---|---|
-| J2 | Not tried | `KafkaJsMoveTest.storesRecordsOfIdempotentProducer` |
-| J3 | Not tried | `KafkaJsMoveTest.storesRecordsAfterRefreshOnConnectionWithoutProduce` |
-| J15 | Not tried | `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord` |
+| J2 | See [J2.md](J2.md) | `KafkaJsMoveTest.storesRecordsOfIdempotentProducer` |
+| J3 | See [J3.md](J3.md) | `KafkaJsMoveTest.storesRecordsAfterRefreshOnConnectionWithoutProduce` |
+| J15 | See [J15.md](J15.md) | `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord` |
 | J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |
 | J35 | See [J35.md](J35.md) | `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` |
+| control-2 | See [control-2.md](control-2.md) | `findings/control/timed_out_change_undoes_later_one.py` |
+| control-4 | Not tried | `findings/control/last_registration_sets_retention.py` |
+| operator-1 | See [operator-1.md](operator-1.md) | That of control-4 |
+| control-1 | Not tried | None in CI: `findings/control/one_machine_outvotes_others.py` takes 11 minutes |
+| bucket-2 | Not tried | `findings/bucket/outdated_bucket_after_move.py` |
+| bucket-1 | Not tried | None in CI: `findings/bucket/rollback_after_lossy_restore.py` needs a build of `8f42828f` |
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
 | coordinators-3 | See [coordinators-3.md](coordinators-3.md) | `ClockAgreementTest.storesNoEarlyTimeIfASlowHostStartsAlone` |
-| operator-1 | See [operator-1.md](operator-1.md) | None for what remains, which cannot be told from a deliberate change |
 | J13 | See [J13.md](J13.md) | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
 | clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
 | J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
 | recovery-5 | See [recovery-5.md](recovery-5.md) | `StoredClusterTest.aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart` |
+| bucket-5 | Not tried | `findings/bucket/lossy_restore_after_abandon.py` |
 | J12 | See [J12.md](J12.md) | `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning` |
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
@@ -29,6 +35,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J38 | Not tried | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum` |
 | history-7 | Not tried | `findings/history/merge_extends_retention.py` |
 | history-8 | Not tried | `findings/history/merge_postpones_compaction.py` |
+| control-3 | Not tried | `findings/control/fast_clock_blocks_retention.py` |
 | operator-17 | Not tried | `findings/operator/upgrade_never_erases.py` |
 | history-13 | Not tried | `findings/history/stale_prefetched_lookup.py` |
 | J44 | Not tried | `DeletedUserTest.refusesWritesOnAnOpenConnection`, for the deleted user only |
@@ -69,11 +76,12 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | fleet-12 | Not tried | `findings/fleet/coordinators-offline-beyond-capacity` |
 | fleet-13 | Not tried | `findings/fleet/healthy-broker-evacuated-after-burst` |
 | J16 | Not tried | That of fleet-13, which has the same symptom. The common cause is not proven |
-| record-2 | Not tried | `findings/record/rebootstrap-strands-producer` |
-| record-5 | Not tried | `findings/clients/admin-after-freeze` |
+| record-2 | See [record-2.md](record-2.md) | `findings/record/owner-power-loss-stops-producer` |
+| owners-1 | See [owners-1.md](owners-1.md) | `findings/owners/isolated-broker-downgrades-client` |
+| bucket-3 | Not tried | `findings/bucket/consumers_stop_at_lost_range.py` |
+| bucket-4 | Not tried | That of bucket-3 |
 | J5 | Not tried | `findings/limits/send_offsets_hangs.py` |
 | clients-8 | Not tried | `findings/clients/kafka-python-offsets` |
-| clients-3 | Not tried | `findings/clients/scheduled-poll` |
 | clients-6 | Not tried | `findings/clients/admin-after-scale-in` |
 | J9 | Not tried | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
 | J27 | Not tried | `findings/limits/moves_postpone_session_timeout.py` |

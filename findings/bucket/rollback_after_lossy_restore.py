@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """After a lossy restore, a node of the previous release loses the acknowledged records of an added partition.
 
-OLD_LAUNCHER is the launcher of 8f42828f. ROLE (broker or controller) selects the node that returns to it.
-With --control, that node restarts with the current release.
+OLD_LAUNCHER is the launcher of 8f42828f. ROLES (controller,broker by default, or broker) selects the nodes that return to it.
+With --control, they restart with the current release.
 """
 import os
 import sys
@@ -14,9 +14,9 @@ from confluent_kafka.admin import NewPartitions
 
 
 def reproduce_rollback(cluster, is_control):
-    new_launcher, old_launcher, role = cluster.launcher, os.environ["OLD_LAUNCHER"], os.environ.get("ROLE", "broker")
+    new_launcher, old_launcher, roles = cluster.launcher, os.environ["OLD_LAUNCHER"], os.environ.get("ROLES", "controller,broker").split(",")
     cluster.launcher = old_launcher
-    cluster.start_cluster(broker_count=1, controller_count=1, settings={"broker/memory.bytes": "1536MiB", "flush.interval.ms": 2000})
+    cluster.start_cluster(broker_count=1, controller_count=1, settings={"broker/memory.bytes": "1536MiB"})
     cluster.create_topic("events")
     cluster.run_command("down", logs=False)
     cluster.launcher = new_launcher
@@ -24,29 +24,27 @@ def reproduce_rollback(cluster, is_control):
     cluster.restore_controller("--accept-data-loss").check_returncode()
     cluster.run_command("up", "--detach", logs=False).check_returncode()
 
-    cluster.launcher = new_launcher if is_control else old_launcher
-    cluster.stop_node(role + "-0")
-    cluster.run_command("restart", role, 0).check_returncode()
-    cluster.launcher = new_launcher
     admin = cluster.create_admin()
     admin.create_partitions([NewPartitions("events", 2)], operation_timeout=30)["events"].result()
-    acknowledged = cluster.send_records("events", create_values(b"record", 1000), partition=1, timeout_seconds=20)
-    log_line("Acknowledged:", len(acknowledged), "from offset", min(acknowledged, default=None))
-    time.sleep(5)  # Exceeds flush.interval.ms.
-    log_line("Missing before the upgrade:", count_missing(acknowledged, cluster.read_partition("events", 1, 8)[0]))
-    cluster.run_command("status", "--check")
-    cluster.stop_node(role + "-0")
-    cluster.run_command("restart", role, 0, "--timeout", 30)
-    if role != "broker":
-        cluster.stop_node("broker-0")
-        cluster.run_command("restart", "broker", 0, "--timeout", 30)
-    stored, reached_end = cluster.read_partition("events", 1, 15)
-    status_code = cluster.run_command("status", "--check").returncode
+    acknowledged = cluster.send_records("events", create_values(b"record", 1000), partition=1)
     if len(acknowledged) != 1000:
         return UNKNOWN, f"{len(acknowledged)} records were acknowledged."
-    missing_count = count_missing(acknowledged, stored)
-    return (BUG if missing_count else HOLDS), (
-        f"{missing_count} of 1000 acknowledged records are missing. reached_end={reached_end}, `status --check` exited with {status_code}.")
+    missing_counts = []
+    for cluster.launcher in (new_launcher if is_control else old_launcher, new_launcher):
+        for role in roles:
+            cluster.stop_node(role + "-0")
+        for role in roles:
+            cluster.run_command("restart", role, 0, "--timeout", 20)
+        later = cluster.send_records("events", create_values(b"later", 10), partition=1, timeout_seconds=6)
+        stored, reached_end = cluster.read_partition("events", 1, 6)
+        acknowledged |= later
+        missing_counts.append(count_missing(acknowledged, stored))
+        log_line(f"next_offset={min(later, default=None)}, missing_count={missing_counts[-1]}, reached_end={reached_end}")
+        cluster.run_command("status", "--check")
+    halt_count = len(cluster.search_log("broker-0", "Halting after"))
+    return (BUG if any(missing_counts) or halt_count else HOLDS), (
+        f"{missing_counts[0]} acknowledged records are unreadable after the rollback, and {missing_counts[1]} after the next upgrade. "
+        f"The broker halted {halt_count} times.")
 
 
 run_reproduction(reproduce_rollback)
