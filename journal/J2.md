@@ -7,7 +7,9 @@
 `BrokerPool.refreshMetadata` reuses the seed object whenever host and port equal the seed's, whatever the rack. It compares strings, so a producer now
 gets each host in a random, equivalent notation. The notation changes in every response, because KafkaJS makes another broker its seed after a closed connection.
 
-A client that cannot connect to that notation returns to its seed on a new connection, and gets the real hosts there. That costs one retry for each refresh.
+A client that cannot connect to that notation returns to its seed on a new connection, and gets the real hosts there. That costs one retry for each refresh,
+and at one move per second it exhausted the retries of sequential calls. A certificate for an IPv4 address does not match the IPv6 notation, so such a TLS listener
+keeps its hosts. Its racks are one hash of all requested leader epochs, which does not protect the seed, or a retry without a change of leader.
 
 **Test.** The `advertisedSeed` cases of `KafkaJsMoveTest.storesRecordsWhileSinglePartitionsMove`, which fail without the fix. [J3](J3.md) has what remains.
 

@@ -4,13 +4,27 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.netty.util.NetUtil;
 import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.protocol.ClusterNodes;
+import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
 import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.jspecify.annotations.Nullable;
 
 /// Keeps KafkaJS from dropping records when it retries a `send()`.
 ///
@@ -30,6 +44,9 @@ final class KafkaJsRacks {
   private static final int MAX_SASL_REQUEST_COUNT = 3;
   private static final int IPV6_GROUP_DIGIT_COUNT = 4;
 
+  /** The host and the rack that one Metadata response reports for each broker. */
+  record NodeFormat(UnaryOperator<String> formatHost, Function<Broker, @Nullable String> getRack) {}
+
   private KafkaJsRacks() {}
 
   /**
@@ -37,7 +54,7 @@ final class KafkaJsRacks {
    * no software name, but no Kafka release has its combination of versions. It sends ApiVersions
    * only to its seed.
    */
-  static boolean isKafkaJsProducer(ClientState client, short metadataVersion) {
+  private static boolean isKafkaJsProducer(ClientState client, short metadataVersion) {
     short apiVersionsVersion = client.getApiVersionsVersion();
     return metadataVersion == METADATA_VERSION
         && client.getNonIdempotentProduceVersion() == PRODUCE_VERSION
@@ -61,10 +78,43 @@ final class KafkaJsRacks {
         : CompletableFuture.completedFuture(true);
   }
 
-  static String randomizeRack(Broker broker) {
-    return "%s#%x"
-        .formatted(
-            requireNonNullElse(broker.getRack(), ""), ThreadLocalRandom.current().nextLong());
+  static NodeFormat selectFormat(
+      ClientState client, RequestContext context, MetadataRequest request, ClusterView view) {
+    if (!isKafkaJsProducer(client, request.version()) || request.isAllTopics()) {
+      return new NodeFormat(host -> host, Broker::getRack);
+    }
+    // A certificate for an IPv4 address does not match its IPv6 notation. With the real hosts,
+    // racks change only in a move, because each change also disconnects the seed object.
+    boolean needsRealHosts =
+        (context.securityProtocol == SecurityProtocol.SSL
+                || context.securityProtocol == SecurityProtocol.SASL_SSL)
+            && view.brokers().values().stream()
+                .anyMatch(broker -> hasIpv4Host(broker, client.getListenerName()));
+    long suffix =
+        needsRealHosts ? hashLeaderEpochs(request, view) : ThreadLocalRandom.current().nextLong();
+    return new NodeFormat(
+        needsRealHosts ? host -> host : KafkaJsRacks::randomizeHost,
+        broker -> "%s#%x".formatted(requireNonNullElse(broker.getRack(), ""), suffix));
+  }
+
+  private static boolean hasIpv4Host(Broker broker, String listenerName) {
+    Address address = ClusterNodes.findAddress(broker, listenerName);
+    return address != null && NetUtil.isValidIpV4Address(address.host());
+  }
+
+  private static long hashLeaderEpochs(MetadataRequest request, ClusterView view) {
+    long hash = 0;
+    for (String name : new TreeSet<>(request.topics())) {
+      Topic topic = view.topicsByName().get(name);
+      for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
+        Partition partition = view.findPartition(PartitionIds.of(topic.topicNumber(), index));
+        if (partition != null) {
+          long seed = partition.partitionId() ^ Long.reverse(partition.leaderEpoch());
+          hash += new SplittableRandom(seed).nextLong();
+        }
+      }
+    }
+    return hash;
   }
 
   /**

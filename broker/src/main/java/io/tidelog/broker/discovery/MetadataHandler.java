@@ -174,7 +174,7 @@ public final class MetadataHandler implements EncodingHandler {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
-    boolean kafkaJsProducer = KafkaJsRacks.isKafkaJsProducer(client, version);
+    KafkaJsRacks.NodeFormat nodeFormat = KafkaJsRacks.selectFormat(client, context, body, view);
     boolean rebootstrap =
         version >= FIRST_ERROR_VERSION
             && client.consumeRebootstrapRequest()
@@ -199,12 +199,7 @@ public final class MetadataHandler implements EncodingHandler {
         throttleTimeMs ->
             Unpooled.wrappedBuffer(
                 encodePrefix(
-                    view,
-                    brokers,
-                    kafkaJsProducer,
-                    version,
-                    client.getListenerName(),
-                    throttleTimeMs),
+                    view, brokers, nodeFormat, version, client.getListenerName(), throttleTimeMs),
                 topics == null ? cache.getAllTopics(view) : cache.encodeArray(topics),
                 encodeSuffix(context, body, rebootstrap)));
   }
@@ -229,7 +224,7 @@ public final class MetadataHandler implements EncodingHandler {
   private static ByteBuf encodePrefix(
       ClusterView view,
       List<Broker> brokers,
-      boolean kafkaJsProducer,
+      KafkaJsRacks.NodeFormat nodeFormat,
       short version,
       String listenerName,
       int throttleTimeMs) {
@@ -238,13 +233,12 @@ public final class MetadataHandler implements EncodingHandler {
     if (version >= FIRST_THROTTLE_VERSION) {
       writer.getBuffer().writeInt(throttleTimeMs);
     }
-    if (kafkaJsProducer) {
-      ClusterNodes.writeNodes(
-          writer, brokers, listenerName, KafkaJsRacks::randomizeHost, KafkaJsRacks::randomizeRack);
-    } else {
-      ClusterNodes.writeNodes(
-          writer, brokers, listenerName, host -> host, version > 0 ? Broker::getRack : null);
-    }
+    ClusterNodes.writeNodes(
+        writer,
+        brokers,
+        listenerName,
+        nodeFormat.formatHost(),
+        version > 0 ? nodeFormat.getRack() : null);
     if (version >= FIRST_CLUSTER_ID_VERSION) {
       writer.writeString(view.clusterId());
     }
