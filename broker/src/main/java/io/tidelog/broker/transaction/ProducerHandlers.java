@@ -92,7 +92,8 @@ final class ProducerHandlers {
         .addPartitions(
             data.v3AndBelowTransactionalId(),
             new ProducerIdentity(data.v3AndBelowProducerId(), data.v3AndBelowProducerEpoch()),
-            partitionIds)
+            partitionIds,
+            findConnectionId(request))
         .handle(
             (_, failure) -> {
               errors.replaceAll(
@@ -116,7 +117,8 @@ final class ProducerHandlers {
               return coordinator.addPartitions(
                   data.transactionalId(),
                   new ProducerIdentity(data.producerId(), data.producerEpoch()),
-                  List.of(partitionId));
+                  List.of(partitionId),
+                  findConnectionId(request));
             })
         .handle(
             (_, failure) ->
@@ -131,7 +133,8 @@ final class ProducerHandlers {
             data.transactionalId(),
             new ProducerIdentity(data.producerId(), data.producerEpoch()),
             data.committed(),
-            request.getVersion() >= FIRST_NEW_EPOCH_END_TXN_VERSION)
+            request.getVersion() >= FIRST_NEW_EPOCH_END_TXN_VERSION,
+            findConnectionId(request))
         .handle(
             (producer, failure) -> {
               ProducerIdentity identity = failure == null ? producer : ProducerIdentity.NONE;
@@ -159,6 +162,13 @@ final class ProducerHandlers {
                 .client()
                 .tryDeferCommit(new ProducerIdentity(data.producerId(), data.producerEpoch()));
     return deferred ? Errors.COORDINATOR_LOAD_IN_PROGRESS.code() : errorCode;
+  }
+
+  /** Returns null unless the client is known to retry EndTxn on the same connection. */
+  private static @Nullable String findConnectionId(KafkaRequest request) {
+    return request.client().isJavaClient() || request.client().isLibrdkafkaClient()
+        ? request.context().connectionId
+        : null;
   }
 
   private static AddPartitionsToTxnResponseData buildAddPartitionsResponse(

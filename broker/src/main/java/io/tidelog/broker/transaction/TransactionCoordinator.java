@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes the operations on transactional ids to their shards. Thread-safe. Futures fail with a
@@ -113,22 +114,61 @@ final class TransactionCoordinator {
                     : CompletableFuture.completedFuture(record.producer()));
   }
 
-  /** The partitions must exist in this broker's view. */
+  /**
+   * The partitions must exist in this broker's view.
+   *
+   * @param connectionId the producer's connection, or null to bind the transaction to none
+   */
   CompletableFuture<TransactionRecord> addPartitions(
-      String transactionalId, ProducerIdentity producer, List<Long> partitionIds) {
-    return applyTransition(
-        transactionalId, current -> rules.addPartitions(current, producer, partitionIds));
+      String transactionalId,
+      ProducerIdentity producer,
+      List<Long> partitionIds,
+      @Nullable String connectionId) {
+    return callShard(
+        transactionalId,
+        shard ->
+            shard.applyTransition(
+                transactionalId,
+                current -> {
+                  TransactionRecord next = rules.addPartitions(current, producer, partitionIds);
+                  if (connectionId != null) {
+                    shard.bindConnection(transactionalId, connectionId);
+                  }
+                  return next;
+                }));
   }
 
-  /** Returns the identity for the next transaction, once the outcome is durable. */
+  /**
+   * Returns the identity for the next transaction, once the outcome is durable.
+   *
+   * <p>Without {@code newEpoch}, a request from another {@code connectionId} than the transaction's
+   * may be a delayed one of an earlier transaction. It gets a retriable error once, since a
+   * producer sends no retry on a connection that it has closed.
+   */
   CompletableFuture<ProducerIdentity> endTransaction(
-      String transactionalId, ProducerIdentity producer, boolean commit, boolean newEpoch) {
-    return applyTransition(
+      String transactionalId,
+      ProducerIdentity producer,
+      boolean commit,
+      boolean newEpoch,
+      @Nullable String connectionId) {
+    return callShard(
             transactionalId,
-            current ->
-                newEpoch
-                    ? rules.endWithNewEpoch(current, producer, commit)
-                    : rules.endWithSameEpoch(current, producer, commit))
+            shard ->
+                shard.applyTransition(
+                    transactionalId,
+                    current -> {
+                      if (newEpoch) {
+                        return rules.endWithNewEpoch(current, producer, commit);
+                      }
+                      if (connectionId != null
+                          && current != null
+                          && current.state() == TransactionRecord.State.ONGOING
+                          && current.producer().equals(producer)
+                          && shard.bindConnection(transactionalId, connectionId)) {
+                        throw Errors.CONCURRENT_TRANSACTIONS.exception();
+                      }
+                      return rules.endWithSameEpoch(current, producer, commit);
+                    }))
         .thenApply(TransactionRecord::producer);
   }
 
@@ -147,7 +187,7 @@ final class TransactionCoordinator {
               }
               return request.add()
                   ? addPartitions(
-                      request.transactionalId(), request.producer(), request.partitionIds())
+                      request.transactionalId(), request.producer(), request.partitionIds(), null)
                   : applyTransition(
                       request.transactionalId(),
                       current ->

@@ -62,6 +62,10 @@ final class TransactionShard implements ShardTable.Shard {
   private final Map<String, Scheduler.Timer> timeoutsById = new LinkedHashMap<>();
   private final Map<String, List<CompletableFuture<Void>>> completionWaitersById =
       new LinkedHashMap<>();
+
+  /** The connection that may end each ongoing transaction without a retry. */
+  private final Map<String, String> connectionIdsById = new LinkedHashMap<>();
+
   private Scheduler.@Nullable Timer expiryTimer;
 
   TransactionShard(LeaderPartition partition, Context context) {
@@ -124,6 +128,13 @@ final class TransactionShard implements ShardTable.Shard {
               reserveSpace(current, next);
               return storeRecord(transactionalId, next);
             });
+  }
+
+  /** Binds the ongoing transaction to {@code connectionId}. Returns whether it had another one. */
+  @CanIgnoreReturnValue
+  boolean bindConnection(String transactionalId, String connectionId) {
+    String previousId = connectionIdsById.put(transactionalId, connectionId);
+    return previousId != null && !previousId.equals(connectionId);
   }
 
   @Override
@@ -202,6 +213,9 @@ final class TransactionShard implements ShardTable.Shard {
       String transactionalId, TransactionRecord record) {
     CompletableFuture<TransactionRecord> durability =
         logAccess.confirmCommit(table.storeRecord(transactionalId, record), record);
+    if (record.state() != TransactionRecord.State.ONGOING) {
+      connectionIdsById.remove(transactionalId);
+    }
     if (!record.state().isIdle()) {
       // A failed commit closes the partition, and its next owner continues from the confirmed
       // state.
@@ -290,6 +304,7 @@ final class TransactionShard implements ShardTable.Shard {
     if (isClosed()) {
       return;
     }
+    connectionIdsById.keySet().removeIf(id -> table.findRecord(id) == null);
     boolean unfinished;
     try {
       unfinished =

@@ -79,7 +79,7 @@ public final class EmbeddedTransactions {
     return toAnswer(
         service
             .coordinator
-            .addPartitions(transactionalId, producer.toIdentity(), partitionIds)
+            .addPartitions(transactionalId, producer.toIdentity(), partitionIds, null)
             .thenApply(TransactionRecord::producer));
   }
 
@@ -87,7 +87,7 @@ public final class EmbeddedTransactions {
       String transactionalId, Answer producer, boolean commit, boolean newEpoch) {
     return toAnswer(
         service.coordinator.endTransaction(
-            transactionalId, producer.toIdentity(), commit, newEpoch));
+            transactionalId, producer.toIdentity(), commit, newEpoch, null));
   }
 
   @SuppressWarnings("unchecked") // A method determines the types of its handler.

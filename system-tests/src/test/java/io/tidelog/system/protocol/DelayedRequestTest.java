@@ -16,6 +16,8 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -27,6 +29,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repeated requests whose bytes equal those of a legitimate new request. */
 class DelayedRequestTest {
@@ -34,6 +38,50 @@ class DelayedRequestTest {
   private static final int VERSION = 3;
 
   @AutoClose private static final ProtocolFixture FIXTURE = new ProtocolFixture(1, Map.of());
+
+  @ParameterizedTest
+  @ValueSource(strings = {"apache-kafka-java", "librdkafka"})
+  void endsATransactionFromAnotherConnectionOnlyAtItsRetry(String name) {
+    try (WireClient client = FIXTURE.createTopic(name, 1);
+        WireClient otherClient = FIXTURE.connectTo(0)) {
+      for (WireClient connection : List.of(client, otherClient)) {
+        callWithRetries(
+            connection,
+            new ApiVersionsRequestData().setClientSoftwareName(name).setClientSoftwareVersion("2"),
+            ApiVersionsResponseData::errorCode);
+      }
+      callWithRetries(
+          client,
+          new FindCoordinatorRequestData()
+              .setKeyType(CoordinatorType.TRANSACTION.id())
+              .setKey(name),
+          FindCoordinatorResponseData::errorCode);
+      InitProducerIdResponseData producer =
+          callWithRetries(
+              client,
+              new InitProducerIdRequestData()
+                  .setTransactionalId(name)
+                  .setTransactionTimeoutMs(60_000),
+              InitProducerIdResponseData::errorCode);
+      var abort =
+          new EndTxnRequestData()
+              .setTransactionalId(name)
+              .setProducerId(producer.producerId())
+              .setProducerEpoch(producer.producerEpoch());
+      EndTxnRequestData commit = abort.duplicate().setCommitted(true);
+      beginTransaction(client, name, producer);
+      assertEndTxnError(Errors.NONE, client, commit);
+
+      beginTransaction(client, name, producer);
+      assertEndTxnError(Errors.CONCURRENT_TRANSACTIONS, otherClient, commit);
+      assertError(
+          Errors.NONE, callWithRetries(client, abort, EndTxnResponseData::errorCode).errorCode());
+
+      beginTransaction(client, name, producer);
+      assertEndTxnError(Errors.CONCURRENT_TRANSACTIONS, otherClient, commit);
+      assertEndTxnError(Errors.NONE, otherClient, commit);
+    }
+  }
 
   @Test
   @ExpectedFailure(bug = "J32")
@@ -59,9 +107,9 @@ class DelayedRequestTest {
               .setProducerId(producer.producerId())
               .setProducerEpoch(producer.producerEpoch())
               .setCommitted(true);
-      beginTransaction(client, producer);
+      beginTransaction(client, NAME, producer);
       callWithRetries(client, commit, EndTxnResponseData::errorCode);
-      beginTransaction(client, producer);
+      beginTransaction(client, NAME, producer);
       callWithRetries(timedOutClient, commit, EndTxnResponseData::errorCode);
 
       EndTxnRequestData abort = commit.duplicate().setCommitted(false);
@@ -81,22 +129,29 @@ class DelayedRequestTest {
     }
   }
 
-  private static void beginTransaction(WireClient client, InitProducerIdResponseData producer) {
+  private static void assertEndTxnError(
+      Errors expected, WireClient client, EndTxnRequestData request) {
+    EndTxnResponseData response = client.callBroker(request, VERSION);
+    assertError(expected, response.errorCode());
+  }
+
+  private static void beginTransaction(
+      WireClient client, String name, InitProducerIdResponseData producer) {
     var request =
         new AddPartitionsToTxnRequestData()
-            .setV3AndBelowTransactionalId(NAME)
+            .setV3AndBelowTransactionalId(name)
             .setV3AndBelowProducerId(producer.producerId())
             .setV3AndBelowProducerEpoch(producer.producerEpoch());
     request
         .v3AndBelowTopics()
-        .add(new AddPartitionsToTxnTopic().setName(NAME).setPartitions(List.of(0)));
+        .add(new AddPartitionsToTxnTopic().setName(name).setPartitions(List.of(0)));
     callWithRetries(
         client,
         request,
         (AddPartitionsToTxnResponseData response) ->
             response
                 .resultsByTopicV3AndBelow()
-                .find(NAME)
+                .find(name)
                 .resultsByPartition()
                 .find(0)
                 .partitionErrorCode());
