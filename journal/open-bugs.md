@@ -14,7 +14,6 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J15 | See [J15.md](J15.md) | `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord` |
 | J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |
 | J35 | See [J35.md](J35.md) | `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` |
-| control-2 | See [control-2.md](control-2.md) | `findings/control/timed_out_change_undoes_later_one.py` |
 | control-4 | Not tried | `findings/control/last_registration_sets_retention.py` |
 | operator-1 | See [operator-1.md](operator-1.md) | That of control-4 |
 | control-1 | Not tried | None in CI: `findings/control/one_machine_outvotes_others.py` takes 11 minutes |
@@ -23,12 +22,16 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
 | coordinators-3 | See [coordinators-3.md](coordinators-3.md) | `ClockAgreementTest.storesNoEarlyTimeIfASlowHostStartsAlone` |
 | J13 | See [J13.md](J13.md) | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
+| listener-3 | Not tried | `findings/listener/throttled-closes-drop-other-records` |
+| owners-2 | Not tried | `findings/owners/abandoned-join-expires-offsets.py` |
 | clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
 | J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
 | recovery-5 | See [recovery-5.md](recovery-5.md) | `StoredClusterTest.aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart` |
 | bucket-5 | Not tried | `findings/bucket/lossy_restore_after_abandon.py` |
 | J12 | See [J12.md](J12.md) | `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning` |
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
+| owners-3 | Not tried | None in CI: `findings/owners/previous-release-keeps-checksum` needs a build of `8f42828f` |
+| listener-2 | Not tried | `findings/listener/listings-during-takeover` |
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
 | coordinators-15 | See [coordinators-15.md](coordinators-15.md) | `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator` |
 | J31 | See [J31.md](J31.md) | `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches` |
@@ -76,10 +79,10 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | fleet-12 | Not tried | `findings/fleet/coordinators-offline-beyond-capacity` |
 | fleet-13 | Not tried | `findings/fleet/healthy-broker-evacuated-after-burst` |
 | J16 | Not tried | That of fleet-13, which has the same symptom. The common cause is not proven |
-| record-2 | See [record-2.md](record-2.md) | `findings/record/owner-power-loss-stops-producer` |
-| owners-1 | See [owners-1.md](owners-1.md) | `findings/owners/isolated-broker-downgrades-client` |
+| record-2 | See [record-2.md](record-2.md) | None for what remains. One run of its script with a power loss of the partition's owner did not show it |
 | bucket-3 | Not tried | `findings/bucket/consumers_stop_at_lost_range.py` |
 | bucket-4 | Not tried | That of bucket-3 |
+| bucket-6 | Not tried | `findings/bucket/kafkajs_stops_at_empty_batch.py` |
 | J5 | Not tried | `findings/limits/send_offsets_hangs.py` |
 | clients-8 | Not tried | `findings/clients/kafka-python-offsets` |
 | clients-6 | Not tried | `findings/clients/admin-after-scale-in` |
@@ -99,6 +102,9 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | history-17 | Not tried | `findings/history/cold_response_exceeds_limit.py` |
 | history-19 | Not tried | `ColdFetchTest.waitsForMinBytesOfColdRecords` |
 | clients-9 | Not tried | `findings/clients/find-hanging` |
+| listener-1 | Not tried | `findings/listener/cancelled-drain-resumes` |
+| listener-4 | Not tried | `findings/listener/scale-ignores-draining-broker` |
+| listener-5 | Not tried | `findings/listener/scale-drains-lowest-id` |
 | storage-3 | Not tried | `findings/storage/key_compaction_starves_shards.py` |
 | history-18 | Not tried | `findings/history/merge_result_too_large.py` |
 | operator-18 | Not tried | `findings/operator/certificate_not_reloaded.py` |

@@ -126,7 +126,10 @@ def check_cluster(cluster, is_control):
                     problems.append(f"{topic}-{partition}: wrong offset={offset} for timestamp={timestamp}")
     cluster.run_command("status", "--check")
     cluster.run_command("history", "jobs")
-    if cluster.run_command("history", "verify", "--read-data").returncode:
+    for _ in range(3):  # An injected fault can fail a listing, which the command does not repeat.
+        if "The request failed" not in (result := cluster.run_command("history", "verify", "--read-data")).stdout:
+            break
+    if result.returncode:
         problems.append("`history verify` failed")
     return (BUG if problems else HOLDS), f"Problems: {problems[:20]}"
 
