@@ -51,7 +51,11 @@ final class CorrectedShard extends GroupCoordinatorShard {
       CompletableFuture<JoinGroupResponseData> response,
       boolean topologyCleanupHandled) {
     if (request.memberId().isEmpty() || !needsConversion(request.groupId())) {
-      return super.classicGroupJoin(context, request, response, topologyCleanupHandled);
+      var result = super.classicGroupJoin(context, request, response, topologyCleanupHandled);
+      if (!result.replayRecords()) {
+        result.records().forEach(offsets.getEmptyGroupTimes()::replayRecord);
+      }
+      return result;
     }
     response.complete(
         new JoinGroupResponseData()

@@ -1,5 +1,7 @@
 package org.apache.kafka.coordinator.group;
 
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -51,6 +53,13 @@ final class EmptyGroupTimes {
     switch (record.key()) {
       case ConsumerGroupTargetAssignmentMetadataKey key -> updateTime(key.groupId(), record);
       case StreamsGroupTargetAssignmentMetadataKey key -> updateTime(key.groupId(), record);
+      case GroupMetadataKey key -> {
+        timeMsByGroupId.remove(key.group());
+        // An unfinished join leaves a classic group without a protocol, whose time Kafka ignores.
+        if (record.value() != null && record.value().message() instanceof GroupMetadataValue value && value.protocolType().isEmpty()) {
+          timeMsByGroupId.put(key.group(), value.currentStateTimestamp());
+        }
+      }
       default -> {}
     }
   }

@@ -84,12 +84,13 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
       return true;
     }
     Group group = groups.group(groupId);
-    if (group.type() != Group.GroupType.CLASSIC && group.isEmpty()) {
+    if (group.isEmpty()) {
       Long emptyTimeMs = emptyGroupTimes.findTimeMs(groupId);
-      if (emptyTimeMs == null) {
+      if (emptyTimeMs == null && group.type() != Group.GroupType.CLASSIC) {
         records.add(EmptyGroupTimes.createRecord(group, nowMs));
+        return false;
       }
-      if (emptyTimeMs == null || emptyTimeMs > expiredUntilMs) {
+      if (emptyTimeMs != null && emptyTimeMs > expiredUntilMs) {
         return false;
       }
     }

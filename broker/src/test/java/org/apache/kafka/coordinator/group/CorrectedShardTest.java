@@ -31,7 +31,7 @@ class CorrectedShardTest {
     fixture.sendHeartbeat(type, 0);
     fixture.sendHeartbeat(type, -1);
 
-    assertEquals(Errors.UNKNOWN_MEMBER_ID, fixture.rejoinAsClassicMember());
+    assertEquals(Errors.UNKNOWN_MEMBER_ID, fixture.joinAsClassicMember("expired"));
 
     assertEquals(7, fixture.fetchOffset());
   }
@@ -53,6 +53,19 @@ class CorrectedShardTest {
 
     assertEquals(-1, fixture.fetchOffset());
     assertEquals(List.of(), fixture.shard.listGroups(List.of(), List.of(), Long.MAX_VALUE));
+  }
+
+  @Test
+  void countsTheRetentionFromAConversionByAnUnfinishedClassicJoin() {
+    fixture.commitOffset(7, -1);
+    fixture.sendHeartbeat(GroupType.CONSUMER, 0);
+    fixture.timeMs += 2 * RETENTION_MS;
+    fixture.sendHeartbeat(GroupType.CONSUMER, -1);
+
+    assertEquals(Errors.MEMBER_ID_REQUIRED, fixture.joinAsClassicMember(""));
+    fixture.storeRecords(fixture.shard.cleanupGroupMetadata());
+
+    assertExpiresAfter(RETENTION_MS);
   }
 
   @Test

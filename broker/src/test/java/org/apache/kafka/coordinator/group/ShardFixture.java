@@ -126,12 +126,14 @@ public final class ShardFixture {
     }
   }
 
-  Errors rejoinAsClassicMember() {
+  Errors joinAsClassicMember(String memberId) {
+ var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
+ protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
     var response = new CompletableFuture<JoinGroupResponseData>();
     storeRecords(
         shard.classicGroupJoin(
             createContext(ApiKeys.JOIN_GROUP),
-            new JoinGroupRequestData().setGroupId(GROUP).setMemberId("expired"),
+            new JoinGroupRequestData().setGroupId(GROUP).setMemberId(memberId).setProtocolType("consumer").setProtocols(protocols),
             response,
             true));
     return Errors.forCode(response.resultNow().errorCode());
@@ -169,7 +171,9 @@ public final class ShardFixture {
   void storeRecords(CoordinatorResult<?, CoordinatorRecord> result) {
     var serde = new GroupCoordinatorRecordSerde();
     for (CoordinatorRecord record : result.records()) {
-      shard.replay(records.size(), -1, (short) -1, record);
+      if (result.replayRecords()) {
+ shard.replay(records.size(), -1, (short) -1, record);
+}
       records.add(
           serde.deserialize(
               ByteBuffer.wrap(serde.serializeKey(record)),
