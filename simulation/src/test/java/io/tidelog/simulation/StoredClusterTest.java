@@ -115,7 +115,7 @@ class StoredClusterTest {
     assertArrayEquals(state.encodeSnapshot(), snapshotsByVersion.get(state.getVersion()));
     assertTrue(
         snapshotsByVersion.keySet().stream().filter(version -> version > state.getVersion()).count()
-            <= 1);
+            <= (fixture.endsWith("0.1.0") ? 0 : 1));
   }
 
   @ParameterizedTest

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 /**
  * Decides whether this broker may answer from its local state. That needs evidence that it has not
  * been taken over: contact with the controller, or else a recent read of its WAL's fence block.
- * Either suffices, so an outage of the controllers or of the volume stops no read. Thread-safe.
+ * Either suffices, so an outage of the controllers or a stalled volume stops no read. Thread-safe.
  */
 public final class FenceCheck {
   /** How long a request waits for evidence before it is refused. */

@@ -56,7 +56,9 @@ final class EmptyGroupTimes {
       case GroupMetadataKey key -> {
         timeMsByGroupId.remove(key.group());
         // An unfinished join leaves a classic group without a protocol, whose time Kafka ignores.
-        if (record.value() != null && record.value().message() instanceof GroupMetadataValue value && value.protocolType().isEmpty()) {
+        if (record.value() != null
+            && record.value().message() instanceof GroupMetadataValue value
+            && value.protocolType().isEmpty()) {
           timeMsByGroupId.put(key.group(), value.currentStateTimestamp());
         }
       }

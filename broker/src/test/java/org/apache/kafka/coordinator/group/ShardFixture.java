@@ -127,13 +127,17 @@ public final class ShardFixture {
   }
 
   Errors joinAsClassicMember(String memberId) {
- var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
- protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
+    var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
+    protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
     var response = new CompletableFuture<JoinGroupResponseData>();
     storeRecords(
         shard.classicGroupJoin(
             createContext(ApiKeys.JOIN_GROUP),
-            new JoinGroupRequestData().setGroupId(GROUP).setMemberId(memberId).setProtocolType("consumer").setProtocols(protocols),
+            new JoinGroupRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(memberId)
+                .setProtocolType("consumer")
+                .setProtocols(protocols),
             response,
             true));
     return Errors.forCode(response.resultNow().errorCode());
@@ -172,8 +176,8 @@ public final class ShardFixture {
     var serde = new GroupCoordinatorRecordSerde();
     for (CoordinatorRecord record : result.records()) {
       if (result.replayRecords()) {
- shard.replay(records.size(), -1, (short) -1, record);
-}
+        shard.replay(records.size(), -1, (short) -1, record);
+      }
       records.add(
           serde.deserialize(
               ByteBuffer.wrap(serde.serializeKey(record)),
