@@ -5,7 +5,7 @@
 **Cause.** A fenced broker counted as gone, but its process registers again by itself. `scale` and `restart --all` did not count it at all.
 
 **Fix.** A fenced broker has left only if its RPC port refuses connections (`BrokerExits`) or the controller has removed it. Until then the command waits,
-and drains each new registration. `scale` and `restart --all` include such brokers after the active ones. A local drain still kills the process instead.
+and drains each new registration. `scale` and `restart --all` include such brokers. A local drain still kills the process instead.
 Storing the drain in the registration, as the report suggested, would change a stored command's effect and keep a new process out.
 
 `finish-upgrade` still asks only running brokers; no feature level above 0 exists.

@@ -306,7 +306,7 @@ public final class BrokerNode implements Node {
     if (log.hasOpenWal()) {
       warmUp.close();
     }
-    retirement.onPhase(epoch, broker.phase());
+    retirement.onPhase(epoch, broker.phase(), log.getView().version());
     if (!listenerStarted && broker.isRunning()) {
       listenerStarted = true;
       scheduler.onCompletion(

@@ -152,6 +152,24 @@ final class CommandAdmissionTest {
   }
 
   @Test
+  void resumesADrainInANewRegistrationUnlessItWasCancelled() {
+    registerBroker(0, SHORT_RETENTION);
+    registerBroker(1, SHORT_RETENTION);
+    for (boolean cancelled : List.of(false, true)) {
+      applyCommand(new OperatorCommand.DrainBrokers(List.of(1)));
+      long version = state.getVersion();
+      if (cancelled) {
+        applyCommand(new OperatorCommand.CancelDrains(List.of(1)));
+      }
+      registerBroker(1, SHORT_RETENTION);
+      var precondition = new Precondition(version, state.getFleet().findBroker(1).brokerEpoch());
+      assertEquals(
+          cancelled ? Status.CONFLICT : Status.OK,
+          submitCommand(new OperatorCommand.DrainBrokers(List.of(1), precondition)).status());
+    }
+  }
+
+  @Test
   void reportsAnUnknownOutcomeAfterASnapshotIsLoaded() throws IOException {
     Command command = addPrecondition(alterTopic(SHORT_RETENTION));
     applyCommand(command);

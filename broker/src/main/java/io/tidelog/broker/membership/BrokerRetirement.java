@@ -7,6 +7,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.Precondition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ public final class BrokerRetirement {
   private final CompletableFuture<Void> refusal = new CompletableFuture<>();
   private volatile Broker.Phase phase = Broker.Phase.ACTIVE;
   private volatile long brokerEpoch;
+  private volatile long viewVersion;
   private volatile boolean stopping;
 
   /** {@code disconnectClients} must not block. */
@@ -49,7 +51,9 @@ public final class BrokerRetirement {
   }
 
   /** One thread must call this with this broker's registration after each update. */
-  public void onPhase(long newBrokerEpoch, Broker.Phase newPhase) {
+  public void onPhase(long newBrokerEpoch, Broker.Phase newPhase, long newViewVersion) {
+    long previousViewVersion = viewVersion;
+    viewVersion = newViewVersion;
     if (brokerEpoch == newBrokerEpoch && phase == newPhase) {
       return;
     }
@@ -60,9 +64,14 @@ public final class BrokerRetirement {
       // A closed connection makes an idle client refresh its metadata, which this broker answers.
       disconnectClients.run();
       var _ = completion.completeOnTimeout(null, graceMs, TimeUnit.MILLISECONDS);
-    } else if (newPhase == Broker.Phase.ACTIVE && (stopping || drainInterrupted)) {
-      // A fence does not cancel a drain, and nothing cancels that of a stopping process.
-      requestDrain();
+    } else if (newPhase == Broker.Phase.ACTIVE && stopping) {
+      requestDrain(); // The drain was cancelled or interrupted, but the process still stops.
+    } else if (newPhase == Broker.Phase.ACTIVE && drainInterrupted) {
+      // The leader refuses this if the drain was cancelled after this broker's last update.
+      var _ =
+          controller.submitCommand(
+              new OperatorCommand.DrainBrokers(
+                  List.of(brokerId), new Precondition(previousViewVersion, newBrokerEpoch)));
     }
   }
 

@@ -22,21 +22,21 @@ class BrokerRetirementTest {
 
   @Test
   void resumesADrainAfterAFenceButNotAfterItsCancellation() {
-    retirement.onPhase(1, Phase.DRAINING);
-    retirement.onPhase(2, Phase.ACTIVE);
+    retirement.onPhase(1, Phase.DRAINING, 1);
+    retirement.onPhase(2, Phase.ACTIVE, 2);
     assertEquals(1, controller.commandCount);
 
-    retirement.onPhase(2, Phase.DRAINING);
-    retirement.onPhase(2, Phase.ACTIVE);
-    retirement.onPhase(3, Phase.ACTIVE);
+    retirement.onPhase(2, Phase.DRAINING, 2);
+    retirement.onPhase(2, Phase.ACTIVE, 2);
+    retirement.onPhase(3, Phase.ACTIVE, 3);
     assertEquals(1, controller.commandCount);
   }
 
   @Test
   void repeatsTheDrainOfAStoppingProcessInItsNextRegistration() {
-    retirement.onPhase(1, Phase.ACTIVE);
+    retirement.onPhase(1, Phase.ACTIVE, 1);
     var _ = retirement.drainBeforeShutdown();
-    retirement.onPhase(2, Phase.ACTIVE);
+    retirement.onPhase(2, Phase.ACTIVE, 2);
 
     assertEquals(2, controller.commandCount);
   }
@@ -44,8 +44,8 @@ class BrokerRetirementTest {
   @Test
   void drainsAtShutdownAlthoughAnEarlierDrainWasRefused() {
     controller.status = CommandResult.Status.INSUFFICIENT_CAPACITY;
-    retirement.onPhase(1, Phase.DRAINING);
-    retirement.onPhase(2, Phase.ACTIVE);
+    retirement.onPhase(1, Phase.DRAINING, 1);
+    retirement.onPhase(2, Phase.ACTIVE, 2);
     controller.status = CommandResult.Status.OK;
 
     assertFalse(retirement.drainBeforeShutdown().isDone());

@@ -24,7 +24,6 @@ import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.rpc.Transport;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -145,10 +144,12 @@ public final class ClusterAdmin implements AutoCloseable {
     return listIds(broker -> broker.phase() == Broker.Phase.ACTIVE);
   }
 
-  /**
-   * Returns the ids of the ACTIVE brokers, followed by those of the fenced ones that may register
-   * again by themselves. Each part is in ascending order.
-   */
+  /** Returns the ids of the DRAINING brokers, in ascending order. */
+  public List<Integer> listDrainingBrokerIds() {
+    return listIds(broker -> broker.phase() == Broker.Phase.DRAINING);
+  }
+
+  /** Returns the ascending ids of the ACTIVE brokers, and of fenced ones that may return. */
   public List<Integer> listMemberIds() {
     return listIds(
         broker -> broker.phase() != Broker.Phase.DRAINING && !BrokerExits.hasExited(broker));
@@ -236,8 +237,8 @@ public final class ClusterAdmin implements AutoCloseable {
     return describeCluster().brokers().stream()
         .map(BrokerStatus::broker)
         .filter(filter)
-        .sorted(Comparator.comparing(Broker::phase).thenComparingInt(Broker::brokerId))
         .map(Broker::brokerId)
+        .sorted()
         .toList();
   }
 

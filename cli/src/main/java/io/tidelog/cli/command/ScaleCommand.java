@@ -5,6 +5,7 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.common.settings.ConfigurationException;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -48,8 +49,20 @@ public final class ScaleCommand implements Runnable {
                 + brokerIds
                 + ". To add one, run `tidelog broker` with a new node.id on its machine.");
       }
+      List<Integer> memberIds = admin.listMemberIds();
+      List<Integer> fencedIds =
+          memberIds.stream().limit(brokerCount).filter(id -> !brokerIds.contains(id)).toList();
+      if (!fencedIds.isEmpty()) {
+        throw new OperationException(
+            "Brokers "
+                + fencedIds
+                + " would remain, but are fenced. Repeat the command once they have returned or been removed, or use `tidelog drain`.");
+      }
       admin.drainBrokers(
-          admin.listMemberIds().stream().skip(brokerCount).toList(),
+          Stream.concat(
+                  memberIds.stream().skip(brokerCount), admin.listDrainingBrokerIds().stream())
+              .distinct()
+              .toList(),
           timeoutOption.getTimeout(),
           System.err::println,
           true,

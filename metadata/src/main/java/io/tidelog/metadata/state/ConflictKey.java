@@ -26,6 +26,7 @@ public record ConflictKey(Kind kind, int hash) {
     TOPIC_DEFAULTS,
     ENTRY,
     BROKER,
+    DRAIN_CANCELLATION,
     WAL
   }
 
@@ -61,7 +62,9 @@ public record ConflictKey(Kind kind, int hash) {
       case OperatorCommand.DrainBrokers drain ->
           createKeys(Kind.BROKER, drain.brokerIds().stream());
       case OperatorCommand.CancelDrains cancel ->
-          createKeys(Kind.BROKER, cancel.brokerIds().stream());
+          Stream.of(Kind.BROKER, Kind.DRAIN_CANCELLATION)
+              .flatMap(kind -> createKeys(kind, cancel.brokerIds().stream()).stream())
+              .collect(Collectors.toSet());
       case OperatorCommand.AbandonWal abandon ->
           createKeys(Kind.WAL, Stream.of(abandon.walEpoch()));
       case BrokerCommand.CommitWalEnd commit -> createKeys(Kind.WAL, Stream.of(commit.walEpoch()));
@@ -74,6 +77,11 @@ public record ConflictKey(Kind kind, int hash) {
 
   /** Returns the resources from which {@code command} may have been computed. */
   static Set<ConflictKey> listReadKeys(Command command) {
+    if (command instanceof OperatorCommand.DrainBrokers drain
+        && drain.precondition().brokerEpoch() != 0) {
+      // A broker resumes its drain after a new registration, which is therefore no conflict.
+      return createKeys(Kind.DRAIN_CANCELLATION, drain.brokerIds().stream());
+    }
     Set<ConflictKey> keys = new HashSet<>(listWrittenKeys(command));
     // APPEND and SUBTRACT start from the defaults, and a new topic's size includes them.
     if (command instanceof TopicCommand.AlterTopicConfigs

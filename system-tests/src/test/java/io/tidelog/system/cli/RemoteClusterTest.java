@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
@@ -66,6 +67,26 @@ class RemoteClusterTest {
       scale.assertExitCode(0);
       waitUntilExited(broker);
     }
+  }
+
+  @Test
+  void scalesNeitherPastAFencedBrokerNorBeforeAnEarlierDrainEnds() {
+    var topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 1);
+    try (var admin = cluster.createClusterAdmin()) {
+      cluster.getBroker(1).pauseProcess();
+      TestCluster.waitUntil("broker 1 is fenced", () -> !admin.listActiveBrokerIds().contains(1));
+      runCommand(1, "scale", 2, "--timeout", 2).assertErrorContains("[1] would remain");
+      cluster.getBroker(1).resumeProcess();
+      TestCluster.waitUntil("broker 1 returns", () -> admin.listActiveBrokerIds().size() == 3);
+    }
+    runCommand(0, "move", "telemetry", 0, 2);
+    LocalNode objectService = cluster.getCluster().getNode(Role.OBJECT_SERVICE, 0);
+    objectService.pauseProcess();
+    topic.produceRecords(10);
+    runCommand(1, "drain", 2, "--timeout", 1);
+
+    runCommand(1, "scale", 2, "--timeout", 1).assertErrorContains("brokers [2] have drained");
+    objectService.resumeProcess();
   }
 
   private CommandRun startWhileFenced(LocalNode broker, Object... arguments) {
