@@ -20,3 +20,8 @@ had the same mistake, and its matches now have the same bound.
 flag; such a retry gets a sequence error, which aborts its transaction.
 
 **Test.** `DuplicateEvidenceTest.refusesBatchesThatOvertakeAcrossTheWrap`.
+
+**What remains.** The batches in flight at the wrap can fail. The Java client orders retries by comparing sequences as plain integers
+(`RecordAccumulator.insertInSequenceOrder`), so it repeats the batch at 0 and never the one before it, until they expire. Storing that batch would reorder
+the records, and acknowledging it would lose them. The script passed once, and once ended with 2: four sends failed, and every acknowledged record was stored.
+`SequenceWrapTest` shows this with a plain move, and is expected to fail.
