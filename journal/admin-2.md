@@ -9,3 +9,6 @@ Fix: They compute from the leader's state and submit with its version, as [recor
 cost.
 
 Tests: `StaleAdminRequestTest.*ThatTheLocalViewLacks`.
+
+**Replaced script.** Since [control-2](control-2.md), a request that waits over a second while its resource changes gets `NOT_CONTROLLER`, at which
+`stale_view_changes.py` ends with 2. `findings/admin/stale_view_changes_with_retry.py` repeats it once and keeps every check. It shows the bug at `8f42828f`.

@@ -13,3 +13,5 @@ and CPU time open to any local process.
 **Test.** `WarmUpTest.closesAConnectionThatSendsARequestWithoutAuthenticating`. The finder's script, `warm-up-port-changes-log-levels.py`,
 cannot decide if the port does not answer. Its replacement, `warm-up-port-requires-authentication.py`, goes on in that case and
 checks that the real broker logs the denial.
+
+The independent check found that the first replacement also passed if no request reached the port. Its corrected version is in `findings/listener`.

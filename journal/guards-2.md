@@ -19,3 +19,5 @@ kernel's buffer fills meanwhile. The effect on throughput was not measured.
 
 **Test.** `ConnectionMemoryTest`. The finder's script, `pipelined-request-blocks-producers.py`, times out while it sends the request that the
 broker no longer reads. Its replacement, `pipelined-request-stays-unread.py`, sends as much as the broker accepts and then makes the same check.
+
+The independent check found that the first replacement waited 60 s before its probe. Its corrected version is in `findings/listener`.

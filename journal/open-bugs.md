@@ -23,7 +23,6 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | coordinators-3 | See [coordinators-3.md](coordinators-3.md) | `ClockAgreementTest.storesNoEarlyTimeIfASlowHostStartsAlone` |
 | J13 | See [J13.md](J13.md) | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
 | listener-3 | Not tried | `findings/listener/throttled-closes-drop-other-records` |
-| owners-2 | Not tried | `findings/owners/abandoned-join-expires-offsets.py` |
 | clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
 | J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
 | recovery-5 | See [recovery-5.md](recovery-5.md) | `StoredClusterTest.aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart` |
@@ -87,6 +86,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | clients-8 | Not tried | `findings/clients/kafka-python-offsets` |
 | clients-6 | Not tried | `findings/clients/admin-after-scale-in` |
 | J9 | Not tried | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
+| storage-6 | The loss is fixed; see [storage-6.md](storage-6.md) | `SequenceWrapTest` |
 | J27 | Not tried | `findings/limits/moves_postpone_session_timeout.py` |
 | J19 | Not tried | None: it needs a stall inside librdkafka at a second point, for which there was no time |
 | J20 | Not tried | `findings/limits/timeout_after_purge_is_fatal.py` |
@@ -102,9 +102,6 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | history-17 | Not tried | `findings/history/cold_response_exceeds_limit.py` |
 | history-19 | Not tried | `ColdFetchTest.waitsForMinBytesOfColdRecords` |
 | clients-9 | Not tried | `findings/clients/find-hanging` |
-| listener-1 | Not tried | `findings/listener/cancelled-drain-resumes` |
-| listener-4 | Not tried | `findings/listener/scale-ignores-draining-broker` |
-| listener-5 | Not tried | `findings/listener/scale-drains-lowest-id` |
 | storage-3 | Not tried | `findings/storage/key_compaction_starves_shards.py` |
 | history-18 | Not tried | `findings/history/merge_result_too_large.py` |
 | operator-18 | Not tried | `findings/operator/certificate_not_reloaded.py` |

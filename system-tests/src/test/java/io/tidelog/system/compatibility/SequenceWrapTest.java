@@ -16,13 +16,16 @@ class SequenceWrapTest {
   private static final String TOPIC = "events";
 
   /** It fills a batch. */
-  private static final ProducerRecord<String, String> RECORD = new ProducerRecord<>(TOPIC, "v".repeat(17_000));
+  private static final ProducerRecord<String, String> RECORD =
+      new ProducerRecord<>(TOPIC, "v".repeat(17_000));
 
   @Test
   @ExpectedFailure(bug = "storage-6", deterministic = false)
   void deliversJavaBatchesThatAreRetriedAcrossTheWrap() throws ReflectiveOperationException {
     try (var fixture = new KafkaFixture();
-        var producer = fixture.createProducer(Map.of("delivery.timeout.ms", 15_000, "request.timeout.ms", 5000))) {
+        var producer =
+            fixture.createProducer(
+                Map.of("delivery.timeout.ms", 15_000, "request.timeout.ms", 5000))) {
       fixture.createTopic(TOPIC, 1);
       getResult(producer.send(RECORD));
       // In a re-created topic, a producer resumes at any sequence.
@@ -41,10 +44,14 @@ class SequenceWrapTest {
     }
   }
 
-  private static void advanceSequence(KafkaProducer<?, ?> producer, int recordCount) throws ReflectiveOperationException {
+  private static void advanceSequence(KafkaProducer<?, ?> producer, int recordCount)
+      throws ReflectiveOperationException {
     var field = KafkaProducer.class.getDeclaredField("transactionManager");
     field.setAccessible(true);
-    var method = field.getType().getDeclaredMethod("incrementSequenceNumber", TopicPartition.class, int.class);
+    var method =
+        field
+            .getType()
+            .getDeclaredMethod("incrementSequenceNumber", TopicPartition.class, int.class);
     method.setAccessible(true);
     method.invoke(field.get(producer), new TopicPartition(TOPIC, 0), recordCount);
   }
