@@ -30,9 +30,6 @@ final class ClockAgreement {
   private static final long MAX_SKEW_MS = 60_000;
   private static final long WARNING_INTERVAL_MS = 60_000;
 
-  /** This many clocks outvote a wrong one in either direction. */
-  private static final int SUFFICIENT_HOST_COUNT = 3;
-
   /** How long a new leader waits for sufficient hosts. Exceeds the interval of their reports. */
   private static final long INITIAL_WAIT_MS = 3000;
 
@@ -41,7 +38,7 @@ final class ClockAgreement {
 
   /** See {@link ClockQuery.AgreedTime} for {@code confirmed}. */
   private record Agreement(
-      Map<String, TimeBounds> timesByHostId, TimeBounds bounds, boolean confirmed) {}
+      Map<String, TimeBounds> timesByHostId, ClockVotes votes, TimeBounds bounds, boolean confirmed) {}
 
   private final ClockReports clockReports;
   private final Scheduler scheduler;
@@ -93,7 +90,7 @@ final class ClockAgreement {
     Agreement agreement = findAgreement(reports);
     // Among few clocks, the sender's own clock or reference may be the only right one.
     if (agreement == null
-        || (agreement.timesByHostId().size() < SUFFICIENT_HOST_COUNT
+        || (!agreement.votes().hasMajority()
             && !getReporterIds(reports).contains(request.reporterId()))) {
       return createAnswer(null, reports);
     }
@@ -130,41 +127,45 @@ final class ClockAgreement {
     for (Report report : reports) {
       timesByHostId.merge(report.hostId(), report.wallTime(), TimeBounds::mergeBounds);
     }
-    int hostCount = timesByHostId.size();
-    Collection<TimeBounds> times = timesByHostId.values();
-    var medians =
-        new TimeBounds(
-            times.stream().mapToLong(TimeBounds::lowerMs).sorted().toArray()[(hostCount - 1) / 2],
-            times.stream().mapToLong(TimeBounds::upperMs).sorted().toArray()[hostCount / 2]);
-    if (hostCount >= SUFFICIENT_HOST_COUNT) {
-      return new Agreement(timesByHostId, medians, true);
+    var votes = new ClockVotes(timesByHostId);
+    if (votes.hasMajority()) {
+      return new Agreement(timesByHostId, votes, votes.computeMedians(), true);
     }
     if (clockReports.getLeaderTime().termAgeMs() < INITIAL_WAIT_MS && isHostMissing(reports)) {
       return null;
     }
+    TimeBounds range = votes.computeRange();
     TimeBounds reference =
         reports.stream()
             .map(Report::reference)
             .filter(Objects::nonNull)
             .reduce(TimeBounds::mergeBounds)
-            .orElse(medians);
-    if (hostCount == 1) {
-      return new Agreement(timesByHostId, medians.mergeBounds(reference), false);
+            .orElse(range);
+    boolean contradictsReference =
+        range.lowerMs() - reference.upperMs() > MAX_REFERENCE_DRIFT_MS
+            || reference.lowerMs() - range.upperMs() > MAX_REFERENCE_DRIFT_MS;
+    if (votes.getVoteCount() == 1 || (votes.getMinHostCount() == 1 && contradictsReference)) {
+      return new Agreement(timesByHostId, votes, range.mergeBounds(reference), false);
     }
     var narrowed =
         new TimeBounds(
-            Math.clamp(reference.lowerMs(), medians.lowerMs(), medians.upperMs()),
-            Math.clamp(reference.upperMs(), medians.lowerMs(), medians.upperMs()));
+            Math.clamp(reference.lowerMs(), range.lowerMs(), range.upperMs()),
+            Math.clamp(reference.upperMs(), range.lowerMs(), range.upperMs()));
     // Bounds that come from the references must not replace them, or delays would accumulate.
     boolean confirmed =
-        narrowed.lowerMs() - medians.lowerMs() <= MAX_REFERENCE_DRIFT_MS
-            && medians.upperMs() - narrowed.upperMs() <= MAX_REFERENCE_DRIFT_MS;
-    return new Agreement(timesByHostId, confirmed ? medians : narrowed, confirmed);
+        votes.getMinHostCount() > 1
+            && narrowed.lowerMs() - range.lowerMs() <= MAX_REFERENCE_DRIFT_MS
+            && range.upperMs() - narrowed.upperMs() <= MAX_REFERENCE_DRIFT_MS;
+    return new Agreement(timesByHostId, votes, confirmed ? range : narrowed, confirmed);
   }
 
   /** Returns 0 if nothing may expire. */
   private long computeExpiryTimeMs(Agreement agreement, List<Report> reports) {
-    if (agreement.timesByHostId().size() == 1 && isHostMissing(reports)) {
+    // Two nodes that share a vote often are on two hosts, and a reference limits their lower bound.
+    boolean isPairWithReference =
+        agreement.timesByHostId().size() > 1
+            && reports.stream().anyMatch(report -> report.reference() != null);
+    if (agreement.votes().getVoteCount() == 1 && isHostMissing(reports) && !isPairWithReference) {
       return 0;
     }
     // A faulty time server steps many clocks at once.
@@ -201,7 +202,7 @@ final class ClockAgreement {
     String source =
         agreement.confirmed()
             ? "is the %s of %d clocks"
-                .formatted(hostCount < SUFFICIENT_HOST_COUNT ? "earlier" : "median", hostCount)
+                .formatted(agreement.votes().hasMajority() ? "median" : "earlier", hostCount)
             : "continues from an earlier agreement";
     agreement
         .timesByHostId()

@@ -10,6 +10,7 @@ import io.tidelog.metadata.protocol.ClockQuery;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,85 @@ final class ClockAgreementTest {
     fixture.removeBroker(1);
     assertSafeBoundsFor(900_000, 0);
     assertErrorsFor(3000, Math.min(fixture.skewsMs[0], 0), Math.max(fixture.skewsMs[0], 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, -8})
+  void countsAHostOnceWithDefaultHostIds(long skewDays) {
+    fixture = ClockFixture.createWithDefaultHostIds(3, 0, 1);
+    fixture.electLeader(2);
+    fixture.scheduler.runFor(3000);
+    fixture.skewsMs[0] = skewDays * DAY_MS;
+    assertErrorsFor(10_000, 0, 0);
+    fixture.fenceBroker(1);
+    assertErrorsFor(20_000, 0, 0);
+    fixture.stopController(1);
+    assertErrorsFor(300_000, 0, 0);
+    fixture.removeBroker(1);
+    assertErrorsFor(600_000, 0, 0);
+
+    // A restart of all nodes discards the references.
+    fixture.startController(0);
+    fixture.startController(2);
+    fixture.startBroker(0, 0);
+    fixture.electLeader(2);
+    assertSafeBoundsFor(900_000, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, -8})
+  void doesNotTrustTheLastHostWithDefaultHostIds(long skewDays) {
+    fixture = ClockFixture.createWithDefaultHostIds(1, 0, 1);
+    fixture.scheduler.runFor(3000);
+    // The leader reads each step before the broker on its host reports it.
+    for (int stepCount = 1; stepCount <= 2; stepCount++) {
+      fixture.skewsMs[0] = stepCount * skewDays * DAY_MS;
+      fixture.startBroker(1, 1);
+      assertErrorsFor(10_000, 0, 0);
+    }
+    fixture.fenceBroker(1);
+    assertSafeBoundsFor(300_000, 0);
+    fixture.removeBroker(1);
+    assertSafeBoundsFor(900_000, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, -8})
+  void recoversOnceOneOfTwoClocksIsCorrectedWithDefaultHostIds(long skewDays) {
+    fixture = ClockFixture.createWithDefaultHostIds(1, 1);
+    fixture.skewsMs[1] = skewDays * DAY_MS;
+    assertSafeBoundsFor(10_000, 0);
+    fixture.skewsMs[1] = 0;
+    fixture.scheduler.runFor(5000);
+    assertErrorsFor(10_000, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, -8})
+  void takesNoReferenceFromOneHostWithDefaultHostIds(long skewDays) {
+    fixture = ClockFixture.createWithDefaultHostIds(1, 0);
+    long skewMs = skewDays * DAY_MS;
+    fixture.skewsMs[0] = skewMs;
+    fixture.scheduler.runFor(10_000);
+    fixture.startBroker(1, 1);
+    fixture.scheduler.runFor(3000);
+
+    assertErrorsFor(900_000, Math.min(skewMs, 0), Math.max(skewMs, 0));
+  }
+
+  @Test
+  void storesNoEarlyTimeIfASlowControllerStartsWithOneOfThreeBrokers() {
+    startControllerAndOneOfThreeBrokers(-8 * DAY_MS, 0);
+
+    assertErrorsFor(10_000, -8 * DAY_MS, 0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "control-3")
+  void storesNoFutureTimeIfAFastBrokerStartsBeforeTheOthers() {
+    startControllerAndOneOfThreeBrokers(0, 8 * DAY_MS);
+
+    assertErrorsFor(10_000, 0, 0);
   }
 
   @Test
@@ -235,12 +315,24 @@ final class ClockAgreementTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void containsTheTrueTimeThroughDelaysElectionsAndRestarts(int seed) {
+    assertSafeBoundsUnderFaults(seed, ClockFixture::new, List.of(1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void containsTheTrueTimeThroughFaultsWithDefaultHostIds(int seed) {
+    // One broker could be on the only controller's host, so the bounds may stay wide without both.
+    assertSafeBoundsUnderFaults(seed, ClockFixture::createWithDefaultHostIds, List.of(0, 1));
+  }
+
+  private void assertSafeBoundsUnderFaults(
+      int seed, BiFunction<Integer, int[], ClockFixture> fixtureFactory, List<Integer> recoveredBrokerIds) {
     var random = new Random(seed * 7919L);
     int controllerCount = random.nextBoolean() ? 1 : 3;
     int firstHostIndex = random.nextBoolean() ? 0 : controllerCount;
     int[] hostIndexes =
         IntStream.range(firstHostIndex, firstHostIndex + random.nextInt(2, 4)).toArray();
-    fixture = new ClockFixture(controllerCount, hostIndexes);
+    fixture = fixtureFactory.apply(controllerCount, hostIndexes);
     int wrongIndex = random.nextInt(firstHostIndex + hostIndexes.length);
     fixture.skewsMs[wrongIndex] = random.nextInt(-1, 2) * DAY_MS;
     assertSafeBoundsFor(5000, 0);
@@ -258,13 +350,22 @@ final class ClockAgreementTest {
     }
     fixture.messageDelayMs = () -> 0;
     fixture.skewsMs[wrongIndex] = 0;
-    fixture.startBroker(1, hostIndexes[1]);
+    recoveredBrokerIds.forEach(brokerId -> fixture.startBroker(brokerId, hostIndexes[brokerId]));
     fixture.electLeader(0);
     fixture.scheduler.runFor(30_000);
     for (ClusterClock clock : fixture.getClocks()) {
       assertEquals(fixture.scheduler.getWallTimeMs(), clock.getTimeMs());
       assertEquals((double) clock.getTimeMs(), (double) clock.getAgreedTimeMs(), 1000);
     }
+  }
+
+  private void startControllerAndOneOfThreeBrokers(long controllerSkewMs, long brokerSkewMs) {
+    fixture = new ClockFixture(1, 1, 2, 3);
+    fixture.skewsMs[0] = controllerSkewMs;
+    fixture.skewsMs[1] = brokerSkewMs;
+    fixture.fenceBroker(1);
+    fixture.fenceBroker(2);
+    fixture.scheduler.runFor(6000);
   }
 
   private ClockQuery.AgreedTime sendLegacyReport(int brokerId, long wallTimeMs) {

@@ -35,6 +35,7 @@ final class ClockFixture {
   private final ClusterState state = new ClusterState();
   private final Map<Integer, Node> nodesByReporterId = new TreeMap<>();
   private final List<Runnable> waitingRequests = new ArrayList<>();
+  private final boolean usesDefaultHostIds;
   private final int controllerCount;
   private ClockAgreement leader;
   private int leaderId;
@@ -42,6 +43,16 @@ final class ClockFixture {
 
   /** Starts the controllers, of which the first leads, and broker N on the Nth given host. */
   ClockFixture(int controllerCount, int... brokerHostIndexes) {
+    this(false, controllerCount, brokerHostIndexes);
+  }
+
+  /** Like the constructor, but no node's host.id identifies its host. */
+  static ClockFixture createWithDefaultHostIds(int controllerCount, int... brokerHostIndexes) {
+    return new ClockFixture(true, controllerCount, brokerHostIndexes);
+  }
+
+  private ClockFixture(boolean usesDefaultHostIds, int controllerCount, int[] brokerHostIndexes) {
+    this.usesDefaultHostIds = usesDefaultHostIds;
     this.controllerCount = controllerCount;
     IntStream.range(0, controllerCount).forEach(this::startController);
     for (int brokerId = 0; brokerId < brokerHostIndexes.length; brokerId++) {
@@ -68,7 +79,7 @@ final class ClockFixture {
     leader =
         new ClockAgreement(
             new Node(nodeId),
-            "h" + nodeId,
+            getHostId(ClockQuery.getControllerReporterId(nodeId), nodeId),
             IntStream.range(0, controllerCount).filter(id -> id != nodeId).boxed().toList(),
             () -> state.getFleet().getBrokers());
     waitingRequests.forEach(scheduler::execute);
@@ -96,7 +107,7 @@ final class ClockFixture {
     var address = new Address("127.0.0.1", 1 + brokerId);
     applyCommand(
         new BrokerCommand.RegisterBroker(
-            brokerId, new UUID(version, brokerId), "h" + hostIndex, address, address));
+            brokerId, new UUID(version, brokerId), getHostId(brokerId, hostIndex), address, address));
   }
 
   void fenceBroker(int brokerId) {
@@ -112,7 +123,7 @@ final class ClockFixture {
   void startNode(int reporterId, int hostIndex) {
     stopNode(reporterId);
     var node = new Node(hostIndex);
-    node.clock = SynchronizedClock.startClock(reporterId, "h" + hostIndex, node, node);
+    node.clock = SynchronizedClock.startClock(reporterId, getHostId(reporterId, hostIndex), node, node);
     nodesByReporterId.put(reporterId, node);
   }
 
@@ -121,6 +132,13 @@ final class ClockFixture {
     if (node != null) {
       node.stopped = true;
     }
+  }
+
+  private String getHostId(int reporterId, int hostIndex) {
+    if (!usesDefaultHostIds) {
+      return "h" + hostIndex;
+    }
+    return reporterId < 0 ? "controller-" + (-1 - reporterId) : "broker-" + reporterId;
   }
 
   private long getBrokerEpoch(int brokerId) {
