@@ -38,7 +38,10 @@ final class ClockAgreement {
 
   /** See {@link ClockQuery.AgreedTime} for {@code confirmed}. */
   private record Agreement(
-      Map<String, TimeBounds> timesByHostId, ClockVotes votes, TimeBounds bounds, boolean confirmed) {}
+      Map<String, TimeBounds> timesByHostId,
+      ClockVotes votes,
+      TimeBounds bounds,
+      boolean confirmed) {}
 
   private final ClockReports clockReports;
   private final Scheduler scheduler;

@@ -326,7 +326,9 @@ final class ClockAgreementTest {
   }
 
   private void assertSafeBoundsUnderFaults(
-      int seed, BiFunction<Integer, int[], ClockFixture> fixtureFactory, List<Integer> recoveredBrokerIds) {
+      int seed,
+      BiFunction<Integer, int[], ClockFixture> fixtureFactory,
+      List<Integer> recoveredBrokerIds) {
     var random = new Random(seed * 7919L);
     int controllerCount = random.nextBoolean() ? 1 : 3;
     int firstHostIndex = random.nextBoolean() ? 0 : controllerCount;

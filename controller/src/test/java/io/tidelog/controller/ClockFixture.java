@@ -107,7 +107,11 @@ final class ClockFixture {
     var address = new Address("127.0.0.1", 1 + brokerId);
     applyCommand(
         new BrokerCommand.RegisterBroker(
-            brokerId, new UUID(version, brokerId), getHostId(brokerId, hostIndex), address, address));
+            brokerId,
+            new UUID(version, brokerId),
+            getHostId(brokerId, hostIndex),
+            address,
+            address));
   }
 
   void fenceBroker(int brokerId) {
@@ -123,7 +127,8 @@ final class ClockFixture {
   void startNode(int reporterId, int hostIndex) {
     stopNode(reporterId);
     var node = new Node(hostIndex);
-    node.clock = SynchronizedClock.startClock(reporterId, getHostId(reporterId, hostIndex), node, node);
+    node.clock =
+        SynchronizedClock.startClock(reporterId, getHostId(reporterId, hostIndex), node, node);
     nodesByReporterId.put(reporterId, node);
   }
 
