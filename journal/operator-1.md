@@ -7,7 +7,8 @@ Cause: One registered broker counted as unanimous, and a later disagreement kept
 
 Fix: Adoption is a stored command's effect, so it is unchanged. Jobs are planned and checked with the limits that keep the
 most among the adopted defaults and those of all registered brokers. The leader keeps a stopped broker registered while its
-removal would shorten them, and always keeps the last registration. `status` reports the disagreement.
+removal would shorten them, and always keeps the last registration ([control-4](control-4.md) keeps all during an outage).
+`status` reports the disagreement.
 
 Cost: a broker with a longer retention that never returns delays deletion until an operator sets the default dynamically.
 `status --check` fails during a rolling change of the retention defaults. A broker that is the only registered one and

@@ -244,6 +244,26 @@ final class CommandAdmissionTest {
   }
 
   @Test
+  void adoptsAShorterRetentionAfterAnOutageOnceAllBrokersHaveIt() {
+    Map<String, String> changedDefaults = Map.of("retention.ms", "1");
+    Command removal = failBroker(1, registerBroker(1, SHORT_RETENTION));
+    applyCommand(new SupervisorCommand.FenceBroker(0, brokerEpoch));
+    registerBroker(0, changedDefaults);
+    assertRefused(Status.UNAVAILABLE, removal);
+    assertEquals(SHORT_RETENTION, getTopic().defaultConfigs());
+    registerBroker(1, changedDefaults);
+    assertEquals(changedDefaults, getTopic().defaultConfigs());
+  }
+
+  @Test
+  void adoptsAShorterRetentionAfterAScaleInToOneBroker() {
+    Map<String, String> changedDefaults = Map.of("retention.ms", "1");
+    applyCommand(failBroker(1, registerBroker(1, SHORT_RETENTION)));
+    registerBroker(0, changedDefaults);
+    assertEquals(changedDefaults, getTopic().defaultConfigs());
+  }
+
+  @Test
   void limitsTheSizeOfAllTopicsIncludingUnappliedOnes() {
     var _ = admission.submitCommand(createLargeTopics(0));
     assertEquals(Status.INSUFFICIENT_CAPACITY, submitCommand(createLargeTopics(1)).status());

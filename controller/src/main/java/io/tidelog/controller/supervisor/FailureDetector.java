@@ -111,6 +111,8 @@ final class FailureDetector {
     long gapMs = nowMs - lastReconciliationMs;
     lastReconciliationMs = nowMs;
     updateSuspension(nowMs);
+    // An outage of all brokers removes none, or the first to restart would set the topic defaults.
+    boolean removalAllowed = context.getFleet().getBrokers().stream().anyMatch(this::isResponsive);
     Set<Long> brokerEpochs = new HashSet<>();
     for (Broker broker : context.getFleet().getBrokers()) {
       brokerEpochs.add(broker.brokerEpoch());
@@ -121,7 +123,7 @@ final class FailureDetector {
       }
       long heartbeatAgeMs = nowMs - session.lastContactMs;
       if (!broker.isRunning()) {
-        if (heartbeatAgeMs > RETENTION_MS) {
+        if (removalAllowed && heartbeatAgeMs > RETENTION_MS) {
           context.submitCommand(
               new SupervisorCommand.RemoveBroker(broker.brokerId(), broker.brokerEpoch()));
         }

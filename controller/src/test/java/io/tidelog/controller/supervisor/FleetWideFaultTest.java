@@ -52,6 +52,25 @@ class FleetWideFaultTest {
     assertTrue(fleet.runUntil(() -> fleet.fencedCount == 20) <= 2_500);
   }
 
+  /** The registrations hold the topic defaults with which the first broker must agree. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void removesNoRegistrationUntilABrokerResponds(int brokerCount) {
+    var smallFleet = new SimulatedFleet(1, brokerCount, Map.of());
+    for (SimulatedBroker broker : smallFleet.getRunningBrokers()) {
+      broker.killProcess();
+      smallFleet.scheduler.runFor(15_000);
+    }
+    smallFleet.scheduler.runFor(600_000);
+    smallFleet.replaceLeader();
+    smallFleet.scheduler.runFor(600_000);
+    assertEquals(brokerCount, smallFleet.state.getFleet().getBrokers().size());
+
+    smallFleet.startBroker(brokerCount - 1);
+    assertTrue(
+        smallFleet.runUntil(() -> smallFleet.state.getFleet().getBrokers().size() == 1) < 5_000);
+  }
+
   @Test
   void spreadsPartitionsOverARestartingFleetAsItsWalsOpen() {
     fleet.getRunningBrokers().forEach(SimulatedBroker::killProcess);
