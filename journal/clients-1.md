@@ -8,7 +8,7 @@
 unless that suffices for its client. [Idempotent producers](../docs/producers.md#a-batch-with-an-earlier-sequence) has the rule, and
 `model/restarts.pml` checks it.
 
-The evidence includes 31 bits of the first batch's checksum. A producer's entry is one full cache line, so they are stored as a
+The evidence includes 26 bits of the first batch's checksum and [a tag of its epoch](owners-3.md). A producer's entry is one full cache line, so they are stored as a
 negative coordinator epoch, a field that is unused before the first marker. The previous release takes any negative value for
 "no marker", so the stored layout is unchanged.
 

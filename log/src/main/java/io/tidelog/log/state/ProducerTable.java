@@ -32,8 +32,9 @@ import java.util.function.LongUnaryOperator;
 ///                                     above the low 36 bits of the base offset
 ///
 /// Before the first marker, `coordinatorEpoch` is -1 or describes the epoch's start in its low 31
-/// bits. With RESUMED_FLAG that is the first stored sequence. Without it, that is the checksum of
-/// the batch at sequence 0, until WRAPPED replaces it.
+/// bits. With RESUMED_FLAG that is the first stored sequence. Without it, that is a 5-bit tag of
+/// the epoch above 26 bits of the checksum of the batch at sequence 0, until WRAPPED replaces it.
+/// The previous release keeps the field in a new epoch, which the tag reveals.
 ///
 /// Time is the seconds for which the partition has had an owner, so a wrong clock expires nothing.
 final class ProducerTable {
@@ -61,6 +62,12 @@ final class ProducerTable {
 
   /** The partition has stored every sequence of this epoch at least once. */
   private static final int WRAPPED = -2;
+
+  private static final int CHECKSUM_BIT_COUNT = 26;
+  private static final int CHECKSUM_MASK = (1 << CHECKSUM_BIT_COUNT) - 1;
+
+  /** Tag 0 would match a low first stored sequence, and tag 31 would match -1 and WRAPPED. */
+  private static final int EPOCH_TAG_COUNT = 30;
 
   private final ProducerEntries entries;
   private int timeSeconds;
@@ -178,10 +185,11 @@ final class ProducerTable {
   /** Refines the {@code evidence} for a duplicate at sequence 0 by its {@code checksum}. */
   DuplicateEvidence compareFirstChecksum(int entry, int checksum, DuplicateEvidence evidence) {
     int field = entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
-    if (field >= WRAPPED || entries.getBuffer().getInt(entry + NEXT_SEQUENCE) < 0) {
+    if ((field & ~CHECKSUM_MASK) != encodeEpochTag(entry)
+        || entries.getBuffer().getInt(entry + NEXT_SEQUENCE) < 0) {
       return evidence;
     }
-    if (field == encodeChecksum(checksum)) {
+    if (field == encodeChecksum(entry, checksum)) {
       return DuplicateEvidence.SAME_CHECKSUM;
     }
     return evidence == DuplicateEvidence.RECENT_SEQUENCE
@@ -194,7 +202,7 @@ final class ProducerTable {
     int entry = findEntry(producerId);
     int field = entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
     if (field < 0 && field != WRAPPED) {
-      entries.getBuffer().putInt(entry + COORDINATOR_EPOCH, encodeChecksum(checksum));
+      entries.getBuffer().putInt(entry + COORDINATOR_EPOCH, encodeChecksum(entry, checksum));
     }
   }
 
@@ -390,8 +398,13 @@ final class ProducerTable {
     return field == WRAPPED ? Integer.MAX_VALUE : sequence;
   }
 
-  private static int encodeChecksum(int checksum) {
-    return Math.min(checksum | Integer.MIN_VALUE, WRAPPED - 1);
+  private int encodeChecksum(int entry, int checksum) {
+    return encodeEpochTag(entry) | (checksum & CHECKSUM_MASK);
+  }
+
+  private int encodeEpochTag(int entry) {
+    int tag = 1 + Math.floorMod(getEpoch(entry), EPOCH_TAG_COUNT);
+    return Integer.MIN_VALUE | (tag << CHECKSUM_BIT_COUNT);
   }
 
   /** Returns the sequence field of an epoch that the partition has not seen. */
