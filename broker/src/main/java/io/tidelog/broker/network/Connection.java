@@ -112,6 +112,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** The charge to {@code closedConnectionMemory}, beside that of the input. */
   private long finishingBytes;
 
+  /** The reservation in {@code throttledShares}. */
+  private long throttledBytes;
+
   private boolean activeSinceCheck = true;
   private long lastActiveNs;
   private boolean requestStartedSinceCheck = true;
@@ -410,10 +413,39 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     input.setMemory(memory);
   }
 
+  /**
+   * A closed connection holds its memory for its whole throttle time. Returns false if it is throttled
+   * and its share is exhausted, so that it must drop its requests before other clients lose theirs.
+   */
+  private boolean reserveThrottledShare() {
+    if (throttledBytes > 0 || !paused || resumeTimeNs - getTimeNs() <= 0) {
+      return true;
+    }
+    long sizeBytes = finishingBytes + input.getPendingInput().capacity();
+    if (resources.throttledShares().tryReserveBytes(client.getTenant(), sizeBytes)) {
+      throttledBytes = sizeBytes;
+      return true;
+    }
+    CLIENT_LOGGER.logEvent(
+        client.getTenant(),
+        () ->
+            "Dropping the throttled requests of a closed connection of "
+                + client.getTenant()
+                + ": a further "
+                + sizeBytes
+                + " bytes exceed the throttled connections' share of "
+                + ListenerSettings.REQUEST_MEMORY_BYTES.key());
+    return false;
+  }
+
   private void releaseResources() {
     finishing = false;
     resources.closedConnectionMemory().addUsage(-finishingBytes);
     finishingBytes = 0;
+    if (throttledBytes > 0) {
+      resources.throttledShares().releaseBytes(client.getTenant(), throttledBytes);
+      throttledBytes = 0;
+    }
     loop.removeConnection(this);
     timer.cancelTimer();
     input.releasePendingInput();
@@ -500,7 +532,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     int requiredBytes = getRequiredBytes(source);
     boolean incomplete = source.readableBytes() < requiredBytes;
-    if (finishing && incomplete && pendingResponses.isEmpty()) {
+    if (finishing && ((incomplete && pendingResponses.isEmpty()) || !reserveThrottledShare())) {
       releaseResources();
       return;
     }

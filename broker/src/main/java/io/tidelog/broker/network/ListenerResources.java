@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
  * @param requestMemory for Produce requests, which may wait for the WAL
  * @param otherRequestMemory for the requests of all other APIs, until they start
  * @param closedConnectionMemory for the requests that outlive their connections
+ * @param throttledShares limits the throttled connections' part of {@code closedConnectionMemory}
  */
 public record ListenerResources(
     int maxRequestBytes,
@@ -19,6 +20,7 @@ public record ListenerResources(
     MemoryBudget requestMemory,
     MemoryBudget otherRequestMemory,
     MemoryBudget closedConnectionMemory,
+    ThrottledMemoryShares throttledShares,
     MemoryBudget responseMemory,
     MemoryBudget coldReadMemory) {
   public static ListenerResources createFromSettings(
@@ -50,6 +52,7 @@ public record ListenerResources(
         requestMemory,
         otherRequestMemory,
         closedConnectionMemory,
+        new ThrottledMemoryShares(closedConnectionMemory.getLimitBytes()),
         responseMemory,
         coldReadMemory);
   }

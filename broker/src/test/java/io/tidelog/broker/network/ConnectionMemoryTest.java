@@ -115,6 +115,72 @@ class ConnectionMemoryTest {
     first.answerRequests();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0.5", "10, 0.75"})
+  void keepsOtherClientsRequestsAfterThrottledConnectionsClose(int tenantCount, double maxShare) {
+    for (int index = 0; index < 100; index++) {
+      var _ = closeThrottledClient("127.0.0." + (1 + index % tenantCount));
+    }
+    long usedBytes = resources.closedConnectionMemory().getUsedBytes();
+    var unthrottled = new Client();
+    unthrottled.outliving = true;
+    unthrottled.sendRequest(ApiKeys.PRODUCE, 100);
+    unthrottled.channel.finishAndReleaseAll();
+    finishAllRequests();
+
+    assertFalse(unthrottled.cancelled);
+    assertEquals(maxShare, (double) usedBytes / LIMIT_BYTES, 0.02);
+  }
+
+  @Test
+  void keepsThrottledRequestsWithinTheTenantsShare() {
+    for (int index = 0; index < 100; index++) {
+      var _ = closeThrottledClient("127.0.0.2");
+    }
+    Client otherTenant = closeThrottledClient("127.0.0.3");
+    finishAllRequests();
+    Client sameTenant = closeThrottledClient("127.0.0.2");
+    finishAllRequests();
+
+    assertEquals(2, otherTenant.startedCount);
+    assertEquals(2, sameTenant.startedCount);
+  }
+
+  /** The first request of a throttled client's connection starts, but its append is delayed. */
+  @Test
+  void limitsClosedConnectionsWhoseOnlyRequestIsDelayed() {
+    for (int index = 0; index < 100; index++) {
+      var client = new Client();
+      client.throttleMs = 3_600_000;
+      client.outliving = true;
+      client.chargedBytes = 100;
+      client.sendRequest(ApiKeys.PRODUCE, 100);
+      client.channel.finishAndReleaseAll();
+    }
+    long usedBytes = resources.closedConnectionMemory().getUsedBytes();
+    finishAllRequests();
+
+    assertEquals(0.5, (double) usedBytes / LIMIT_BYTES, 0.02);
+  }
+
+  /** Returns a closed client whose second request waits for the end of its throttle time. */
+  private Client closeThrottledClient(String address) {
+    var client = new Client(InetAddress.ofLiteral(address));
+    client.throttleMs = 3_600_000;
+    client.answering = true;
+    client.queueRequest(ApiKeys.PRODUCE, 100);
+    client.sendRequest(ApiKeys.PRODUCE, 100);
+    client.channel.finishAndReleaseAll();
+    return client;
+  }
+
+  private void finishAllRequests() {
+    for (Client client : clients) {
+      client.connection.pauseRequests(0);
+      client.answerRequests();
+    }
+  }
+
   private void assertRequestStarts(ApiKeys apiKey) {
     var client = new Client();
     client.sendRequest(apiKey, LARGE_REQUEST_BYTES);
@@ -128,17 +194,22 @@ class ConnectionMemoryTest {
     final Connection connection;
     int startedCount;
     int throttleMs;
+    long chargedBytes = LARGE_REQUEST_BYTES;
     boolean answering;
     boolean outliving;
     boolean waitEnded;
     boolean cancelled;
 
     Client() {
+      this(InetAddress.getLoopbackAddress());
+    }
+
+    Client(InetAddress address) {
       var endpoint = new ApiEndpoint((short) 0, (short) 0, _ -> this);
       connection =
           new Connection(
               channel,
-              new ClientState(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1), ""),
+              new ClientState(new InetSocketAddress(address, 1), ""),
               Map.of(
                   ApiKeys.PRODUCE, endpoint, ApiKeys.FETCH, endpoint, ApiKeys.JOIN_GROUP, endpoint),
               resources,
@@ -198,7 +269,7 @@ class ConnectionMemoryTest {
 
     @Override
     public long getChargedBytes() {
-      return LARGE_REQUEST_BYTES;
+      return chargedBytes;
     }
 
     @Override
