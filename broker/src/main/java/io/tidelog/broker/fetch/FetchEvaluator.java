@@ -147,13 +147,17 @@ final class FetchEvaluator {
       return;
     }
     int maxBytes = Math.max(1, Math.min(entry.maxBytes, request.maxBytes));
+    ReadablePartition partition = requireNonNull(entry.partition);
+    long endOffset = getEndOffset(entry);
     entry.coldRead =
         new ColdRead(
             entry.session,
             connection,
-            requireNonNull(entry.partition)
-                .readCold(entry.fetchOffset, getEndOffset(entry), maxBytes),
-            getEndOffset(entry),
+            EmptyBatchSkipper.readRecords(
+                entry.fetchOffset,
+                endOffset,
+                offset -> partition.readCold(offset, endOffset, maxBytes)),
+            endOffset,
             maxBytes,
             Math.max(maxBytes, entry.topic.getConfig().maxMessageSize()));
   }
