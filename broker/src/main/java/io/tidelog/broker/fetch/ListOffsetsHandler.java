@@ -107,7 +107,17 @@ public final class ListOffsetsHandler implements ApiHandler {
       client.getLostRanges().recordLookup(leader.getPartitionId());
     }
     if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
-      return searchTimestamp(leader, timestamp, readCommitted);
+      var search = searchTimestamp(leader, timestamp, readCommitted);
+      var result =
+          search.thenApply(
+              match -> {
+                client
+                    .getLostRanges()
+                    .recordTimestampMatch(leader.getPartitionId(), match.offset());
+                return match;
+              });
+      var _ = Completions.cancelWith(result, search);
+      return result;
     }
     TimestampedOffset value = OffsetLookups.NOT_FOUND;
     if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {

@@ -414,8 +414,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * A closed connection holds its memory for its whole throttle time. Returns false if it is throttled
-   * and its share is exhausted, so that it must drop its requests before other clients lose theirs.
+   * A closed connection holds its memory for its whole throttle time. Returns false if it is
+   * throttled and its share is exhausted, so that it must drop its requests before other clients
+   * lose theirs.
    */
   private boolean reserveThrottledShare() {
     if (throttledBytes > 0 || !paused || resumeTimeNs - getTimeNs() <= 0) {

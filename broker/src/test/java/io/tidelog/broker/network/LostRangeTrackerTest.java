@@ -57,6 +57,30 @@ class LostRangeTrackerTest {
     assertFalse(tracker.isReadable(PARTITION_ID, RANGE));
   }
 
+  @Test
+  void makesTheRangeReadableAfterTheSecondRewindToATimestamp() {
+    rewindAfterTimestampLookup(50, 50);
+    assertFalse(tracker.isReadable(PARTITION_ID, RANGE));
+
+    rewindAfterTimestampLookup(51, 51);
+    assertTrue(tracker.isReadable(PARTITION_ID, RANGE));
+  }
+
+  @Test
+  void ignoresRewindsToOtherOffsetsThanTheTimestampMatch() {
+    rewindAfterTimestampLookup(50, 40);
+    rewindAfterTimestampLookup(50, 40);
+
+    assertFalse(tracker.isReadable(PARTITION_ID, RANGE));
+  }
+
+  private void rewindAfterTimestampLookup(long matchOffset, long fetchOffset) {
+    tracker.recordError(PARTITION_ID, RANGE);
+    tracker.recordLookup(PARTITION_ID);
+    tracker.recordTimestampMatch(PARTITION_ID, matchOffset);
+    tracker.recordFetch(PARTITION_ID, fetchOffset, 0, true);
+  }
+
   private void seekToBeginning() {
     tracker.recordLookup(PARTITION_ID);
     tracker.recordFetch(PARTITION_ID, 0, 0, true);
