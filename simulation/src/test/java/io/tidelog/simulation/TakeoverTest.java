@@ -54,13 +54,8 @@ class TakeoverTest {
 
   @Test
   void readsNoMoreRecordDataWithALargeBacklogThanWithASmallOne() {
-    // The size of the read depends on where in its 2 MiB segment the WAL ends.
-    long smallReadBytes =
-        LongStream.range(0, 8)
-            .map(step -> measureTakeoverReadBytes(3 * MIB + step * MIB / 4))
-            .max()
-            .orElseThrow();
-    long largeReadBytes = measureTakeoverReadBytes(80 * MIB);
+    long smallReadBytes = measureMaxTakeoverReadBytes(3 * MIB);
+    long largeReadBytes = measureMaxTakeoverReadBytes(80 * MIB);
     assertTrue(smallReadBytes > 0);
     assertTrue(largeReadBytes <= smallReadBytes, largeReadBytes + " > " + smallReadBytes);
   }
@@ -163,6 +158,14 @@ class TakeoverTest {
     assertEquals(0, scenario.getPartition().tails().getFirst().startOffset());
     cluster.getVolumes().getFaults().clearFaults();
     FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
+  }
+
+  /** Samples eight backlogs, since the read depends on where in its 2 MiB segment the WAL ends. */
+  private static long measureMaxTakeoverReadBytes(long minBacklogBytes) {
+    return LongStream.range(0, 8)
+        .map(step -> measureTakeoverReadBytes(minBacklogBytes + step * MIB / 4))
+        .max()
+        .orElseThrow();
   }
 
   /** Returns the bytes read from the data ring until the partition takes appends again. */
