@@ -8,7 +8,7 @@
 and drains each new registration. `scale` and `restart --all` include such brokers. A local drain still kills the process instead.
 Storing the drain in the registration, as the report suggested, would change a stored command's effect and keep a new process out.
 
-`finish-upgrade` still asks only running brokers; no feature level above 0 exists.
+`finish-upgrade` still asks only running brokers. A stopped broker that lacks the level refuses to start.
 
 **Cost.** Draining a broker whose machine is off, or whose RPC port the operator cannot reach, takes until its removal, 5 minutes after its fence.
 

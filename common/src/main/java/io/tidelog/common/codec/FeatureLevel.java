@@ -10,11 +10,14 @@ public final class FeatureLevel {
   /** The level that is active until the first activation. */
   public static final int INITIAL = 0;
 
+  /** A new partition may start above offset 0. A lossy restore activates this level. */
+  public static final int NONZERO_FIRST_OFFSET = 1;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */
   public static int getSupportedLevel() {
-    return 0;
+    return 1;
   }
 
   static int getRequiredLevel(AnnotatedElement element) {

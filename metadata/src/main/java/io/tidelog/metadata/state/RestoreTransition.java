@@ -1,5 +1,9 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import java.util.HashMap;
+import java.util.Map;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
@@ -34,5 +38,18 @@ final class RestoreTransition {
       }
     }
     tables.partitions.skipLeaderEpochs(SKIPPED_LEADER_EPOCH_COUNT);
+    raiseFeatureLevel(tables.topics);
+  }
+
+  /**
+   * A node of level 0 ignores {@link Topic#firstOffset}, and would lose an added partition's
+   * records. It refuses a snapshot or a view with a higher level.
+   */
+  private static void raiseFeatureLevel(TopicTable topics) {
+    if (ActiveFeatureLevel.getLevel(topics.getEntries()) < FeatureLevel.NONZERO_FIRST_OFFSET) {
+      Map<String, byte[]> entries = new HashMap<>(topics.getEntries());
+      entries.putAll(ActiveFeatureLevel.createEntry(FeatureLevel.NONZERO_FIRST_OFFSET));
+      topics.replaceEntries(entries);
+    }
   }
 }
