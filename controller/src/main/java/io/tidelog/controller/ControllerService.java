@@ -3,6 +3,7 @@ package io.tidelog.controller;
 import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.controller.backup.BackupSource;
@@ -54,6 +55,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   private static final Logger LOG = LoggerFactory.getLogger(ControllerService.class);
 
   private final MirroredLog log;
+  private final BackupStore backups;
   private final LeaderTermPolls leaderTermPolls = new LeaderTermPolls();
   private final Map<Integer, BrokerConnection> connectionsByBrokerId = new HashMap<>();
   private final Scheduler scheduler;
@@ -68,6 +70,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   ControllerService(MirrorContext context, LeadershipFactory leadershipFactory) {
     scheduler = context.scheduler();
     log = new MirroredLog(context);
+    backups = context.backups();
     this.leadershipFactory = leadershipFactory;
   }
 
@@ -86,6 +89,9 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
           }
           return CompletableFuture.completedFuture(raftMember.getStatus());
         });
+    server.addHandler(
+        ControllerProtocol.IS_BUCKET_PROBE_MISSING,
+        key -> callLeadership(_ -> backups.isProbeMissing(log.getClusterState().getFleet().getClusterId(), key)));
     server.addHandler(ControllerProtocol.QUERY, request -> answerQuery(raftMember, request));
     server.addHandler(
         ControllerProtocol.POLL_UPDATE, poll -> callLeadership(leader -> leader.pollUpdate(poll)));
@@ -149,7 +155,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
             ::submitCommand;
     leadership = leadershipFactory.createLeadership(log.getClusterState(), submit, backupSource);
     leaderTermPolls.setLeaderTerm(
-        new LeaderTerm(electedTerm, log.getClusterState().getFleet().getClusterId()));
+        new LeaderTerm(electedTerm, log.getClusterState().getFleet().getClusterId(), true));
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.tidelog.broker.membership;
 
+import io.tidelog.cloud.object.BucketProbes;
+import io.tidelog.cloud.object.ObjectStoreException;
+import java.util.concurrent.TimeUnit;
 import io.netty.channel.EventLoop;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.VerifiedObjectStore;
@@ -28,7 +31,16 @@ public interface BrokerBackends {
       String name, int connectionCount, CompletableFuture<String> clusterId);
 
   /** The services that {@code settings} name. */
-  record Configured(Settings settings) implements BrokerBackends {
+  final class Configured implements BrokerBackends {
+    private static final long BUCKET_PROBE_TIMEOUT_MS = 15_000;
+
+    private final Settings settings;
+    private final CompletableFuture<RpcControllerClient> controller = new CompletableFuture<>();
+
+    public Configured(Settings settings) {
+      this.settings = settings;
+    }
+
     @Override
     public int chooseRpcPort(RpcServer server) {
       return settings.getValue(NodeSettings.RPC_PORT);
@@ -36,7 +48,9 @@ public interface BrokerBackends {
 
     @Override
     public SessionClient openController(EventLoop eventLoop) {
-      return new RpcControllerClient(settings, eventLoop);
+      var client = new RpcControllerClient(settings, eventLoop);
+      controller.complete(client);
+      return client;
     }
 
     @Override
@@ -48,8 +62,21 @@ public interface BrokerBackends {
     @Override
     public ObjectStore openObjectStore(
         String name, int connectionCount, CompletableFuture<String> clusterId) {
-      return new VerifiedObjectStore(
-          new S3ObjectStore(settings, name, connectionCount), clusterId, System::nanoTime);
+      var store = new S3ObjectStore(settings, name, connectionCount);
+      var probes = new BucketProbes(store, this::isBucketProbeMissing);
+      return new VerifiedObjectStore(store, clusterId, System::nanoTime, probes::verifyEndpoint);
+    }
+
+    private CompletableFuture<Boolean> isBucketProbeMissing(String key) {
+      return controller
+          .thenCompose(client -> client.isBucketProbeMissing(key).orTimeout(BUCKET_PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS))
+          .exceptionally(
+              failure -> {
+                throw new ObjectStoreException(
+                    ObjectStoreException.Kind.UNAVAILABLE,
+                    "No controller leader could read key=" + key + " from its bucket",
+                    failure);
+              });
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.cloud.object;
 
+import java.util.function.IntFunction;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.common.Completions;
@@ -23,11 +24,19 @@ public final class VerifiedObjectStore implements ObjectStore {
   private final ObjectStore store;
   private final CompletableFuture<BucketMarkers> markers;
   private final LongSupplier clockNs;
+  private final IntFunction<CompletableFuture<Void>> verifyPutEndpoint;
   private final List<Endpoint> endpoints;
 
   /** Takes ownership of {@code store}. Verifications wait for {@code clusterId}. */
   public VerifiedObjectStore(
       ObjectStore store, CompletableFuture<String> clusterId, LongSupplier clockNs) {
+    this(store, clusterId, clockNs, _ -> CompletableFuture.completedFuture(null));
+  }
+
+  /** Each put also waits for {@code verifyPutEndpoint}, which receives the endpoint's index. */
+  public VerifiedObjectStore(
+      ObjectStore store, CompletableFuture<String> clusterId, LongSupplier clockNs, IntFunction<CompletableFuture<Void>> verifyPutEndpoint) {
+    this.verifyPutEndpoint = verifyPutEndpoint;
     this.store = store;
     this.clockNs = clockNs;
     markers = clusterId.thenApply(id -> new BucketMarkers(store, id));
@@ -36,12 +45,12 @@ public final class VerifiedObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
-    return verifyEndpoint(key).thenCompose(_ -> store.putObject(key, body));
+    return verifyPut(key).thenCompose(_ -> store.putObject(key, body));
   }
 
   @Override
   public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
-    return verifyEndpoint(key).thenCompose(_ -> store.putObjectIfAbsent(key, body));
+    return verifyPut(key).thenCompose(_ -> store.putObjectIfAbsent(key, body));
   }
 
   @Override
@@ -51,7 +60,7 @@ public final class VerifiedObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> replaceObject(String key, ObjectBody body, String entityTag) {
-    return verifyEndpoint(key).thenCompose(_ -> store.replaceObject(key, body, entityTag));
+    return verifyPut(key).thenCompose(_ -> store.replaceObject(key, body, entityTag));
   }
 
   @Override
@@ -98,6 +107,10 @@ public final class VerifiedObjectStore implements ObjectStore {
 
   private CompletableFuture<Void> verifyEndpoint(String key) {
     return getEndpoint(key).verifyMarker();
+  }
+
+  private CompletableFuture<Void> verifyPut(String key) {
+    return verifyEndpoint(key).thenCompose(_ -> verifyPutEndpoint.apply(getEndpointIndex(key)));
   }
 
   private static CompletableFuture<Void> verifyEndpoints(Stream<Endpoint> selected) {

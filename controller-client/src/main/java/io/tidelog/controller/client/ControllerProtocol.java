@@ -32,6 +32,10 @@ public final class ControllerProtocol {
   public static final RpcMethod<UpdatePoll, ClusterUpdate> POLL_UPDATE =
       new RpcMethod<>("controller.pollUpdate.v1", UpdatePoll.class, ClusterUpdate.class);
 
+  /** Returns whether the leader's bucket lacks the given key, which a broker has just written. */
+  public static final RpcMethod<String, Boolean> IS_BUCKET_PROBE_MISSING =
+      new RpcMethod<>("controller.isBucketProbeMissing.v1", String.class, Boolean.class);
+
   /** Served by brokers: returns whether this broker can reach the given registration. */
   public static final RpcMethod<Broker, Boolean> PROBE =
       new RpcMethod<>("broker.probe.v1", Broker.class, Boolean.class);
@@ -40,9 +44,9 @@ public final class ControllerProtocol {
   static final RpcMethod<Void, Long> PING =
       new RpcMethod<>("broker.ping.v1", Void.class, Long.class);
 
-  /** The term in which a controller leads the cluster with {@code clusterId}. */
-  public record LeaderTerm(long term, String clusterId) {
-    public static final LeaderTerm NONE = new LeaderTerm(NOT_LEADER, "");
+  /** The term in which a controller leads the cluster with {@code clusterId}. {@code servesBucketProbes} is false for a release without {@link #IS_BUCKET_PROBE_MISSING}. */
+  public record LeaderTerm(long term, String clusterId, boolean servesBucketProbes) {
+    public static final LeaderTerm NONE = new LeaderTerm(NOT_LEADER, "", false);
   }
 
   /** An encoded {@link Query}. */

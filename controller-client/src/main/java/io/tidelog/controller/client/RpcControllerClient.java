@@ -2,6 +2,7 @@ package io.tidelog.controller.client;
 
 import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 
+import java.util.HashSet;
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Address;
 import io.tidelog.common.Scheduler;
@@ -53,6 +54,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private final Scheduler scheduler;
   private final long[] leaderTerms;
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
+  private final Set<Address> addressesWithoutBucketProbes = new HashSet<>();
   private @Nullable Address leader;
   private long leaderTerm = NOT_LEADER;
   private String clusterId = "";
@@ -101,6 +103,17 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     return callLeader(ControllerProtocol.POLL_UPDATE, poll, update -> update);
   }
 
+  /** Returns false if the leader's release lacks {@link ControllerProtocol#IS_BUCKET_PROBE_MISSING}. */
+  public CompletableFuture<Boolean> isBucketProbeMissing(String key) {
+    return startCall(
+        new Call<Boolean, Boolean>(
+            address ->
+                addressesWithoutBucketProbes.contains(address)
+                    ? CompletableFuture.completedFuture(false)
+                    : rpcClient.callMethod(address, ControllerProtocol.IS_BUCKET_PROBE_MISSING, key, CALL_TIMEOUT_MS),
+            Function.identity()));
+  }
+
   /** Returns the latest failure to reach a controller, to explain a call that does not complete. */
   public @Nullable String getLastError() {
     return lastError;
@@ -126,10 +139,13 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
 
   private <Q, R, T> CompletableFuture<T> callLeader(
       RpcMethod<Q, R> method, Q request, Function<R, T> convertResponse) {
-    var call =
+    return startCall(
         new Call<R, T>(
             address -> rpcClient.callMethod(address, method, request, CALL_TIMEOUT_MS),
-            convertResponse);
+            convertResponse));
+  }
+
+  private <T> CompletableFuture<T> startCall(Call<?, T> call) {
     scheduler.execute(
         () -> {
           if (closed) {
@@ -154,6 +170,11 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
             knownTerm,
             2 * ControllerProtocol.LEADER_TERM_POLL_MS),
         response -> {
+          if (response.term() == NOT_LEADER || response.servesBucketProbes()) {
+            addressesWithoutBucketProbes.remove(addresses.get(index));
+          } else {
+            addressesWithoutBucketProbes.add(addresses.get(index));
+          }
           updateLeaderTerm(index, verifyClusterId(index, response) ? response.term() : NOT_LEADER);
           pollLeaderTerm(index, response.term());
         },

@@ -72,10 +72,10 @@ class RpcControllerClientTest {
   @Test
   void resendsToANewLeaderWhileTheOldOneIsSilent() throws Exception {
     CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
-    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
     assertEquals(COMMAND, first.received.get());
     second.result.complete(RESULT);
-    second.leaderTerm.complete(new LeaderTerm(2, "cluster"));
+    second.leaderTerm.complete(new LeaderTerm(2, "cluster", false));
     assertEquals(RESULT, result.get());
     assertNull(client.getLastError());
   }
@@ -83,10 +83,10 @@ class RpcControllerClientTest {
   @Test
   void sendsNothingToALeaderOfAnotherCluster() throws Exception {
     CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
-    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
     first.received.get();
 
-    second.leaderTerm.complete(new LeaderTerm(2, "other"));
+    second.leaderTerm.complete(new LeaderTerm(2, "other", false));
     while (client.getLastError() == null) {
       Thread.sleep(10);
     }
@@ -99,10 +99,17 @@ class RpcControllerClientTest {
   }
 
   @Test
+  void sendsNoBucketProbeToALeaderOfAnEarlierRelease() throws Exception {
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
+    assertFalse(client.isBucketProbeMissing("key").get());
+    assertNull(client.getLastError());
+  }
+
+  @Test
   void retriesAFailedCall() throws Exception {
     first.remainingFailureCount.set(2);
     first.result.complete(RESULT);
-    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
     assertEquals(RESULT, client.submitCommand(COMMAND).get());
     assertFalse(second.received.isDone());
   }

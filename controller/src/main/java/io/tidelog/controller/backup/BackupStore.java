@@ -1,5 +1,6 @@
 package io.tidelog.controller.backup;
 
+import io.tidelog.cloud.object.BucketProbes;
 import io.netty.buffer.ByteBufInputStream;
 import io.tidelog.cloud.object.BucketMarkers;
 import io.tidelog.cloud.object.ByteArrayBody;
@@ -96,6 +97,12 @@ public final class BackupStore {
                   ? CompletableFuture.completedFuture(null)
                   : store.deleteObjects(earlierKeys);
             });
+  }
+
+  /** See {@link BucketProbes#isProbeMissing}. An invalid {@code key} only fails the future. */
+  public CompletableFuture<Boolean> isProbeMissing(String clusterId, String key) {
+    return CompletableFuture.completedFuture(new BucketMarkers(store, clusterId))
+        .thenCompose(bucket -> BucketProbes.isProbeMissing(bucket, key));
   }
 
   /** Returns the backups of every cluster in the bucket, each cluster's in version order. */

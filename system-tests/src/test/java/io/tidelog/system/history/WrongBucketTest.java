@@ -3,6 +3,10 @@ package io.tidelog.system.history;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
+import io.tidelog.cloud.object.BucketMarkers;
+import io.tidelog.cloud.object.ByteArrayBody;
+import io.tidelog.cloud.object.ObjectStore.ObjectSummary;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.local.LocalNode;
@@ -23,6 +27,15 @@ import org.junit.jupiter.api.io.TempDir;
 final class WrongBucketTest {
   @Test
   void aBrokerKeepsItsRecordsInTheWalUntilItsBucketIsCorrected(@TempDir Path directory) {
+    verifyUploadsAreRefused(directory, false, "do not name the bucket of cluster");
+  }
+
+  @Test
+  void aBrokerUploadsNothingToACopyOfTheBucket(@TempDir Path directory) {
+    verifyUploadsAreRefused(directory, true, "name different copies of the bucket");
+  }
+
+  private static void verifyUploadsAreRefused(Path directory, boolean copyMarker, String expectedError) {
     try (TestCluster cluster = TestCluster.startCluster(1, Map.of("flush.interval.ms", "200"));
         var ports = PortRange.acquireRange()) {
       Map<String, String> entries = new HashMap<>(cluster.getCluster().getClientEntries());
@@ -34,6 +47,13 @@ final class WrongBucketTest {
       var settings = new Settings(entries);
       try (var _ = ObjectServiceNode.startNode(settings, new PrometheusRegistry());
           var wrongBucket = new S3ObjectStore(settings, "test", 1)) {
+        List<String> markerKeys = new ArrayList<>();
+        if (copyMarker) {
+          try (var admin = cluster.createClusterAdmin()) {
+            markerKeys.add(new BucketMarkers(wrongBucket, admin.fetchView().clusterId()).getKey(0));
+          }
+          wrongBucket.putObject(markerKeys.getFirst(), new ByteArrayBody(new byte[1])).join();
+        }
         LocalNode broker = cluster.getBroker(0);
         broker.killProcess();
         cluster
@@ -46,14 +66,15 @@ final class WrongBucketTest {
             "the broker logs the mismatch",
             () ->
                 assertDoesNotThrow(() -> Files.readString(broker.getLogFile()))
-                    .contains("do not name the bucket of cluster"));
+                    .contains(expectedError));
         assertEquals(NodeHttpClient.Health.NOT_READY, broker.checkHealth());
 
         broker.killProcess();
         cluster.getCluster().setOverride("broker/object.endpoints", ownEndpoints);
         broker.restartProcess();
         topic.verifyRecords();
-        assertEquals(List.of(), wrongBucket.listObjects("", null).join().objects());
+        // The kill may have interrupted a probe of the copy.
+        assertEquals(markerKeys, wrongBucket.listObjects("", null).join().objects().stream().map(ObjectSummary::key).filter(key -> !(copyMarker && key.startsWith("access-probe-"))).toList());
       }
     }
   }
