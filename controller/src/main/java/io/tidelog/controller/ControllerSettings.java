@@ -25,7 +25,7 @@ public final class ControllerSettings {
           60_000,
           0,
           86_400_000,
-          "The time between the leader's backups of its state to the object store. An object is deleted only once the latest backup does not need it. With 0, a backup is written only when a deletion waits for one.");
+          "The time between the leader's backups of its state to the object store. An object is deleted only once the latest backup does not need it. With 0, a backup is written only when a deletion or an abandoned WAL waits for one.");
 
   private ControllerSettings() {}
 }

@@ -45,7 +45,7 @@ public final class Leadership implements AutoCloseable {
         new ClockAgreement(scheduler, hostId, followerIds, () -> state.getFleet().getBrokers());
     jobTimes = new JobTimeCheck(clocks, state::getVersion);
     this.supervisor = supervisor;
-    supervisor.startSupervision();
+    supervisor.startSupervision(backups::isWalLossStored);
   }
 
   /** See {@link Supervisor#findRefusal}. */

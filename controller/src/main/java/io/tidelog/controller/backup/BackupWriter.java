@@ -1,5 +1,6 @@
 package io.tidelog.controller.backup;
 
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.history.MaintenanceJob;
@@ -35,6 +36,7 @@ public final class BackupWriter implements AutoCloseable {
   private final long intervalMs;
   private final LongConsumer onBackupCurrent;
   private Set<ObjectId> deletableObjectIds = Set.of();
+  private List<Long> storedLostWalEpochs = List.of();
   private long storedVersion;
   private long requiredVersion;
   private int failureCount;
@@ -66,6 +68,11 @@ public final class BackupWriter implements AutoCloseable {
     long version = source.getAppliedIndex();
     requiredVersion = Math.max(requiredVersion, Math.min(version, request.requiredBackupVersion()));
     return new Indexes(state.runQuery(request).indexes(), version, storedVersion);
+  }
+
+  /** Returns whether a backup of this term has the WAL as lost. */
+  public boolean isWalLossStored(long walEpoch) {
+    return storedLostWalEpochs.contains(walEpoch);
   }
 
   public List<String> listProblems() {
@@ -129,10 +136,12 @@ public final class BackupWriter implements AutoCloseable {
     if (current) {
       onBackupCurrent.accept(timeMs);
     }
+    List<Long> lostWalEpochs = state.getFleet().getWals().stream().filter(Wal::isLost).map(Wal::walEpoch).toList();
     boolean intervalElapsed = intervalMs > 0 && scheduler.getTimeNs() - dueTimeNs >= 0;
     if (current
         || !(intervalElapsed
             || deletionWithheld
+            || !storedLostWalEpochs.containsAll(lostWalEpochs)
             || storedVersion < requiredVersion
             || source.isBackupRequired())) {
       scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
@@ -145,6 +154,7 @@ public final class BackupWriter implements AutoCloseable {
         _ -> {
           deletableObjectIds = unlinkedObjectIds;
           deletionWithheld = false;
+          storedLostWalEpochs = lostWalEpochs;
           storedVersion = version;
           failureCount = 0;
           source.onBackupStored(version);

@@ -2,6 +2,7 @@ package io.tidelog.controller.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.LongPredicate;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
@@ -56,11 +57,17 @@ final class RecoveryManager {
     this.detector = detector;
   }
 
-  void reconcileRecoveries() {
+  /**
+   * A lost WAL that owns partitions gets no recoverer until {@code isWalLossStored}: a lossy restore
+   * of an earlier backup would reopen them at the same offsets again.
+   */
+  void reconcileRecoveries(LongPredicate isWalLossStored) {
     FleetTable fleet = context.getFleet();
     recoveriesByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);
     for (Wal wal : fleet.getWals()) {
+      boolean awaitsBackup = wal.isLost() && context.getOwnedCount(wal) > 0 && !isWalLossStored.test(wal.walEpoch());
       if (wal.phase() == Wal.Phase.REVOKED
+          && !awaitsBackup
           && !context.getPartitions().getTailIds(wal.walEpoch()).isEmpty()
           && !context.isPending(new RecovererKey(wal.walEpoch()))) {
         Recovery recovery =

@@ -1,5 +1,6 @@
 package io.tidelog.controller.supervisor;
 
+import java.util.function.LongPredicate;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
@@ -53,6 +54,7 @@ public final class Supervisor implements AutoCloseable {
   private final CapacityEstimator capacities;
   private final StallReports stalls;
   private final DegradationManager degradations;
+  private LongPredicate isWalLossStored = _ -> false;
   private long tickCount;
 
   /** Whether brokers, WALs or volumes may have changed; a handoff alone changes none of them. */
@@ -97,7 +99,9 @@ public final class Supervisor implements AutoCloseable {
     autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, provisioner);
   }
 
-  public void startSupervision() {
+  /** {@code isWalLossStored} returns whether the latest backup has a walEpoch as lost. */
+  public void startSupervision(LongPredicate isWalLossStored) {
+    this.isWalLossStored = isWalLossStored;
     attempts.trackExistingAttempts();
     volumeAuditor.scheduleAudit();
     context.scheduleMs(0, this::runTick);
@@ -211,7 +215,7 @@ public final class Supervisor implements AutoCloseable {
   private void reconcileState() {
     detector.reconcileSessions();
     attempts.reconcileAttempts();
-    recoveries.reconcileRecoveries();
+    recoveries.reconcileRecoveries(isWalLossStored);
     takeovers.reconcileTakeovers();
     moveQueue.dispatchMoves();
     events.reconcileEvents();

@@ -50,6 +50,7 @@ final class SimulatedFleet {
   private static final long PROBE_TIMEOUT_MS = 300;
   private static final long TIMEOUT_MS = 300_000;
 
+  boolean walLossStored = true;
   final ManualScheduler scheduler = new ManualScheduler();
   final ClusterState state = new ClusterState();
   final RandomGenerator random;
@@ -314,7 +315,7 @@ final class SimulatedFleet {
             this::probeBroker,
             this::resizeFleet,
             new SupervisorMetrics(new PrometheusRegistry()));
-    started.startSupervision();
+    started.startSupervision(_ -> walLossStored);
     return started;
   }
 

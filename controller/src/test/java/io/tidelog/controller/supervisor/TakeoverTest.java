@@ -185,6 +185,19 @@ class TakeoverTest {
   }
 
   @Test
+  void reopensPartitionsOfAbandonedWalOnlyAfterABackup() {
+    fleet.walLossStored = false;
+    fleet.volumes.destroyVolume(wal.volumeId());
+    killVictimAndGetRecovererId();
+    fleet.submitCommand(new OperatorCommand.AbandonWal(wal.walEpoch()));
+    fleet.scheduler.runFor(20_000);
+
+    assertEquals(70, fleet.describeCluster().unavailablePartitionCount());
+    fleet.walLossStored = true;
+    assertTrue(fleet.runUntil(fleet::isAvailable) <= 1000);
+  }
+
+  @Test
   void drainsBrokerWhileAnotherWalCannotBeRecovered() {
     fleet.volumes.destroyVolume(wal.volumeId());
     killVictimAndGetRecovererId();

@@ -189,6 +189,28 @@ public final class PartitionTable {
     }
   }
 
+  /** Seals each open tail of a lost WAL without a holder, and adds another lost tail after it. */
+  void appendLostTails(long walEpoch) {
+    for (long partitionId : List.copyOf(getOwnedIds(walEpoch))) {
+      Partition partition = getPartition(partitionId);
+      int leaderEpoch = getRow(partitionId).lastLeaderEpoch() + 1;
+      List<Tail> tails = new ArrayList<>(partition.tails());
+      LostRange sealedRange = LostRange.of(tails.getLast());
+      tails.add(tails.removeLast().withEnd(sealedRange.endOffset(), List.of()));
+      tails.add(new Tail(leaderEpoch, walEpoch, sealedRange.endOffset(), Tail.OPEN_END));
+      rows.put(partitionId, new Row(partition, leaderEpoch));
+      putPartition(
+          new Partition(
+              partitionId,
+              leaderEpoch,
+              walEpoch,
+              null,
+              partition.logStartOffset(),
+              List.copyOf(tails),
+              Stream.concat(partition.lostRanges().stream(), Stream.of(sealedRange, LostRange.of(tails.getLast()))).distinct().toList()));
+    }
+  }
+
   /** Makes the transactions whose markers may be in the WAL count as committed once it is lost. */
   void commitTransactionsIfLost(long walEpoch) {
     for (long partitionId : List.copyOf(getTailIds(walEpoch))) {

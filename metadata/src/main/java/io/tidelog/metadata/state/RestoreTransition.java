@@ -25,6 +25,7 @@ final class RestoreTransition {
     for (Broker broker : List.copyOf(tables.fleet.getBrokers())) {
       new BrokerTransitions(tables).fenceBroker(broker.brokerId(), broker.brokerEpoch());
     }
+    List<Wal> previouslyLostWals = tables.fleet.getWals().stream().filter(Wal::isLost).toList();
     for (Wal wal : List.copyOf(tables.fleet.getWals())) {
       if (!wal.isLost()) {
         tables.partitions.commitTransactionsIfLost(wal.walEpoch());
@@ -38,6 +39,8 @@ final class RestoreTransition {
       }
     }
     tables.partitions.skipLeaderEpochs(SKIPPED_LEADER_EPOCH_COUNT);
+    // The lost decisions may have reopened these WALs' partitions after their lost ranges.
+    previouslyLostWals.forEach(wal -> tables.partitions.appendLostTails(wal.walEpoch()));
     raiseFeatureLevel(tables.topics);
   }
 

@@ -3,6 +3,10 @@ package io.tidelog.metadata.state;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.io.ByteArrayInputStream;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Volume;
@@ -169,6 +173,19 @@ class FleetTransitionsTest {
         Status.STALE_EPOCH, new BrokerCommand.CommitWalEnd(walEpoch, replacedEpoch, 4096));
     fixture.movePartition(partitionId, secondWalEpoch, Wal.LOST_OFFSET_COUNT);
     assertTrue(fixture.getWal(walEpoch).isLost());
+  }
+
+  @Test
+  void aLossyRestoreSkipsTheOffsetsThatMayHaveFollowedAnAbandonedWal() throws IOException {
+    fixture.fenceBroker(0);
+    fixture.applyCommand(new OperatorCommand.AbandonWal(walEpoch));
+
+    var restored = new ClusterState();
+    restored.loadBackup(new ByteArrayInputStream(fixture.state.encodeSnapshot()));
+
+    Partition partition = restored.getPartitions().getPartition(partitionId);
+    assertEquals(2L * Wal.LOST_OFFSET_COUNT, LostRange.of(partition.tails().getLast()).endOffset());
+    assertEquals(2L * Wal.LOST_OFFSET_COUNT, LostRange.skipLostOffsets(partition.lostRanges(), 0));
   }
 
   private Volume getVolume() {
