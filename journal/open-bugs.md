@@ -17,8 +17,6 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | control-4 | Not tried | `findings/control/last_registration_sets_retention.py` |
 | operator-1 | See [operator-1.md](operator-1.md) | That of control-4 |
 | control-1 | Not tried | None in CI: `findings/control/one_machine_outvotes_others.py` takes 11 minutes |
-| bucket-2 | Not tried | `findings/bucket/outdated_bucket_after_move.py` |
-| bucket-1 | Not tried | None in CI: `findings/bucket/rollback_after_lossy_restore.py` needs a build of `8f42828f` |
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
 | coordinators-3 | See [coordinators-3.md](coordinators-3.md) | `ClockAgreementTest.storesNoEarlyTimeIfASlowHostStartsAlone` |
 | J13 | See [J13.md](J13.md) | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
@@ -26,7 +24,6 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
 | J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
 | recovery-5 | See [recovery-5.md](recovery-5.md) | `StoredClusterTest.aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart` |
-| bucket-5 | Not tried | `findings/bucket/lossy_restore_after_abandon.py` |
 | J12 | See [J12.md](J12.md) | `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning` |
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
 | owners-3 | Not tried | None in CI: `findings/owners/previous-release-keeps-checksum` needs a build of `8f42828f` |

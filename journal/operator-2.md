@@ -34,7 +34,7 @@ These paths give up a copy:
 
 One GET for each endpoint and store in every 10 s with traffic, which delays that request. Uploads now fail while all GETs
 do. A server that is replaced behind its URL can still take uploads for 10 s. Before the markers exist, a wrong order of
-endpoints is not detected.
+endpoints is not detected. A copy of the bucket has the markers too: see `bucket-2.md`.
 
 ## Test
 

@@ -16,7 +16,7 @@ entirely starts at 0 when it is created again, with a new topic id, like any re-
 
 ## Cost
 
-An earlier release ignores `firstOffset`. After a lossy restore with this release, every node must run this release. Other
+An earlier release ignores `firstOffset`. A lossy restore therefore raises the feature level (`bucket-1.md`). Other
 states have 0 there, so their commands keep their effect.
 
 ## Test

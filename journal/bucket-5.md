@@ -1,0 +1,27 @@
+# bucket-5: a lossy restore reused the offsets that followed an `abandon-wal`
+
+## Finding
+
+The independent test of the bucket and restore fixes abandoned a WAL, wrote 1,000 records, and lost the controller and both mirror
+volumes before the next backup. After the restore, the same offsets were acknowledged again.
+
+## Cause
+
+`abandon-wal` and the restore both skipped 2^30 offsets from the same start. A larger constant would only fail after more abandoned WALs.
+
+## Fix
+
+A lost WAL that owns partitions gets a recoverer only after the leader has stored a backup with that loss, which it does at once.
+A lossy restore that finds such a WAL assumes that its partitions reopened, and adds a second lost tail of 2^30 offsets.
+
+## Cost
+
+After `abandon-wal` or a lossy restore, partitions reopen about a second later, and stay offline while backups fail.
+
+By reading, one case remains: a recoverer uploads the lost tail and is replaced before its handoff, so its successor skips
+2^30 offsets again. A lossy restore before the next backup continues at that same offset.
+
+## Test
+
+`FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsThatMayHaveFollowedAnAbandonedWal`, and the supervisor's
+`TakeoverTest.reopensPartitionsOfAbandonedWalOnlyAfterABackup`.
