@@ -15,6 +15,9 @@ Before a broker's store first writes to an endpoint, it puts a random key there 
 bucket (`BucketProbes`). If the leader finds the marker but not the key, every PUT fails with `DENIED`, and the records stay in the
 WAL. The broker writes and the leader reads, so a live replica of the cluster's bucket fails too.
 
+The first attempt required an answer to the PUT, and failed `ObjectStoreFaultTest`, which loses every answer. The broker now keeps the
+key for its retries, and also continues once it can read it.
+
 ## Cost
 
 One PUT, GET and DELETE for each endpoint and writing store of a broker process. Its first upload waits while no leader can read the bucket.

@@ -1,5 +1,6 @@
 package io.tidelog.cloud.object;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ public final class BucketProbes {
   private final ObjectStore store;
   private final Function<String, CompletableFuture<Boolean>> isMissingAtLeader;
   private final Map<Integer, CompletableFuture<Void>> probesByEndpointIndex = new HashMap<>();
+  private final Map<Integer, String> keysByEndpointIndex = new ConcurrentHashMap<>();
 
   /** {@code isMissingAtLeader} returns the leader's result of {@link #isProbeMissing} for a key. */
   public BucketProbes(
@@ -51,21 +53,18 @@ public final class BucketProbes {
     return probe;
   }
 
+  /** A PUT that failed may have been applied, or be applied later, so a retry uses the same key. */
   private CompletableFuture<Void> sendProbe(int endpointIndex) {
-    String key = createKey(endpointIndex);
-    return store
-        .putObject(key, new ByteArrayBody(new byte[1]))
-        .thenCompose(
-            _ ->
-                isMissingAtLeader
-                    .apply(key)
-                    .whenComplete(
-                        (_, _) -> {
-                          // A failed deletion leaves one byte, and must not prevent uploads.
-                          var _ = store.deleteObjects(List.of(key));
-                        }))
+    String key = keysByEndpointIndex.computeIfAbsent(endpointIndex, this::createKey);
+    CompletableFuture<Void> put = store.putObject(key, new ByteArrayBody(new byte[1]));
+    return put.exceptionallyCompose(
+            _ -> store.readRange(key, 0, 1).thenAccept(ByteBuf::release).exceptionallyCompose(_ -> put))
+        .thenCompose(_ -> isMissingAtLeader.apply(key))
         .thenAccept(
             missing -> {
+              keysByEndpointIndex.remove(endpointIndex);
+              // A failed deletion leaves one byte, and must not prevent uploads.
+              var _ = store.deleteObjects(List.of(key));
               if (missing) {
                 throw new ObjectStoreException(
                     Kind.DENIED,
