@@ -16,9 +16,14 @@ A lossy restore that finds such a WAL assumes that its partitions reopened, and 
 
 ## Cost
 
-After `abandon-wal` or a lossy restore, partitions reopen about a second later, and stay offline while backups fail.
+After `abandon-wal` or a lossy restore, partitions reopen about a second later.
 
-By reading, one case remains: a recoverer uploads the lost tail and is replaced before its handoff, so its successor skips
+## What stays open
+
+The first attempt waited until a backup succeeded. It failed `AbandonWalTest`, which requires partitions to reopen during an outage of
+the bucket. A failed backup therefore ends the wait too, and a lossy restore before the next stored one still reuses offsets.
+
+By reading, another case remains: a recoverer uploads the lost tail and is replaced before its handoff, so its successor skips
 2^30 offsets again. A lossy restore before the next backup continues at that same offset.
 
 ## Test

@@ -3,10 +3,10 @@ package io.tidelog.controller;
 import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.controller.backup.BackupSource;
+import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.client.ControllerProtocol;
 import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
 import io.tidelog.controller.client.ControllerProtocol.LeaderTerm;
@@ -91,7 +91,9 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
         });
     server.addHandler(
         ControllerProtocol.IS_BUCKET_PROBE_MISSING,
-        key -> callLeadership(_ -> backups.isProbeMissing(log.getClusterState().getFleet().getClusterId(), key)));
+        key ->
+            callLeadership(
+                _ -> backups.isProbeMissing(log.getClusterState().getFleet().getClusterId(), key)));
     server.addHandler(ControllerProtocol.QUERY, request -> answerQuery(raftMember, request));
     server.addHandler(
         ControllerProtocol.POLL_UPDATE, poll -> callLeadership(leader -> leader.pollUpdate(poll)));

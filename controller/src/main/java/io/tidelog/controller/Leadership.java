@@ -45,7 +45,7 @@ public final class Leadership implements AutoCloseable {
         new ClockAgreement(scheduler, hostId, followerIds, () -> state.getFleet().getBrokers());
     jobTimes = new JobTimeCheck(clocks, state::getVersion);
     this.supervisor = supervisor;
-    supervisor.startSupervision(backups::isWalLossStored);
+    supervisor.startSupervision(backups::mayRecoverLostWal);
   }
 
   /** See {@link Supervisor#findRefusal}. */

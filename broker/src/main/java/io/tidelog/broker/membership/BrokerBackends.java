@@ -1,10 +1,9 @@
 package io.tidelog.broker.membership;
 
-import io.tidelog.cloud.object.BucketProbes;
-import io.tidelog.cloud.object.ObjectStoreException;
-import java.util.concurrent.TimeUnit;
 import io.netty.channel.EventLoop;
+import io.tidelog.cloud.object.BucketProbes;
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.cloud.object.VerifiedObjectStore;
 import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.cloud.volume.VolumeBackend;
@@ -16,6 +15,7 @@ import io.tidelog.controller.client.RpcControllerClient;
 import io.tidelog.controller.client.SessionClient;
 import io.tidelog.rpc.RpcServer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Opens the services outside a broker. The broker closes them. */
 public interface BrokerBackends {
@@ -69,7 +69,11 @@ public interface BrokerBackends {
 
     private CompletableFuture<Boolean> isBucketProbeMissing(String key) {
       return controller
-          .thenCompose(client -> client.isBucketProbeMissing(key).orTimeout(BUCKET_PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS))
+          .thenCompose(
+              client ->
+                  client
+                      .isBucketProbeMissing(key)
+                      .orTimeout(BUCKET_PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS))
           .exceptionally(
               failure -> {
                 throw new ObjectStoreException(

@@ -1,6 +1,5 @@
 package io.tidelog.cloud.object;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import java.util.HashMap;
@@ -8,11 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
- * Distinguishes the cluster's bucket from a copy, which has the same {@link BucketMarkers}. A broker
- * writes a random key, and the controller leader reads it from its own bucket. Thread-safe.
+ * Distinguishes the cluster's bucket from a copy, which has the same {@link BucketMarkers}. A
+ * broker writes a random key, and the controller leader reads it from its own bucket. Thread-safe.
  */
 public final class BucketProbes {
   private static final String KEY_PREFIX = "access-probe-";
@@ -58,7 +58,11 @@ public final class BucketProbes {
     String key = keysByEndpointIndex.computeIfAbsent(endpointIndex, this::createKey);
     CompletableFuture<Void> put = store.putObject(key, new ByteArrayBody(new byte[1]));
     return put.exceptionallyCompose(
-            _ -> store.readRange(key, 0, 1).thenAccept(ByteBuf::release).exceptionallyCompose(_ -> put))
+            _ ->
+                store
+                    .readRange(key, 0, 1)
+                    .thenAccept(ByteBuf::release)
+                    .exceptionallyCompose(_ -> put))
         .thenCompose(_ -> isMissingAtLeader.apply(key))
         .thenAccept(
             missing -> {

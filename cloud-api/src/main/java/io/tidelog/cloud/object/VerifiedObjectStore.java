@@ -1,12 +1,12 @@
 package io.tidelog.cloud.object;
 
-import java.util.function.IntFunction;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.common.Completions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,7 +35,10 @@ public final class VerifiedObjectStore implements ObjectStore {
 
   /** Each put also waits for {@code verifyPutEndpoint}, which receives the endpoint's index. */
   public VerifiedObjectStore(
-      ObjectStore store, CompletableFuture<String> clusterId, LongSupplier clockNs, IntFunction<CompletableFuture<Void>> verifyPutEndpoint) {
+      ObjectStore store,
+      CompletableFuture<String> clusterId,
+      LongSupplier clockNs,
+      IntFunction<CompletableFuture<Void>> verifyPutEndpoint) {
     this.verifyPutEndpoint = verifyPutEndpoint;
     this.store = store;
     this.clockNs = clockNs;

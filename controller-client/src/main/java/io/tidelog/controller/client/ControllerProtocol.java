@@ -44,7 +44,10 @@ public final class ControllerProtocol {
   static final RpcMethod<Void, Long> PING =
       new RpcMethod<>("broker.ping.v1", Void.class, Long.class);
 
-  /** The term in which a controller leads the cluster with {@code clusterId}. {@code servesBucketProbes} is false for a release without {@link #IS_BUCKET_PROBE_MISSING}. */
+  /**
+   * The term in which a controller leads the cluster with {@code clusterId}. {@code
+   * servesBucketProbes} is false for a release without {@link #IS_BUCKET_PROBE_MISSING}.
+   */
   public record LeaderTerm(long term, String clusterId, boolean servesBucketProbes) {
     public static final LeaderTerm NONE = new LeaderTerm(NOT_LEADER, "", false);
   }

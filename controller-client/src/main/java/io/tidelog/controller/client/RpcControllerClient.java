@@ -2,7 +2,6 @@ package io.tidelog.controller.client;
 
 import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 
-import java.util.HashSet;
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Address;
 import io.tidelog.common.Scheduler;
@@ -22,6 +21,7 @@ import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.RpcMethod;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -103,14 +103,17 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     return callLeader(ControllerProtocol.POLL_UPDATE, poll, update -> update);
   }
 
-  /** Returns false if the leader's release lacks {@link ControllerProtocol#IS_BUCKET_PROBE_MISSING}. */
+  /**
+   * Returns false if the leader's release lacks {@link ControllerProtocol#IS_BUCKET_PROBE_MISSING}.
+   */
   public CompletableFuture<Boolean> isBucketProbeMissing(String key) {
     return startCall(
         new Call<Boolean, Boolean>(
             address ->
                 addressesWithoutBucketProbes.contains(address)
                     ? CompletableFuture.completedFuture(false)
-                    : rpcClient.callMethod(address, ControllerProtocol.IS_BUCKET_PROBE_MISSING, key, CALL_TIMEOUT_MS),
+                    : rpcClient.callMethod(
+                        address, ControllerProtocol.IS_BUCKET_PROBE_MISSING, key, CALL_TIMEOUT_MS),
             Function.identity()));
   }
 

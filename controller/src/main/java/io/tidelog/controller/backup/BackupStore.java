@@ -1,8 +1,8 @@
 package io.tidelog.controller.backup;
 
-import io.tidelog.cloud.object.BucketProbes;
 import io.netty.buffer.ByteBufInputStream;
 import io.tidelog.cloud.object.BucketMarkers;
+import io.tidelog.cloud.object.BucketProbes;
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;

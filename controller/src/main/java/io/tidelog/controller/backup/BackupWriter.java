@@ -1,10 +1,10 @@
 package io.tidelog.controller.backup;
 
-import io.tidelog.metadata.model.Wal;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.HistoryQuery.DescribeIndexes;
 import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
 import io.tidelog.metadata.protocol.HistoryQuery.FoundJob;
@@ -70,9 +70,12 @@ public final class BackupWriter implements AutoCloseable {
     return new Indexes(state.runQuery(request).indexes(), version, storedVersion);
   }
 
-  /** Returns whether a backup of this term has the WAL as lost. */
-  public boolean isWalLossStored(long walEpoch) {
-    return storedLostWalEpochs.contains(walEpoch);
+  /**
+   * Returns whether a backup of this term has the WAL as lost, or the last backup has failed.
+   * Partitions must reopen during an outage of the bucket too.
+   */
+  public boolean mayRecoverLostWal(long walEpoch) {
+    return storedLostWalEpochs.contains(walEpoch) || failureCount > 0;
   }
 
   public List<String> listProblems() {
@@ -136,7 +139,8 @@ public final class BackupWriter implements AutoCloseable {
     if (current) {
       onBackupCurrent.accept(timeMs);
     }
-    List<Long> lostWalEpochs = state.getFleet().getWals().stream().filter(Wal::isLost).map(Wal::walEpoch).toList();
+    List<Long> lostWalEpochs =
+        state.getFleet().getWals().stream().filter(Wal::isLost).map(Wal::walEpoch).toList();
     boolean intervalElapsed = intervalMs > 0 && scheduler.getTimeNs() - dueTimeNs >= 0;
     if (current
         || !(intervalElapsed

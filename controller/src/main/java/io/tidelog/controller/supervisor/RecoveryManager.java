@@ -2,7 +2,6 @@ package io.tidelog.controller.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.LongPredicate;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
@@ -11,6 +10,7 @@ import io.tidelog.metadata.state.PartitionTable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,14 +58,15 @@ final class RecoveryManager {
   }
 
   /**
-   * A lost WAL that owns partitions gets no recoverer until {@code isWalLossStored}: a lossy restore
-   * of an earlier backup would reopen them at the same offsets again.
+   * A lost WAL that owns partitions gets no recoverer until {@code mayRecoverLostWal}: a lossy
+   * restore of an earlier backup would reopen them at the same offsets again.
    */
-  void reconcileRecoveries(LongPredicate isWalLossStored) {
+  void reconcileRecoveries(LongPredicate mayRecoverLostWal) {
     FleetTable fleet = context.getFleet();
     recoveriesByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);
     for (Wal wal : fleet.getWals()) {
-      boolean awaitsBackup = wal.isLost() && context.getOwnedCount(wal) > 0 && !isWalLossStored.test(wal.walEpoch());
+      boolean awaitsBackup =
+          wal.isLost() && context.getOwnedCount(wal) > 0 && !mayRecoverLostWal.test(wal.walEpoch());
       if (wal.phase() == Wal.Phase.REVOKED
           && !awaitsBackup
           && !context.getPartitions().getTailIds(wal.walEpoch()).isEmpty()

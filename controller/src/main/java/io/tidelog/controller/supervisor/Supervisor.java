@@ -1,6 +1,5 @@
 package io.tidelog.controller.supervisor;
 
-import java.util.function.LongPredicate;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,7 @@ public final class Supervisor implements AutoCloseable {
   private final CapacityEstimator capacities;
   private final StallReports stalls;
   private final DegradationManager degradations;
-  private LongPredicate isWalLossStored = _ -> false;
+  private LongPredicate mayRecoverLostWal = _ -> false;
   private long tickCount;
 
   /** Whether brokers, WALs or volumes may have changed; a handoff alone changes none of them. */
@@ -99,9 +99,9 @@ public final class Supervisor implements AutoCloseable {
     autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, provisioner);
   }
 
-  /** {@code isWalLossStored} returns whether the latest backup has a walEpoch as lost. */
-  public void startSupervision(LongPredicate isWalLossStored) {
-    this.isWalLossStored = isWalLossStored;
+  /** {@code mayRecoverLostWal} returns false for a walEpoch whose loss awaits a backup. */
+  public void startSupervision(LongPredicate mayRecoverLostWal) {
+    this.mayRecoverLostWal = mayRecoverLostWal;
     attempts.trackExistingAttempts();
     volumeAuditor.scheduleAudit();
     context.scheduleMs(0, this::runTick);
@@ -215,7 +215,7 @@ public final class Supervisor implements AutoCloseable {
   private void reconcileState() {
     detector.reconcileSessions();
     attempts.reconcileAttempts();
-    recoveries.reconcileRecoveries(isWalLossStored);
+    recoveries.reconcileRecoveries(mayRecoverLostWal);
     takeovers.reconcileTakeovers();
     moveQueue.dispatchMoves();
     events.reconcileEvents();

@@ -207,7 +207,11 @@ public final class PartitionTable {
               null,
               partition.logStartOffset(),
               List.copyOf(tails),
-              Stream.concat(partition.lostRanges().stream(), Stream.of(sealedRange, LostRange.of(tails.getLast()))).distinct().toList()));
+              Stream.concat(
+                      partition.lostRanges().stream(),
+                      Stream.of(sealedRange, LostRange.of(tails.getLast())))
+                  .distinct()
+                  .toList()));
     }
   }
 

@@ -2,12 +2,12 @@ package io.tidelog.metadata.state;
 
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
-import java.util.HashMap;
-import java.util.Map;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Turns a backup into a state that the cluster can continue from. The cluster ran on after the

@@ -3,13 +3,12 @@ package io.tidelog.system.history;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.ArrayList;
-import io.tidelog.cloud.object.BucketMarkers;
-import io.tidelog.cloud.object.ByteArrayBody;
-import io.tidelog.cloud.object.ObjectStore.ObjectSummary;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cloud.object.BucketMarkers;
+import io.tidelog.cloud.object.ByteArrayBody;
+import io.tidelog.cloud.object.ObjectStore.ObjectSummary;
 import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.object.ObjectServiceNode;
@@ -18,6 +17,7 @@ import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,8 @@ final class WrongBucketTest {
     verifyUploadsAreRefused(directory, true, "name different copies of the bucket");
   }
 
-  private static void verifyUploadsAreRefused(Path directory, boolean copyMarker, String expectedError) {
+  private static void verifyUploadsAreRefused(
+      Path directory, boolean copyMarker, String expectedError) {
     try (TestCluster cluster = TestCluster.startCluster(1, Map.of("flush.interval.ms", "200"));
         var ports = PortRange.acquireRange()) {
       Map<String, String> entries = new HashMap<>(cluster.getCluster().getClientEntries());
@@ -74,7 +75,12 @@ final class WrongBucketTest {
         broker.restartProcess();
         topic.verifyRecords();
         // The kill may have interrupted a probe of the copy.
-        assertEquals(markerKeys, wrongBucket.listObjects("", null).join().objects().stream().map(ObjectSummary::key).filter(key -> !(copyMarker && key.startsWith("access-probe-"))).toList());
+        assertEquals(
+            markerKeys,
+            wrongBucket.listObjects("", null).join().objects().stream()
+                .map(ObjectSummary::key)
+                .filter(key -> !(copyMarker && key.startsWith("access-probe-")))
+                .toList());
       }
     }
   }
