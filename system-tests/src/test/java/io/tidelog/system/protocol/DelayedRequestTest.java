@@ -80,6 +80,10 @@ class DelayedRequestTest {
       beginTransaction(client, name, producer);
       assertEndTxnError(Errors.CONCURRENT_TRANSACTIONS, otherClient, commit);
       assertEndTxnError(Errors.NONE, otherClient, commit);
+
+      beginTransaction(client, name, producer);
+      beginTransaction(otherClient, name, producer);
+      assertEndTxnError(Errors.CONCURRENT_TRANSACTIONS, otherClient, abort);
     }
   }
 
