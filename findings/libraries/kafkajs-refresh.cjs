@@ -1,14 +1,14 @@
 // Usage: node kafkajs-refresh.cjs BOOTSTRAP trigger|control
-// A default producer starts a call of 10 records every INTERVAL_MS (5). KEYED=1 gives the records keys.
-// Each second it also sends one record to another existing topic: with "trigger" to one that it has not used, which refreshes its metadata.
+// A default producer starts a call of 10 records every 100 ms.
+// Every 20 ms it also sends one record to another existing topic: with "trigger" to one that it has not used, which refreshes its metadata.
 const { setTimeout: sleep } = require('node:timers/promises')
 const { Kafka, logLevel } = require('kafkajs')
 
-const REFRESH_COUNT = Number(process.env.REFRESH_COUNT ?? 15)
+const REFRESH_COUNT = 500
 const [bootstrap, mode] = process.argv.slice(2)
 const topic = `refresh-${process.pid}`
 const otherTopics = Array.from({ length: REFRESH_COUNT }, (_, index) => `${topic}-${index}`)
-const kafka = new Kafka({ brokers: [bootstrap], logLevel: logLevel[process.env.LOG_LEVEL ?? 'NOTHING'] })
+const kafka = new Kafka({ brokers: [bootstrap], logLevel: logLevel.NOTHING })
 
 async function readValues(admin) {
   const storedCount = (await admin.fetchTopicOffsets(topic)).reduce((sum, { high }) => sum + Number(high), 0)
@@ -35,16 +35,16 @@ async function main() {
   }
   const acknowledgedValues = [], calls = [], errorCounts = {}
   let maxLatencyMs = 0
-  const recordError = error => { errorCounts[error.message] = (errorCounts[error.message] ?? 0) + 1 }
+  const recordError = error => { errorCounts[error.name] = (errorCounts[error.name] ?? 0) + 1 }
   const timer = setInterval(() => {
     const values = Array.from({ length: 10 }, (_, index) => `${calls.length}-${index}`)
     const startMs = Date.now()
-    calls.push(producer.send({ topic, messages: values.map(value => ({ key: process.env.KEYED ? value : null, value })) })
+    calls.push(producer.send({ topic, messages: values.map(value => ({ key: value, value })) })
       .then(() => acknowledgedValues.push(...values), recordError)
       .then(() => { maxLatencyMs = Math.max(maxLatencyMs, Date.now() - startMs) }))
-  }, Number(process.env.INTERVAL_MS ?? 5))
+  }, 100)
   for (const name of otherTopics) {
-    await sleep(Number(process.env.REFRESH_INTERVAL_MS ?? 1000))
+    await sleep(20)
     calls.push(producer.send({ topic: name, messages: [{ value: 'other' }] }).catch(recordError))
   }
   await sleep(1000)

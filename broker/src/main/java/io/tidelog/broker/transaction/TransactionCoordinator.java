@@ -131,8 +131,10 @@ final class TransactionCoordinator {
                 transactionalId,
                 current -> {
                   TransactionRecord next = rules.addPartitions(current, producer, partitionIds);
-                  if (connectionId != null && shard.bindConnection(transactionalId, connectionId)
-                      && current != null && current.state() == TransactionRecord.State.ONGOING) {
+                  if (connectionId != null
+                      && shard.bindConnection(transactionalId, connectionId)
+                      && current != null
+                      && current.state() == TransactionRecord.State.ONGOING) {
                     // Either connection may be the abandoned one, so neither stays bound.
                     shard.bindConnection(transactionalId, "");
                   }
