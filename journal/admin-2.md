@@ -12,3 +12,5 @@ Tests: `StaleAdminRequestTest.*ThatTheLocalViewLacks`.
 
 **Replaced script.** Since [control-2](control-2.md), a request that waits over a second while its resource changes gets `NOT_CONTROLLER`, at which
 `stale_view_changes.py` ends with 2. `findings/admin/stale_view_changes_with_retry.py` repeats it once and keeps every check. It shows the bug at `8f42828f`.
+The independent check found it as strict about wrong results, but no change in it succeeds at a stale view any more.
+Only `StaleAdminRequestTest` covers that case.

@@ -14,20 +14,26 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J15 | See [J15.md](J15.md) | `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord` |
 | J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |
 | J35 | See [J35.md](J35.md) | `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` |
-| control-4 | Not tried | `findings/control/last_registration_sets_retention.py` |
-| operator-1 | See [operator-1.md](operator-1.md) | That of control-4 |
-| control-1 | Not tried | None in CI: `findings/control/one_machine_outvotes_others.py` takes 11 minutes |
+| recheck-1 | Not tried | `findings/recheck/queued_change_undoes_later_one.py` |
+| recheck-2 | Not tried | `findings/recheck/recovering-broker-downgrades-client` |
+| recheck-3 | Not tried | `findings/recheck/drain-through-controller-restart` |
+| recheck-4 | Not tried | `findings/recheck/refused-cancellation-ends-drain` |
+| recheck-5 | Not tried | `findings/recheck/scale-ignores-killed-broker` |
+| recheck-6 | Not tried | `findings/recheck/registration_refuses_change.py` |
+| libraries-4 | Not tried | `findings/libraries/producers-during-freeze` |
+| libraries-5 | Not tried | `findings/libraries/kafkajs-refresh` |
+| operator-1 | One case remains: see [control-4.md](control-4.md) | None: it equals a deliberate change after a scale-in |
+| control-1 | Fixed for one broker per machine: see [control-1.md](control-1.md) | None for the remaining cases |
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
 | coordinators-3 | See [coordinators-3.md](coordinators-3.md) | `ClockAgreementTest.storesNoEarlyTimeIfASlowHostStartsAlone` |
 | J13 | See [J13.md](J13.md) | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
-| listener-3 | Not tried | `findings/listener/throttled-closes-drop-other-records` |
 | clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
 | J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
 | recovery-5 | See [recovery-5.md](recovery-5.md) | `StoredClusterTest.aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart` |
 | bucket-5 | Partly fixed: see [bucket-5.md](bucket-5.md) | None for the remaining cases |
 | J12 | See [J12.md](J12.md) | `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning` |
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
-| owners-3 | Not tried | None in CI: `findings/owners/previous-release-keeps-checksum` needs a build of `8f42828f` |
+| owners-3 | The refusal is fixed: see [owners-3.md](owners-3.md) | None: the rest needs a build of `8f42828f` |
 | listener-2 | Not tried | `findings/listener/listings-during-takeover` |
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
 | coordinators-15 | See [coordinators-15.md](coordinators-15.md) | `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator` |
@@ -35,7 +41,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J38 | Not tried | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum` |
 | history-7 | Not tried | `findings/history/merge_extends_retention.py` |
 | history-8 | Not tried | `findings/history/merge_postpones_compaction.py` |
-| control-3 | Not tried | `findings/control/fast_clock_blocks_retention.py` |
+| control-3 | See [control-3.md](control-3.md) | `findings/control/fast_clock_blocks_retention.py` |
 | operator-17 | Not tried | `findings/operator/upgrade_never_erases.py` |
 | history-13 | Not tried | `findings/history/stale_prefetched_lookup.py` |
 | J44 | Not tried | `DeletedUserTest.refusesWritesOnAnOpenConnection`, for the deleted user only |
@@ -77,9 +83,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | fleet-13 | Not tried | `findings/fleet/healthy-broker-evacuated-after-burst` |
 | J16 | Not tried | That of fleet-13, which has the same symptom. The common cause is not proven |
 | record-2 | See [record-2.md](record-2.md) | None for what remains. One run of its script with a power loss of the partition's owner did not show it |
-| bucket-3 | Not tried | `findings/bucket/consumers_stop_at_lost_range.py` |
-| bucket-4 | Not tried | That of bucket-3 |
-| bucket-6 | Not tried | `findings/bucket/kafkajs_stops_at_empty_batch.py` |
+| bucket-6 | Fixed, except directly before a lost range: see [bucket-6.md](bucket-6.md) | None for the remaining case, which was found by reading |
 | J5 | Not tried | `findings/limits/send_offsets_hangs.py` |
 | clients-8 | Not tried | `findings/clients/kafka-python-offsets` |
 | clients-6 | Not tried | `findings/clients/admin-after-scale-in` |

@@ -103,7 +103,7 @@ public final class ChangeSubmitter {
                         }
                         if (result.status() == CommandResult.Status.CONFLICT && !mayRebase) {
                           throw Errors.NOT_CONTROLLER.exception(
-                              "The resource changed while this request waited for the controller. Repeat the request.");
+                              "The resource may have changed while this request waited for the controller. Repeat the request.");
                         }
                         return controller
                             .prepareRetry(result, deadlineNs)
