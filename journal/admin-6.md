@@ -28,3 +28,6 @@ protected from a wrong order.
 ## Test
 
 `ServiceOrderTest`, and `AbandonWalTest.statesLostOffsetsAndReusesNoneOfThem` for a real loss.
+
+The first version of `abandon-wal`'s check used only a listing, which may omit new volumes, so it refused once in a cluster that was 4 s old.
+It now asks about the cluster's other volumes first (`AbandonWalTest.needsNoForceWhileTheListingOmitsNewVolumes`).

@@ -15,6 +15,7 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Precondition;
@@ -73,7 +74,7 @@ public final class AbandonWalCommand implements Runnable {
         return;
       }
       if (!forced) {
-        requireMissingVolume(settings, wal, admin.fetchView().clusterId());
+        requireMissingVolume(settings, wal, admin.fetchView().clusterId(), cluster.volumes());
       }
       admin.submitCommand(
           new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)));
@@ -154,7 +155,8 @@ public final class AbandonWalCommand implements Runnable {
             tail.startOffset() + Wal.LOST_OFFSET_COUNT);
   }
 
-  private static void requireMissingVolume(Settings settings, Wal wal, String clusterId) {
+  private static void requireMissingVolume(
+      Settings settings, Wal wal, String clusterId, List<Volume> volumes) {
     EventLoopGroup group = Transport.createGroup("volumes", 1);
     try (VolumeManager manager =
         VolumeBackend.loadBackend(settings).openManager(settings, group.next())) {
@@ -165,6 +167,16 @@ public final class AbandonWalCommand implements Runnable {
       }
       // A wrong pool, region or address also reports that the volume does not exist.
       String serviceId = manager.getServiceId(wal.volumeId());
+      // A listing may omit new volumes, but only a listing has the mirror's.
+      for (Volume volume : volumes) {
+        String volumeId = volume.volumeId();
+        if (volumeId != null
+            && !volumeId.equals(wal.volumeId())
+            && manager.getServiceId(volumeId).equals(serviceId)
+            && manager.hasVolume(volumeId).orTimeout(1, TimeUnit.MINUTES).join()) {
+          return;
+        }
+      }
       if (manager.listVolumes().orTimeout(1, TimeUnit.MINUTES).join().stream()
           .noneMatch(
               volume ->

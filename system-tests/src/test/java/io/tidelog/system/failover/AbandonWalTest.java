@@ -179,6 +179,16 @@ class AbandonWalTest {
   }
 
   @Test
+  void needsNoForceWhileTheListingOmitsNewVolumes() {
+    try (var fixture = new FailoverFixture(3, Map.of("volume.listing.delay.ms", "600000"))) {
+      fixture.restoreBrokers();
+      var _ = fixture.createTopic(TOPIC, 1, 2);
+
+      fixture.waitUntilRemoved(abandonWalOfBroker2(fixture));
+    }
+  }
+
+  @Test
   void replaysACompactedTopicOnceAndStartsAfterALostBeginning() throws Exception {
     try (var fixture = new FailoverFixture(3, Map.of());
         var admin = Admin.create(Map.of("bootstrap.servers", fixture.cluster.getBootstrap()))) {
