@@ -266,6 +266,11 @@ class ConsumerGroupTest {
   private static int pinCoordinator(String groupId) {
     int brokerId = FIXTURE.findCoordinator(CoordinatorType.GROUP, groupId);
     FIXTURE.moveTopics(brokerId, Topic.CONSUMER_OFFSETS);
+    // A handoff that began before the reassignment still completes, and is then reversed.
+    FIXTURE.awaitReassignments();
+    FIXTURE.awaitPropagation(
+        Topic.CONSUMER_OFFSETS,
+        partitions -> partitions.stream().allMatch(partition -> partition.leaderId() == brokerId));
     return brokerId;
   }
 

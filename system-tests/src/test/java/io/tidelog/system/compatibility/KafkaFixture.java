@@ -4,6 +4,7 @@ import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import java.time.Duration;
@@ -104,6 +105,20 @@ public final class KafkaFixture implements AutoCloseable {
           name,
           partitions ->
               partitions.stream().allMatch(partition -> partition.leaderId() == brokerId));
+    }
+  }
+
+  /** Waits until no handoff is in progress, and each reassigned partition is on its broker. */
+  void awaitReassignments() {
+    try (var clusterAdmin = cluster.createClusterAdmin()) {
+      TestCluster.waitUntil(
+          "no partition moves",
+          () ->
+              clusterAdmin.describeCluster().movingPartitionCount() == 0
+                  && clusterAdmin
+                      .runQuery(new ClusterQuery.ListReassignments())
+                      .brokerIdByPartitionId()
+                      .isEmpty());
     }
   }
 
