@@ -11,7 +11,6 @@ import io.tidelog.metadata.protocol.BrokerCommand.Handoff;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,16 +28,7 @@ final class AttemptMonitor {
   /** How long a batch may go without a commit. A live source abandons an attempt sooner. */
   private static final long TIMEOUT_MS = 4_000;
 
-  /** How long after an abort its target is avoided. */
-  private static final long TARGET_BACKOFF_MS = 2_000;
-
-  /**
-   * How long takeovers and drains avoid that target, unless it accepts another handoff. One attempt
-   * takes 3 s.
-   */
-  private static final long FAILURE_EXPIRY_MS = 30_000;
-
-  /** How long a takeover's attempts keep planned moves from competing for their targets. */
+  /** How long after its first attempt, or its last commit, a takeover may delay planned moves. */
   private static final long TAKEOVER_PRIORITY_MS = 3_000;
 
   /** How long after an abort its source begins no planned move, so that pauses do not add up. */
@@ -57,12 +47,29 @@ final class AttemptMonitor {
     int committedCount;
   }
 
+  /** All attempts from one WAL that is not writable. It outlives their batches and recoverers. */
+  private static final class Takeover {
+    final long startTimeMs;
+    long progressTimeMs;
+
+    /** Whether an attempt has been aborted since the last commit. */
+    boolean failing;
+
+    Takeover(long startTimeMs) {
+      this.startTimeMs = startTimeMs;
+      progressTimeMs = startTimeMs;
+    }
+  }
+
   private final LeaderContext context;
   private final EventLog events;
   private final Map<Long, Batch> batchesBySourceWalEpoch = new TreeMap<>();
-  private final Map<Long, Long> failureExpiryMsByWalEpoch = new HashMap<>();
-  private final Set<Long> repeatedlyFailedWalEpochs = new HashSet<>();
-  private final Map<Long, Long> backoffEndMsByTarget = new HashMap<>();
+  private final Map<Long, Takeover> takeoversByWalEpoch = new HashMap<>();
+  private final TargetFailures takeoverTargetFailures = new TargetFailures();
+
+  /** Omits the repeated aborts of a takeover, whose cause may be the source. */
+  private final TargetFailures moveTargetFailures = new TargetFailures();
+
   private final Map<Long, Long> backoffEndMsBySource = new HashMap<>();
 
   AttemptMonitor(LeaderContext context, EventLog events) {
@@ -97,9 +104,28 @@ final class AttemptMonitor {
         .sum();
   }
 
+  /** Returns the number of attempts that stalled takeovers have with each target walEpoch. */
+  Map<Long, Integer> countStalledAttemptsByTarget() {
+    Map<Long, Integer> counts = new HashMap<>();
+    batchesBySourceWalEpoch.forEach(
+        (walEpoch, batch) -> {
+          if (isTakeoverStalled(walEpoch)) {
+            batch.attempts.forEach(
+                pending -> counts.merge(pending.attempt().targetWalEpoch(), 1, Integer::sum));
+          }
+        });
+    return counts;
+  }
+
+  private boolean isTakeoverStalled(long walEpoch) {
+    Takeover takeover = takeoversByWalEpoch.get(walEpoch);
+    return takeover != null
+        && context.getTimeMs() - takeover.progressTimeMs >= TAKEOVER_PRIORITY_MS;
+  }
+
   /**
-   * Returns whether a plan would see settled loads. Ignores reassignments and WALs that are not
-   * recovered yet, since either may never complete.
+   * Returns whether a plan would see settled loads. Ignores reassignments, stalled takeovers and
+   * WALs that are not recovered yet, since they may never complete.
    */
   boolean isIdle() {
     Set<Long> pinnedIds = context.getPartitions().getPinnedBrokerIds().keySet();
@@ -109,33 +135,35 @@ final class AttemptMonitor {
               Wal source = context.getFleet().findWal(entry.getKey());
               return source == null
                   || source.awaitsRecovery()
+                  || isTakeoverStalled(entry.getKey())
                   || entry.getValue().attempts.stream()
                       .allMatch(pending -> pinnedIds.contains(pending.partitionId()));
             });
   }
 
+  TargetFailures getTakeoverTargetFailures() {
+    return takeoverTargetFailures;
+  }
+
   boolean hasTargetFailedRepeatedly(long walEpoch) {
-    return repeatedlyFailedWalEpochs.contains(walEpoch);
+    return moveTargetFailures.hasFailedRepeatedly(walEpoch);
   }
 
   boolean isTargetBackedOff(long walEpoch) {
-    return backoffEndMsByTarget.containsKey(walEpoch);
+    return moveTargetFailures.isBackedOff(walEpoch);
   }
 
   boolean hasTargetFailedRecently(long walEpoch) {
-    return failureExpiryMsByWalEpoch.containsKey(walEpoch);
+    return moveTargetFailures.hasFailedRecently(walEpoch);
   }
 
   /** Returns whether the partitions of a WAL without a writer have just begun to move. */
   boolean hasRecentTakeover() {
-    return batchesBySourceWalEpoch.entrySet().stream()
+    return takeoversByWalEpoch.entrySet().stream()
         .anyMatch(
-            entry -> {
-              Wal source = context.getFleet().findWal(entry.getKey());
-              return source != null
-                  && !source.isWritable()
-                  && context.getTimeMs() - entry.getValue().startTimeMs < TAKEOVER_PRIORITY_MS;
-            });
+            entry ->
+                getAttemptCount(entry.getKey()) > 0
+                    && context.getTimeMs() - entry.getValue().startTimeMs < TAKEOVER_PRIORITY_MS);
   }
 
   boolean isSourceBackedOff(long walEpoch) {
@@ -144,9 +172,9 @@ final class AttemptMonitor {
 
   void reconcileAttempts() {
     long nowMs = context.getTimeMs();
-    backoffEndMsByTarget.values().removeIf(endMs -> endMs <= nowMs);
-    failureExpiryMsByWalEpoch.values().removeIf(endMs -> endMs <= nowMs);
-    repeatedlyFailedWalEpochs.retainAll(failureExpiryMsByWalEpoch.keySet());
+    takeoverTargetFailures.removeExpiredFailures(nowMs);
+    moveTargetFailures.removeExpiredFailures(nowMs);
+    takeoversByWalEpoch.keySet().removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     backoffEndMsBySource.values().removeIf(endMs -> endMs <= nowMs);
     batchesBySourceWalEpoch.forEach((walEpoch, batch) -> reconcileBatch(walEpoch, batch, nowMs));
     batchesBySourceWalEpoch.values().removeIf(batch -> batch.attempts.isEmpty());
@@ -160,8 +188,12 @@ final class AttemptMonitor {
         batch.startTimeMs = context.getTimeMs();
         batch.progressTimeMs = batch.startTimeMs;
       }
-      batch.holderEpoch =
-          requireNonNull(context.getFleet().findWal(partition.walEpoch())).holderEpoch();
+      Wal source = requireNonNull(context.getFleet().findWal(partition.walEpoch()));
+      if (!source.isWritable()) {
+        takeoversByWalEpoch.computeIfAbsent(
+            source.walEpoch(), _ -> new Takeover(context.getTimeMs()));
+      }
+      batch.holderEpoch = source.holderEpoch();
       batch.attempts.add(new PendingAttempt(partitionId, partition.attempt()));
     }
   }
@@ -169,6 +201,8 @@ final class AttemptMonitor {
   private void reconcileBatch(long sourceWalEpoch, Batch batch, long nowMs) {
     Wal source = context.getFleet().findWal(sourceWalEpoch);
     boolean holderChanged = source == null || source.holderEpoch() != batch.holderEpoch;
+    Takeover takeover = takeoversByWalEpoch.get(sourceWalEpoch);
+    int previousCommittedCount = batch.committedCount;
     int abortedCount = 0;
     List<PendingAttempt> remaining = new ArrayList<>();
     for (PendingAttempt pending : batch.attempts) {
@@ -180,15 +214,25 @@ final class AttemptMonitor {
         remaining.add(pending);
       } else if (partition.leaderEpoch() >= pending.attempt().leaderEpoch()) {
         batch.committedCount++;
-        failureExpiryMsByWalEpoch.remove(pending.attempt().targetWalEpoch());
+        takeoverTargetFailures.recordSuccess(pending.attempt().targetWalEpoch());
+        moveTargetFailures.recordSuccess(pending.attempt().targetWalEpoch());
         batch.progressTimeMs = nowMs;
         context.metrics.committedHandoffs.inc();
       } else {
         abortedCount++;
         if (!holderChanged) {
-          recordTargetFailure(pending.attempt().targetWalEpoch(), nowMs);
+          takeoverTargetFailures.recordFailure(pending.attempt().targetWalEpoch(), nowMs);
+          if (takeover == null || !takeover.failing) {
+            moveTargetFailures.recordFailure(pending.attempt().targetWalEpoch(), nowMs);
+          }
         }
       }
+    }
+    if (takeover != null && batch.committedCount > previousCommittedCount) {
+      takeover.progressTimeMs = nowMs;
+      takeover.failing = false;
+    } else if (takeover != null && abortedCount > 0) {
+      takeover.failing = true;
     }
     batch.attempts.clear();
     batch.attempts.addAll(remaining);
@@ -221,15 +265,6 @@ final class AttemptMonitor {
                           new Handoff(pending.partitionId(), pending.attempt().leaderEpoch(), 0))
                   .toList()));
     }
-  }
-
-  /** The aborts within one backoff count as one failure. */
-  private void recordTargetFailure(long walEpoch, long nowMs) {
-    if (hasTargetFailedRecently(walEpoch) && !isTargetBackedOff(walEpoch)) {
-      repeatedlyFailedWalEpochs.add(walEpoch);
-    }
-    backoffEndMsByTarget.put(walEpoch, nowMs + TARGET_BACKOFF_MS);
-    failureExpiryMsByWalEpoch.put(walEpoch, nowMs + FAILURE_EXPIRY_MS);
   }
 
   /** Gives the source half a batch's duration to answer the requests that have been waiting. */

@@ -104,7 +104,9 @@ final class MoveQueue {
   }
 
   void dispatchMoves() {
-    if (context.isPending(this) || attempts.hasRecentTakeover()) {
+    if ((manualMovesBySource.isEmpty() && plannedMovesBySource.isEmpty())
+        || context.isPending(this)
+        || attempts.hasRecentTakeover()) {
       return;
     }
     var round = new Round();
@@ -145,6 +147,7 @@ final class MoveQueue {
     private final int attemptCount = attempts.countPlannedAttempts();
     private final Set<Long> usedSources = new HashSet<>();
     private final Map<Long, Integer> incomingCounts = new HashMap<>();
+    private final Map<Long, Integer> stalledCounts = attempts.countStalledAttemptsByTarget();
 
     void takeMoves(Map<Long, Deque<Move>> queues, boolean planned) {
       queues.forEach(
@@ -173,7 +176,10 @@ final class MoveQueue {
         if (isCurrent(move, planned)) {
           int incomingCount =
               incomingCounts.computeIfAbsent(
-                  target, walEpoch -> context.getPartitions().getIncomingIds(walEpoch).size());
+                  target,
+                  walEpoch ->
+                      context.getPartitions().getIncomingIds(walEpoch).size()
+                          - stalledCounts.getOrDefault(walEpoch, 0));
           if (incomingCount < movesPerBroker
               && !attempts.isTargetBackedOff(target)
               && (targets.size() < MAX_ROUND_TARGET_COUNT || targets.contains(target))) {

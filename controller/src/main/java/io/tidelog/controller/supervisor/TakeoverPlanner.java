@@ -35,8 +35,8 @@ final class TakeoverPlanner {
   private static final long RETRY_INTERVAL_MS = 100;
 
   /**
-   * While most ACTIVE brokers are not targets, as after a restart of the fleet, a target takes at
-   * most twice an even share or this many partitions.
+   * While most ACTIVE brokers are not targets after a restart of the fleet, a target takes at most
+   * twice an even share or this many partitions.
    */
   private static final int MIN_STARTUP_PARTITION_LIMIT = 600;
 
@@ -53,6 +53,7 @@ final class TakeoverPlanner {
   private final LoadTracker loads;
   private final AttemptMonitor attempts;
   private final CapacityEstimator capacities;
+  private final RestartedWriters restartedWriters = new RestartedWriters();
 
   /** Since when each WAL has had partitions for which its plans found no target. */
   private final Map<Long, Long> unplacedTimeMsByWalEpoch = new HashMap<>();
@@ -82,12 +83,22 @@ final class TakeoverPlanner {
     return !unplacedTimeMsByWalEpoch.isEmpty();
   }
 
+  /** Ignores the attempts of stalled takeovers if they can be repeated with another target. */
+  boolean isAwaitedAsTarget(long walEpoch) {
+    int ignoredCount =
+        context.getFleet().getTargetWals().isEmpty()
+            ? 0
+            : attempts.countStalledAttemptsByTarget().getOrDefault(walEpoch, 0);
+    return context.getPartitions().getIncomingIds(walEpoch).size() > ignoredCount;
+  }
+
   void reconcileTakeovers() {
     long nowMs = context.getTimeMs();
     lastPlanTimeMsByHolderEpoch.values().removeIf(timeMs -> nowMs - timeMs >= RETRY_INTERVAL_MS);
     unplacedTimeMsByWalEpoch
         .keySet()
         .removeIf(walEpoch -> context.getPartitions().getOwnedIds(walEpoch).isEmpty());
+    restartedWriters.trackTakeovers(context);
     List<Wal> sources = context.getFleet().getWals().stream().filter(this::needsAttempts).toList();
     if (sources.isEmpty()) {
       return;
@@ -98,7 +109,7 @@ final class TakeoverPlanner {
             .toList();
     Load unit = loads.computeUnit(Math.max(1, targetWals.size()));
     List<WalLoad> targets = capacities.createTargets(targetWals);
-    long partitionLimit = computeStartupLimit(targets.size(), nowMs);
+    long partitionLimit = computeStartupLimit(targetWals, nowMs);
     for (WalLoad target : targets) {
       Load load = getExpectedLoad(target.walEpoch);
       target.load = load.divideByUnit(unit);
@@ -126,12 +137,15 @@ final class TakeoverPlanner {
         && !lastPlanTimeMsByHolderEpoch.containsKey(wal.holderEpoch());
   }
 
-  private long computeStartupLimit(int targetCount, long nowMs) {
+  private long computeStartupLimit(List<Wal> targetWals, long nowMs) {
+    int targetCount = targetWals.size();
     int brokerCount = context.getFleet().getActiveBrokers().size();
     boolean timedOut =
         unplacedTimeMsByWalEpoch.values().stream()
             .anyMatch(timeMs -> nowMs - timeMs > STARTUP_TIMEOUT_MS);
-    return timedOut || 2 * targetCount >= brokerCount
+    return timedOut
+            || 2 * targetCount >= brokerCount
+            || targetCount >= restartedWriters.countWithoutTarget(context.getFleet(), targetWals)
         ? Long.MAX_VALUE
         : Math.max(
             MIN_STARTUP_PARTITION_LIMIT,
@@ -141,8 +155,9 @@ final class TakeoverPlanner {
   /** A target is used only if all targets of a lower rank are full. */
   private int computeRank(WalLoad target) {
     Wal wal = requireNonNull(context.getFleet().findWal(target.walEpoch));
-    return (attempts.isTargetBackedOff(target.walEpoch) ? 4 : 0)
-        + (attempts.hasTargetFailedRecently(target.walEpoch)
+    TargetFailures failures = attempts.getTakeoverTargetFailures();
+    return (failures.isBackedOff(target.walEpoch) ? 4 : 0)
+        + (failures.hasFailedRecently(target.walEpoch)
                 || symptoms.findSymptom(wal.holderBrokerId()) != null
             ? 2
             : 0)

@@ -120,7 +120,7 @@ final class WalManager {
     boolean drained =
         context.getFleet().isHolderInPhase(wal, Broker.Phase.DRAINING)
             && partitions.getOwnedIds(walEpoch).isEmpty()
-            && partitions.getIncomingIds(walEpoch).isEmpty();
+            && !takeovers.isAwaitedAsTarget(walEpoch);
     if (timedOut || drained) {
       context.submitCommand(new BrokerCommand.RetireWal(walEpoch, true));
     }

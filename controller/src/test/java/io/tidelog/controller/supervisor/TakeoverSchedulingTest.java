@@ -1,0 +1,90 @@
+package io.tidelog.controller.supervisor;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.metadata.protocol.BrokerCommand;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Takeovers that coincide with a scale-out, a restart or a drain. Durations are simulated time. */
+class TakeoverSchedulingTest {
+  private static final int PARTITIONS_PER_BROKER = 1333;
+  private static final Map<String, String> SLOW_CREATION = Map.of("volume.create.ms", "40000");
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, 5", "3, 2, 10"})
+  void takesOverWhileNewBrokersWaitForVolumes(int initialCount, int killedCount, int finalCount) {
+    var fleet = new SimulatedFleet(1, initialCount, SLOW_CREATION);
+    fleet.createTopic(initialCount * PARTITIONS_PER_BROKER);
+    IntStream.range(initialCount, finalCount).forEach(fleet::startBroker);
+    fleet.scheduler.runFor(1000);
+
+    IntStream.range(0, killedCount).forEach(brokerId -> fleet.getBroker(brokerId).killProcess());
+
+    assertTrue(fleet.runUntil(fleet::isAvailable) <= 2000);
+  }
+
+  @Test
+  void limitsTheFirstBrokersOfARestartedFleetToTwiceTheirShare() {
+    var fleet = new SimulatedFleet(1, 8, SLOW_CREATION);
+    fleet.createTopic(8 * PARTITIONS_PER_BROKER);
+    fleet.scheduler.runFor(60_000);
+    fleet.getRunningBrokers().forEach(SimulatedBroker::killProcess);
+    fleet.scheduler.runFor(20_000);
+
+    IntStream.range(0, 8).forEach(fleet::startBroker);
+    fleet.scheduler.runFor(30_000);
+
+    assertEquals(2 * PARTITIONS_PER_BROKER, fleet.describeCluster().unavailablePartitionCount());
+    assertTrue(fleet.runUntil(fleet::isAvailable) <= 20_000);
+  }
+
+  @Test
+  void drainsWhileALargeWalAwaitsRecovery() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.createTopic(4 * PARTITIONS_PER_BROKER);
+    fleet.volumes.destroyVolume(fleet.getWal(3).volumeId());
+    fleet.getBroker(3).killProcess();
+
+    assertDrainCompletes(fleet);
+  }
+
+  @Test
+  void drainsWhileEveryAttemptOfATakeoverIsAborted() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.createTopic(4 * PARTITIONS_PER_BROKER);
+    long walEpoch = fleet.getWal(3).walEpoch();
+    fleet.getBroker(3).stuck = true;
+    fleet.submitCommand(new BrokerCommand.RetireWal(walEpoch, true));
+    abortAttemptsPeriodically(fleet, walEpoch);
+
+    assertDrainCompletes(fleet);
+  }
+
+  private static void assertDrainCompletes(SimulatedFleet fleet) {
+    fleet.scheduler.runFor(50_000);
+    fleet.drainBrokers(List.of(2));
+
+    long durationMs = fleet.runUntil(() -> fleet.state.getFleet().findOpenWal(2) == null);
+    assertTrue(durationMs <= 2000, "durationMs=" + durationMs);
+    assertFalse(fleet.isAvailable());
+  }
+
+  private static void abortAttemptsPeriodically(SimulatedFleet fleet, long walEpoch) {
+    fleet.submitCommand(
+        new BrokerCommand.AbortHandoffs(
+            fleet.getAttemptedPartitions(walEpoch).stream()
+                .map(
+                    partition ->
+                        new BrokerCommand.Handoff(
+                            partition.partitionId(), partition.attempt().leaderEpoch(), 0))
+                .toList()));
+    fleet.scheduler.scheduleMs(500, () -> abortAttemptsPeriodically(fleet, walEpoch));
+  }
+}
