@@ -170,6 +170,34 @@ final class CommandAdmissionTest {
   }
 
   @Test
+  void resumesADrainWhoseCancellationWasRefused() {
+    registerBroker(0, SHORT_RETENTION);
+    registerBroker(1, SHORT_RETENTION);
+    applyCommand(new OperatorCommand.DrainBrokers(List.of(1)));
+    long version = state.getVersion();
+    applyCommand(
+        new SupervisorCommand.FenceBroker(1, state.getFleet().findBroker(1).brokerEpoch()));
+    assertEquals(
+        Status.INVALID,
+        state
+            .applyCommand(state.getVersion() + 1, new OperatorCommand.CancelDrains(List.of(1)))
+            .status());
+    registerBroker(1, SHORT_RETENTION);
+    var precondition = new Precondition(version, state.getFleet().findBroker(1).brokerEpoch());
+    assertEquals(
+        Status.OK,
+        submitCommand(new OperatorCommand.DrainBrokers(List.of(1), precondition)).status());
+  }
+
+  @Test
+  void refusesATopicChangeAfterARegistrationWithOtherDefaults() {
+    registerBroker(0, SHORT_RETENTION);
+    Command command = addPrecondition(alterTopic(SHORT_RETENTION));
+    registerBroker(1, LONG_RETENTION);
+    assertRefused(Status.CONFLICT, command);
+  }
+
+  @Test
   void reportsAnUnknownOutcomeAfterASnapshotIsLoaded() throws IOException {
     Command command = addPrecondition(alterTopic(SHORT_RETENTION));
     applyCommand(command);

@@ -82,7 +82,7 @@ final class PlacementHandlers {
                     ? CompletableFuture.completedFuture(moves.response())
                     // The first command would conflict with the version of the request's arrival.
                     : controller
-                        .createSubmitter(request)
+                        .createDependentSubmitter(request)
                         .submitChange(
                             data.timeoutMs(),
                             _ ->

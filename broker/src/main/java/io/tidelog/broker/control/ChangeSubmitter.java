@@ -8,6 +8,7 @@ import io.tidelog.metadata.protocol.Precondition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -36,17 +37,17 @@ public final class ChangeSubmitter {
   /** The latest version that precedes any request that the client sent after giving up this one. */
   private final AtomicLong maxBaseVersion;
 
-  /** {@code arrivalView} is this broker's view when the request arrived. */
   ChangeSubmitter(
       ControllerAccess controller,
-      ClusterView arrivalView,
+      LogAccess logAccess,
       int brokerId,
+      long arrivalTimeNs,
       BooleanSupplier isCancelled,
       Executor executor) {
     this.controller = controller;
-    registration = arrivalView.brokers().get(brokerId);
-    maxBaseVersion = new AtomicLong(arrivalView.version());
-    rebaseDeadlineNs = controller.computeDeadlineNs(MAX_REBASE_AGE_MS);
+    registration = logAccess.getView().brokers().get(brokerId);
+    maxBaseVersion = new AtomicLong(logAccess.getViewVersionAt(arrivalTimeNs));
+    rebaseDeadlineNs = arrivalTimeNs + TimeUnit.MILLISECONDS.toNanos(MAX_REBASE_AGE_MS);
     this.isCancelled = isCancelled;
     this.executor = executor;
   }

@@ -69,12 +69,29 @@ public final class ControllerAccess {
   /** Must be called before the request waits for anything. */
   public ChangeSubmitter createSubmitter(KafkaRequest request) {
     return new ChangeSubmitter(
-        this, logAccess.getView(), brokerId, request.isCancelled(), request.executor());
+        this,
+        logAccess,
+        brokerId,
+        request.arrivalTimeNs(),
+        request.isCancelled(),
+        request.executor());
+  }
+
+  /** As {@link #createSubmitter}, for a second change of resources that the request has changed. */
+  public ChangeSubmitter createDependentSubmitter(KafkaRequest request) {
+    return new ChangeSubmitter(
+        this,
+        logAccess,
+        brokerId,
+        scheduler.getTimeNs(),
+        request.isCancelled(),
+        request.executor());
   }
 
   /** As {@link #createSubmitter}, for a change that several requests share. */
   public ChangeSubmitter createSharedSubmitter() {
-    return new ChangeSubmitter(this, logAccess.getView(), brokerId, () -> false, executor);
+    return new ChangeSubmitter(
+        this, logAccess, brokerId, scheduler.getTimeNs(), () -> false, executor);
   }
 
   public <R> CompletableFuture<R> runQuery(Query<R> query, int timeoutMs) {

@@ -38,6 +38,7 @@ public final class LogAccess implements Log.Listener {
 
   private final Log log;
   private final Scheduler scheduler;
+  private final ViewVersionHistory viewVersions = new ViewVersionHistory();
 
   // The memory limits of the requests in progress bound the size.
   private final Queue<Runnable> operations = new ConcurrentLinkedQueue<>();
@@ -84,6 +85,11 @@ public final class LogAccess implements Log.Listener {
 
   public ClusterView getView() {
     return log.getView();
+  }
+
+  /** See {@link ViewVersionHistory#getVersionAt}. */
+  long getViewVersionAt(long timeNs) {
+    return viewVersions.getVersionAt(timeNs);
   }
 
   /** Calls {@code operation} on the log's thread. An exception fails the returned future. */
@@ -247,6 +253,7 @@ public final class LogAccess implements Log.Listener {
 
   @Override
   public void onViewChanged(ClusterView view) {
+    viewVersions.recordVersion(scheduler.getTimeNs(), view.version());
     scheduleEvaluation();
   }
 

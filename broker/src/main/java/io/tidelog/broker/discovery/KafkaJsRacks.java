@@ -65,14 +65,21 @@ final class KafkaJsRacks {
    * Delays a producer's refresh, so that its other refused calls share it. A call that fails later
    * starts a second refresh as the first request of a new connection, which gets the real values.
    * That one is delayed too, because KafkaJS waits for its request timeout if it replaces an object
-   * that is still connecting.
+   * that is still connecting. A refresh for a new topic is not delayed, since KafkaJS makes one for
+   * each topic under a lock that every call needs.
    */
-  static CompletableFuture<Boolean> awaitConcurrentCalls(ClientState client, RequestHeader header) {
+  static CompletableFuture<Boolean> awaitConcurrentCalls(
+      ClientState client,
+      RequestHeader header,
+      MetadataRequest request,
+      GrowingTopicLists topicLists) {
     boolean newConnection =
         header.apiVersion() == METADATA_VERSION
             && client.getApiVersionsVersion() < 0
             && header.correlationId() <= MAX_SASL_REQUEST_COUNT;
-    return newConnection || isKafkaJsProducer(client, header.apiVersion())
+    return (newConnection || isKafkaJsProducer(client, header.apiVersion()))
+            && (request.isAllTopics()
+                || !topicLists.recordList(client.getTenant(), request.topics(), System.nanoTime()))
         ? new CompletableFuture<Boolean>()
             .completeOnTimeout(true, REFRESH_DELAY_MS, TimeUnit.MILLISECONDS)
         : CompletableFuture.completedFuture(true);

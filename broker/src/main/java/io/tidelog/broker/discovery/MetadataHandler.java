@@ -63,6 +63,7 @@ public final class MetadataHandler implements EncodingHandler {
       new ConcurrentHashMap<>();
   private final AtomicLong sizeCheckTimeNs = new AtomicLong(System.nanoTime());
   private final TakeoverWindow takeoverWindow = new TakeoverWindow();
+  private final GrowingTopicLists topicLists = new GrowingTopicLists();
   private final TakeoverDelay takeoverDelay;
   private final UnresponsiveBrokerDetector detector;
 
@@ -92,7 +93,7 @@ public final class MetadataHandler implements EncodingHandler {
     Map<String, CompletableFuture<Errors>> creations = startCreations(request.context(), body);
     Supplier<CompletableFuture<ResponseBody>> encoder =
         () ->
-            KafkaJsRacks.awaitConcurrentCalls(client, request.context().header)
+            KafkaJsRacks.awaitConcurrentCalls(client, request.context().header, body, topicLists)
                 .thenCompose(_ -> awaitView(client))
                 .thenApplyAsync(
                     view -> createResponse(request.context(), body, creations, client, view),

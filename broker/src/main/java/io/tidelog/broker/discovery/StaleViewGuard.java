@@ -34,6 +34,9 @@ public final class StaleViewGuard implements EncodingHandler {
           ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,
           ApiKeys.LIST_PARTITION_REASSIGNMENTS);
 
+  /** Exceeds the time in which kafka-python tries all its requests for old brokers. */
+  private static final long VERSION_PROBE_DURATION_NS = TimeUnit.SECONDS.toNanos(5);
+
   private final EncodingHandler handler;
   private final FenceCheck fenceCheck;
 
@@ -50,7 +53,16 @@ public final class StaleViewGuard implements EncodingHandler {
 
   @Override
   public CompletableFuture<ResponseBody> handleRequest(KafkaRequest request, ClientState client) {
-    return checkRequest(request, client, System.nanoTime());
+    long nowNs = System.nanoTime();
+    // The client's handshake may have been refused, and any answer would then set its version.
+    if (request.getVersion() == 0
+        && request.body().apiKey() != ApiKeys.API_VERSIONS
+        && client.getApiVersionsVersion() < 0
+        && fenceCheck.hasRefusedSince(nowNs - VERSION_PROBE_DURATION_NS)) {
+      return refuseRequest(
+          request, "version 0 needs ApiVersions first, directly after an isolation");
+    }
+    return checkRequest(request, client, nowNs);
   }
 
   private CompletableFuture<ResponseBody> checkRequest(
@@ -60,13 +72,17 @@ public final class StaleViewGuard implements EncodingHandler {
       return handler.handleRequest(request, client);
     }
     if (nowNs - startNs >= FenceCheck.TIMEOUT_NS || fenceCheck.isIsolated(nowNs)) {
-      return CompletableFuture.failedFuture(
-          new MalformedRequestException(
-              request.body().apiKey()
-                  + " is unavailable: this broker has neither a controller nor a confirmed WAL"));
+      fenceCheck.recordRefusal(nowNs);
+      return refuseRequest(request, "this broker has neither a controller nor a confirmed WAL");
     }
     return new CompletableFuture<Boolean>()
         .completeOnTimeout(true, FenceCheck.RETRY_INTERVAL_NS, TimeUnit.NANOSECONDS)
         .thenComposeAsync(_ -> checkRequest(request, client, startNs), request.executor());
+  }
+
+  private static CompletableFuture<ResponseBody> refuseRequest(
+      KafkaRequest request, String reason) {
+    return CompletableFuture.failedFuture(
+        new MalformedRequestException(request.body().apiKey() + " is unavailable: " + reason));
   }
 }

@@ -38,6 +38,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   private final Consumer<CompletableFuture<Void>> onUnresponsiveBroker;
   private final Map<Broker, CompletableFuture<Void>> replacementsByFencedBroker = new HashMap<>();
   private final Set<String> affectedTopics = new HashSet<>();
+  private final FormerLeaders formerLeaders = new FormerLeaders();
   private ClusterView lastView;
   private CompletableFuture<Void> probes = CompletableFuture.completedFuture(null);
 
@@ -100,6 +101,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
                         }));
       }
     }
+    formerLeaders.recordMoves(lastView, view, System.nanoTime());
     lastView = view;
     replacementsByFencedBroker
         .entrySet()
@@ -113,6 +115,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
     if (replacementsByFencedBroker.isEmpty()) {
       affectedTopics.clear();
     }
+    affectedTopics.addAll(formerLeaders.listTopics(failedBroker.brokerId(), System.nanoTime()));
     for (Topic topic : lastView.topicsByName().values()) {
       for (int index = 0; index < topic.partitionCount(); index++) {
         Partition partition = lastView.findPartition(PartitionIds.of(topic.topicNumber(), index));

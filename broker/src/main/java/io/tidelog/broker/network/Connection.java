@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One client connection: splits its bytes into requests, starts them in order and writes the
  * responses in order. Produce requests overlap each other; any other request runs alone. A request
- * that cannot start stays in the input, and the socket is not read until it has started. A close
+ * that cannot start stays in the input, and little is read behind it until it has started. A close
  * cancels all requests but the complete Produce requests with acks=0, which no client retries.
  * Confined to the {@link NetworkLoop} that currently serves it, except where a method says
  * otherwise.
@@ -49,6 +49,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** How long after its last costly request a connection stays on the isolation loop. */
   private static final long ISOLATION_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Below this size of waiting input the socket is still read, so that arrival times are known. */
+  private static final int READ_AHEAD_BYTES = 4 << 10;
 
   private static final int MAX_PENDING_WEIGHT = 4096;
   private static final int MAX_READS_PER_EVENT = 8;
@@ -71,6 +74,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Map<ApiKeys, RequestProcessor> processors = new LinkedHashMap<>(4);
   private final ArrayDeque<PendingResponse> pendingResponses = new ArrayDeque<>(8);
+  private final ArrivalTimes arrivalTimes = new ArrivalTimes();
   private final AtomicBoolean wakeUpQueued = new AtomicBoolean();
   private final Runnable wakeUpTask = this::onWakeUp;
   private volatile NetworkLoop loop;
@@ -158,6 +162,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   public long getTimeNs() {
     return loop.getScheduler().getTimeNs();
+  }
+
+  /** Returns the earliest time at which the request that is starting may have arrived. */
+  long getArrivalTimeNs() {
+    return arrivalTimes.getNextArrivalTimeNs(getTimeNs());
   }
 
   public ClientState getClient() {
@@ -515,6 +524,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private void processReceived(ByteBuf received) {
     activeSinceCheck = true;
+    if (arrivalTimes.hasSocketBacklog() && reading) {
+      arrivalTimes.recordRead(getTimeNs());
+    }
     if (!closed) {
       processEvents(input.addReceived(received));
     }
@@ -537,17 +549,26 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       releaseResources();
       return;
     }
-    if (!finishing && source.isReadable()) {
-      input.setMemory(
-          peekApiKey(source) == ApiKeys.PRODUCE
-              ? resources.requestMemory()
-              : resources.otherRequestMemory());
+    int waitingBytes = source.readableBytes();
+    boolean produceIsNext = peekApiKey(source) == ApiKeys.PRODUCE;
+    if (!finishing && waitingBytes > 0) {
+      input.setMemory(produceIsNext ? resources.requestMemory() : resources.otherRequestMemory());
     }
     boolean readable = input.bufferUnreadBytes(source, requiredBytes, startable && !finishing);
     if (startable && !readable && !finishing) {
       wakeUpAt(getTimeNs() + MEMORY_RETRY_NS);
     }
+    if (!startable && waitingBytes > 0) {
+      readable |=
+          !produceIsNext
+              && Math.max(waitingBytes, requiredBytes) < READ_AHEAD_BYTES
+              && isReadLimited();
+      arrivalTimes.recordWaitingInput(waitingBytes, readable, getTimeNs());
+    }
     if (readable != reading && !finishing) {
+      if (readable) {
+        arrivalTimes.recordResumedReading(getTimeNs());
+      }
       reading = readable;
       channel.config().setAutoRead(readable);
     }
@@ -592,6 +613,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         enterIsolation();
       }
       source.skipBytes(requiredBytes);
+      arrivalTimes.recordStartedRequest(requiredBytes);
       input.endGrant();
       pendingResponses.addLast(response);
       pendingWeight += response.getWeight();

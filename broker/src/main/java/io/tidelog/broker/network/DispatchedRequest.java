@@ -40,6 +40,7 @@ final class DispatchedRequest {
   private final EncodingHandler handler;
   private final ClientState client;
   private final Object tenant;
+  private final long arrivalTimeNs;
 
   /** Completes with the response and its size field, or with the reason to close the connection. */
   final CompletableFuture<ByteBuf> response = new CompletableFuture<>();
@@ -57,7 +58,9 @@ final class DispatchedRequest {
   private volatile long responseTimeNs;
   private volatile int throttleTimeMs;
 
-  DispatchedRequest(RequestExecutors executors, EncodingHandler handler, ClientState client) {
+  DispatchedRequest(
+      RequestExecutors executors, EncodingHandler handler, ClientState client, long arrivalTimeNs) {
+    this.arrivalTimeNs = arrivalTimeNs;
     this.executors = executors;
     this.handler = handler;
     this.client = client;
@@ -137,6 +140,7 @@ final class DispatchedRequest {
               executor.submitContinuation(tenant, () -> runStep(task));
             },
             client,
+            arrivalTimeNs,
             () -> cancelled);
     var _ =
         CompletableFuture.completedFuture(request)

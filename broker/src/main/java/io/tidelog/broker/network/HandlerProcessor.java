@@ -28,7 +28,9 @@ public final class HandlerProcessor implements RequestProcessor {
 
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
-    var request = new DispatchedRequest(executors, handler, connection.getClient());
+    var request =
+        new DispatchedRequest(
+            executors, handler, connection.getClient(), connection.getArrivalTimeNs());
     lastStarted = request;
     request.startRequest(copyRequest(reader), connection.getResources().maxRequestFieldCount());
     var _ = request.response.whenComplete((_, _) -> connection.wakeUp());

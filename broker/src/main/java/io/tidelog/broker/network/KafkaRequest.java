@@ -9,6 +9,7 @@ import org.apache.kafka.common.requests.RequestContext;
  * A parsed request. Its body is on the heap, so a handler may keep it.
  *
  * @param executor runs the request's further steps one at a time, charged to its tenant
+ * @param arrivalTimeNs the earliest time at which the request may have reached this broker
  * @param isCancelled whether the request's connection has closed
  */
 public record KafkaRequest(
@@ -16,11 +17,12 @@ public record KafkaRequest(
     AbstractRequest body,
     Executor executor,
     ClientState client,
+    long arrivalTimeNs,
     BooleanSupplier isCancelled) {
   /** Creates a request that is never cancelled. */
   public KafkaRequest(
       RequestContext context, AbstractRequest body, Executor executor, ClientState client) {
-    this(context, body, executor, client, () -> false);
+    this(context, body, executor, client, System.nanoTime(), () -> false);
   }
 
   public <T extends AbstractRequest> T getBody(Class<T> type) {

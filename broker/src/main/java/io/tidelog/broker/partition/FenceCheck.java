@@ -1,6 +1,7 @@
 package io.tidelog.broker.partition;
 
 import io.tidelog.controller.client.ViewFreshness;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -30,6 +31,7 @@ public final class FenceCheck {
 
   private boolean hasRead;
   private boolean hasFailed;
+  private volatile OptionalLong refusalTimeNs = OptionalLong.empty();
 
   public FenceCheck(
       Supplier<ViewFreshness> viewFreshness,
@@ -53,6 +55,15 @@ public final class FenceCheck {
     return !viewFreshness.get().isRecent(nowNs)
         && ((readPending && nowNs - pendingTimeNs >= TIMEOUT_NS)
             || (hasFailed && nowNs - readTimeNs < TIMEOUT_NS));
+  }
+
+  /** Notes that a request was refused for lack of evidence. */
+  public void recordRefusal(long nowNs) {
+    refusalTimeNs = OptionalLong.of(nowNs);
+  }
+
+  public boolean hasRefusedSince(long timeNs) {
+    return refusalTimeNs.orElse(timeNs) - timeNs > 0;
   }
 
   /** Starts the next read before the last one is too old, so that steady traffic never waits. */

@@ -108,6 +108,10 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
 
   /** Completes with the distinct errors of the response. */
   CompletableFuture<Set<Errors>> startRequest(ApiMessage data) {
+    return startRequest(data, scheduler.getTimeNs());
+  }
+
+  CompletableFuture<Set<Errors>> startRequest(ApiMessage data, long arrivalTimeNs) {
     ApiKeys key = ApiKeys.forId(data.apiKey());
     short version = key.latestVersion();
     AbstractRequest body =
@@ -118,7 +122,9 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
             .getRegistrations()
             .get(key)
             .handler()
-            .handleRequest(new KafkaRequest(null, body, scheduler, null, () -> connectionClosed))
+            .handleRequest(
+                new KafkaRequest(
+                    null, body, scheduler, null, arrivalTimeNs, () -> connectionClosed))
             .thenApply(
                 response ->
                     AbstractResponse.parseResponse(

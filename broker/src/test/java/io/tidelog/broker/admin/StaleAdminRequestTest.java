@@ -3,10 +3,12 @@ package io.tidelog.broker.admin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.tidelog.common.Address;
 import io.tidelog.controller.client.ConditionalSubmission;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +135,50 @@ class StaleAdminRequestTest {
     fixture.deliverAllCalls();
     assertEquals(Map.of("retention.ms", "-1"), getTopic().configs());
     assertEquals(Set.of(Errors.NOT_CONTROLLER), errors.resultNow());
+  }
+
+  @Test
+  void keepsALaterChangeWhenARequestHasWaitedBehindAnother() {
+    long arrivalTimeNs = fixture.scheduler.getTimeNs();
+    fixture.scheduler.runFor(2000);
+    setConfigElsewhere("retention.ms", "-1");
+    fixture.updateLocalView();
+    var errors = fixture.startRequest(editTopic(OpType.SET, "retention.ms", "1000"), arrivalTimeNs);
+    var unrelatedErrors = fixture.startRequest(createTopic("other"), arrivalTimeNs);
+    fixture.deliverAllCalls();
+    assertEquals(Map.of("retention.ms", "-1"), getTopic().configs());
+    assertEquals(Set.of(Errors.NOT_CONTROLLER), errors.resultNow());
+    assertEquals(SUCCESS, unrelatedErrors.resultNow());
+  }
+
+  static Stream<ApiMessage> listTopicChanges() {
+    return Stream.of(editTopic(OpType.SET, "retention.ms", "1000"), deleteTopic(), addPartition());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTopicChanges")
+  void keepsATopicThatWasRecreatedWhileARequestWaited(ApiMessage request) {
+    var errors = fixture.startRequest(request);
+    fixture.scheduler.runFor(2000);
+    fixture.applyCommand(new TopicCommand.DeleteTopics(List.of(getTopic().topicId())));
+    fixture.applyCommand(
+        new TopicCommand.CreateTopics(
+            List.of(new TopicCommand.NewTopic(new UUID(7, 7), "topic", 1, Map.of(), List.of()))));
+    ClusterView before = fixture.getCurrentView();
+    fixture.deliverAllCalls();
+    assertUnchanged(before);
+    assertEquals(Set.of(Errors.NOT_CONTROLLER), errors.resultNow());
+  }
+
+  @Test
+  void appliesARequestThatHasWaitedWhileAnotherBrokerRegistered() {
+    var errors = fixture.startRequest(editTopic(OpType.SET, "retention.ms", "1000"));
+    fixture.scheduler.runFor(2000);
+    var address = new Address("127.0.0.1", 2);
+    fixture.applyCommand(
+        new BrokerCommand.RegisterBroker(1, new UUID(2, 2), "other", address, address, "", 100));
+    fixture.deliverAllCalls();
+    assertEquals(SUCCESS, errors.resultNow());
   }
 
   @Test

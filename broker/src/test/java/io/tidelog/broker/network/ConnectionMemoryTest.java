@@ -60,6 +60,22 @@ class ConnectionMemoryTest {
     assertEquals(2, client.startedCount);
   }
 
+  @Test
+  void readsFewSmallRequestsBehindAWaitingOneAndKeepsTheirArrivalTimes() {
+    var client = new Client();
+    for (int index = 0; index < 1000; index++) {
+      client.sendRequest(ApiKeys.JOIN_GROUP, 100);
+    }
+    long sentTimeNs = client.connection.getTimeNs();
+    assertTrue(client.unreadBytes.readerIndex() <= RequestInput.SMALL_BUFFER_BYTES);
+
+    client.answering = true;
+    client.connection.resumeNow();
+
+    assertTrue(client.startedCount > 2);
+    assertTrue(client.arrivalTimeNs - sentTimeNs <= 0);
+  }
+
   /** The read that completes the first request also has the start of the second. */
   @Test
   void readsNoLargeRequestOfAThrottledConnection() {
@@ -193,6 +209,7 @@ class ConnectionMemoryTest {
     final ByteBuf unreadBytes = Unpooled.buffer();
     final Connection connection;
     int startedCount;
+    long arrivalTimeNs;
     int throttleMs;
     long chargedBytes = LARGE_REQUEST_BYTES;
     boolean answering;
@@ -246,6 +263,7 @@ class ConnectionMemoryTest {
     @Override
     public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
       startedCount++;
+      arrivalTimeNs = connection.getArrivalTimeNs();
       if (throttleMs > 0) {
         connection.pauseRequests(throttleMs);
       }

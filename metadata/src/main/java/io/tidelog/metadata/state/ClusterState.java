@@ -2,6 +2,7 @@ package io.tidelog.metadata.state;
 
 import static io.tidelog.common.Invariants.checkState;
 
+import io.tidelog.metadata.history.DefaultCandidates;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterUpdate;
@@ -90,9 +91,17 @@ public final class ClusterState {
         "version=%d does not exceed the current version=%d",
         version,
         getVersion());
+    DefaultCandidates previousDefaults =
+        command instanceof BrokerCommand.RegisterBroker
+                || command instanceof SupervisorCommand.RemoveBroker
+            ? tables.staticDefaults.getCandidates()
+            : null;
     tables.changes.beginVersion(version);
     CommandResult result = applyTransition(version, command);
-    tables.conflicts.recordCommand(command, result);
+    tables.conflicts.recordCommand(
+        command,
+        result,
+        previousDefaults != null && previousDefaults.equals(tables.staticDefaults.getCandidates()));
     return result;
   }
 

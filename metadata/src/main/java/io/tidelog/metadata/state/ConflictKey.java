@@ -40,9 +40,15 @@ public record ConflictKey(Kind kind, int hash) {
     return switch (command) {
       case TopicCommand.CreateTopics create ->
           // Names that differ only in '.' and '_' exclude each other.
-          createKeys(
-              Kind.TOPIC_NAME,
-              create.topics().stream().map(topic -> topic.name().replace('.', '_')));
+          // The id keeps a request for an earlier topic of that name from changing this one.
+          create.topics().stream()
+              .flatMap(
+                  topic ->
+                      Stream.of(
+                          new ConflictKey(
+                              Kind.TOPIC_NAME, topic.name().replace('.', '_').hashCode()),
+                          new ConflictKey(Kind.TOPIC_ID, topic.topicId().hashCode())))
+              .collect(Collectors.toSet());
       case TopicCommand.BeginTopicDeletions delete ->
           createKeys(Kind.TOPIC_ID, delete.topicIds().stream());
       case TopicCommand.DeleteTopics delete ->

@@ -24,9 +24,13 @@ final class ConflictTracker {
   private long resultWeight;
   private long evictedResultVersion;
 
-  void recordCommand(Command command, CommandResult result) {
-    ConflictKey.listWrittenKeys(command)
-        .forEach(key -> changedKeys.recordChange(key, result.version()));
+  /** {@code keptDefaults} tells that the command is known to have left the topic defaults alone. */
+  void recordCommand(Command command, CommandResult result, boolean keptDefaults) {
+    if (result.status() == CommandResult.Status.OK) {
+      ConflictKey.listWrittenKeys(command).stream()
+          .filter(key -> !(keptDefaults && key.equals(ConflictKey.TOPIC_DEFAULTS)))
+          .forEach(key -> changedKeys.recordChange(key, result.version()));
+    }
     if (command instanceof ConditionalCommand conditional
         && conditional.precondition().baseVersion() > 0
         && resultsByRequestId.putIfAbsent(

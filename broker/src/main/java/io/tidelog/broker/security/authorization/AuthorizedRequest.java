@@ -171,6 +171,7 @@ record AuthorizedRequest(
                             body,
                             request.executor(),
                             request.client(),
+                            request.arrivalTimeNs(),
                             request.isCancelled()))
                     .thenApply(ApiMessage.class::cast))
         .exceptionally(

@@ -1,0 +1,50 @@
+package io.tidelog.broker.network;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.broker.discovery.StaleViewGuard;
+import io.tidelog.broker.partition.FenceCheck;
+import io.tidelog.controller.client.ViewFreshness;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ListGroupsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.junit.jupiter.api.Test;
+
+class StaleViewGuardTest {
+  private final AbstractRequest handshake = new ApiVersionsRequest.Builder().build();
+  private final AbstractRequest versionProbe =
+      new ListGroupsRequest(new ListGroupsRequestData(), (short) 0);
+  private final ViewFreshness freshness = new ViewFreshness();
+  private boolean walConfirmed;
+  private final FenceCheck fenceCheck =
+      new FenceCheck(() -> freshness, () -> CompletableFuture.completedFuture(walConfirmed));
+  private final ClientState client =
+      new ClientState(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1), "");
+
+  @Test
+  void refusesAVersionProbeThatMayFollowARefusedHandshake() {
+    freshness.recordRegistration(System.nanoTime() - 60_000_000_000L);
+    freshness.recordUpdate(System.nanoTime() - 60_000_000_000L);
+    assertTrue(isRefused(handshake));
+    walConfirmed = true;
+
+    assertTrue(isRefused(versionProbe));
+    assertFalse(isRefused(handshake));
+    client.setApiVersionsVersion(handshake.version());
+    assertFalse(isRefused(versionProbe));
+  }
+
+  private boolean isRefused(AbstractRequest body) {
+    var context = client.createContext(new RequestHeader(body.apiKey(), body.version(), "", 1));
+    return StaleViewGuard.guardHandler(
+            body.apiKey(), (_, _) -> new CompletableFuture<>(), fenceCheck)
+        .handleRequest(new KafkaRequest(context, body, Runnable::run, client), client)
+        .isCompletedExceptionally();
+  }
+}

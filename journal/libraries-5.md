@@ -1,0 +1,13 @@
+# libraries-5: KafkaJS failed sends when it started on hundreds of topics
+
+**Found by** the independent check of the fix of [clients-7](clients-7.md), which caused it. About 260 of 610 calls failed after 30 s.
+
+**Cause.** KafkaJS refreshes once for each new topic, under a lock that every call needs, and each refresh was delayed by 100 ms.
+
+**Fix.** `GrowingTopicLists` recognizes a request that extends an earlier list of topics, and that one is not delayed. It still gets new racks, since a retry can share it.
+
+**Rejected.** Delaying only after a change of leader misses a refresh that reaches a broker before the new view does.
+
+**Cost.** The first refresh at each broker is still delayed, so 120 brokers can add 12 s in all.
+
+**Test.** `GrowingTopicListsTest`.
