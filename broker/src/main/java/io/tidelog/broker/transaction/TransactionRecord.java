@@ -33,7 +33,7 @@ record TransactionRecord(
     long startTimeMs,
     long updateTimeMs) {
 
-  private static final int FIXED_SIZE_BYTES = 128;
+  
   private static final RecordCodec<TransactionRecord> CODEC =
       RecordCodec.of(TransactionRecord.class);
 
@@ -79,9 +79,8 @@ record TransactionRecord(
     return ByteBuffer.allocate(1 + body.length).put(FormatVersion.CURRENT).put(body).array();
   }
 
-  /** Returns an estimate of the encoded size. */
-  long getSizeBytes() {
-    return FIXED_SIZE_BYTES + (long) Long.BYTES * partitionIds.size();
+  long getPartitionBytes() {
+return (long) Long.BYTES * partitionIds.size();
   }
 
   boolean containsPartition(long partitionId) {

@@ -35,6 +35,9 @@ final class TransactionShard implements ShardTable.Shard {
   /** A producer has one request in progress at each broker. */
   private static final int MAX_WAITERS_PER_ID = 1024;
 
+  /** A small transaction has up to 128 partitions with the default transaction.state.max.bytes. */
+  private static final int SMALL_TRANSACTION_DIVISOR = 1024;
+
   /** What all shards of a broker share. */
   record Context(
       LogAccess logAccess,
@@ -192,19 +195,30 @@ final class TransactionShard implements ShardTable.Shard {
   }
 
   /**
-   * Throws a retriable error if a new id or new partitions do not fit. Partitions may double the
-   * limit, so that known ids keep working. Ending a transaction always fits.
+   * Throws a retriable error if a new id or new partitions do not fit. Only ids evict ids.
+   * Partitions may double the limit, and small transactions have a reserve above that. Ending a
+   * transaction always fits.
    */
   private void reserveSpace(@Nullable TransactionRecord current, TransactionRecord next) {
-    long addedBytes = current == null ? 1 : next.getSizeBytes() - current.getSizeBytes();
-    long maxSizeBytes = context.maxStateBytes() * (current == null ? 1 : 2) - addedBytes;
-    long cutoffTimeMs = context.clock().getAgreedTimeMs() - context.retryWindowMs();
-    while (addedBytes > 0 && table.getSizeBytes() > maxSizeBytes) {
-      if (!table.expireRecords(cutoffTimeMs, maxSizeBytes)) {
-        throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
-            "Recently used transactional ids fill transaction.state.max.bytes="
-                + context.maxStateBytes());
+    long maxBytes = context.maxStateBytes();
+    if (current == null) {
+      long cutoffTimeMs = context.clock().getAgreedTimeMs() - context.retryWindowMs();
+      while (table.getIdBytes() >= maxBytes) {
+        if (!table.expireRecords(cutoffTimeMs, maxBytes - 1)) {
+          throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+              "Recently used transactional ids fill transaction.state.max.bytes=" + maxBytes);
+        }
       }
+      return;
+    }
+    long addedBytes = next.getPartitionBytes() - current.getPartitionBytes();
+    long maxPartitionBytes =
+        next.getPartitionBytes() <= Math.max(Long.BYTES, maxBytes / SMALL_TRANSACTION_DIVISOR)
+            ? 2 * maxBytes + maxBytes / 4
+            : 2 * maxBytes - Math.min(maxBytes, table.getIdBytes());
+    if (addedBytes > 0 && table.getPartitionBytes() + addedBytes > maxPartitionBytes) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+          "The partitions of open transactions fill transaction.state.max.bytes=" + maxBytes);
     }
   }
 

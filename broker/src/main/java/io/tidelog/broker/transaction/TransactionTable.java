@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionTable {
   private static final int MAX_TOMBSTONE_BATCH_BYTES = 64 << 10;
+private static final int ID_OVERHEAD_BYTES = 128;
 
   private final LeaderPartition partition;
   private final LogAccess logAccess;
@@ -36,7 +37,8 @@ final class TransactionTable {
   // In the order of their updates.
   private final Map<String, TransactionRecord> recordsById = new LinkedHashMap<>();
   private final Map<String, Long> activeProducerIdsById = new HashMap<>();
-  private long sizeBytes;
+  private long idBytes;
+private long partitionBytes;
 
   TransactionTable(LeaderPartition partition, LogAccess logAccess, LongSupplier wallClockMs) {
     this.partition = partition;
@@ -62,9 +64,10 @@ final class TransactionTable {
     return Collections.unmodifiableCollection(activeProducerIdsById.values());
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
-  }
+  /** Returns the estimated size of the records without their partitions. */
+long getIdBytes() { return idBytes; }
+
+long getPartitionBytes() { return partitionBytes; }
 
   /**
    * Stores a record and returns its commit sequence, or throws as {@link LogAccess#appendBatch}
@@ -78,7 +81,7 @@ final class TransactionTable {
 
   /**
    * Removes one batch of the idle ids that were last updated before {@code cutoffTimeMs}, oldest
-   * first, while the table exceeds {@code maxSizeBytes}. Returns whether it removed any, or throws
+   * first, while {@link #getIdBytes} exceeds {@code maxSizeBytes}. Returns whether it removed any, or throws
    * as {@link LogAccess#appendBatch} does.
    */
   @CanIgnoreReturnValue
@@ -93,12 +96,12 @@ final class TransactionTable {
       }
       if (freedBytes >= MAX_TOMBSTONE_BATCH_BYTES
           || entry.getValue().updateTimeMs() >= cutoffTimeMs
-          || sizeBytes - freedBytes <= maxSizeBytes) {
+          || idBytes - freedBytes <= maxSizeBytes) {
         break;
       }
       if (entry.getValue().state().isIdle()) {
         expiredIds.add(entry.getKey());
-        freedBytes += estimateSizeBytes(entry.getKey(), entry.getValue());
+        freedBytes += estimateSizeBytes(entry.getKey());
       }
     }
     if (expiredIds.isEmpty()) {
@@ -106,7 +109,7 @@ final class TransactionTable {
     }
     appendBatch(expiredIds.stream().map(id -> buildRecord(id, null)).toList());
     expiredIds.forEach(recordsById::remove);
-    sizeBytes -= freedBytes;
+    idBytes -= freedBytes;
     return true;
   }
 
@@ -123,9 +126,8 @@ final class TransactionTable {
               ? requireNonNull(record.marker()).producerId()
               : record.producer().id());
     }
-    sizeBytes +=
-        estimateSizeBytes(transactionalId, record)
-            - (previous == null ? 0 : estimateSizeBytes(transactionalId, previous));
+    idBytes += previous == null ? estimateSizeBytes(transactionalId) : 0;
+partitionBytes += record.getPartitionBytes() - (previous == null ? 0 : previous.getPartitionBytes());
   }
 
   private SimpleRecord buildRecord(String transactionalId, byte @Nullable [] value) {
@@ -143,7 +145,7 @@ final class TransactionTable {
     return result.getCommitSequence();
   }
 
-  private static long estimateSizeBytes(String transactionalId, TransactionRecord record) {
-    return Utils.utf8Length(transactionalId) + record.getSizeBytes();
+  private static long estimateSizeBytes(String transactionalId) {
+    return Utils.utf8Length(transactionalId) + ID_OVERHEAD_BYTES;
   }
 }

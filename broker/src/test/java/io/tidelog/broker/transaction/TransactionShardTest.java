@@ -164,6 +164,22 @@ class TransactionShardTest {
     assertEquals(State.PREPARE_COMMIT, getState());
   }
 
+  @Test
+  void keepsIdsAndSmallTransactionsBesideALargeTransaction() {
+    loadShard(empty);
+    assertFalse(initializeId("idle").isCompletedExceptionally());
+    tasks.runFor(2 * RETRY_WINDOW_MS);
+    for (long partitionId = 0; partitionId < MAX_STATE_BYTES; partitionId++) {
+      List<Long> added = List.of(partitionId);
+      applyTransition(current -> rules.addPartitions(current, PRODUCER, added));
+    }
+
+    assertFalse(initializeId("new").isCompletedExceptionally());
+    assertFalse(
+        shard.applyTransition("idle", current -> rules.addPartitions(current, PRODUCER, PARTITION_IDS)).isCompletedExceptionally());
+    assertEquals(List.of(TRANSACTIONAL_ID, "new", "idle"), listIds());
+  }
+
   private static void assertRefused(CompletableFuture<?> result) {
     assertEquals(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.forException(result.exceptionNow()));
   }
