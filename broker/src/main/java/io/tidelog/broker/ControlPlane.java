@@ -6,6 +6,7 @@ import io.tidelog.broker.admin.DescribeQuorumHandler;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorStateSampler;
+import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.group.GroupApis;
@@ -115,6 +116,8 @@ public final class ControlPlane implements AutoCloseable {
             security.getAccessControl()::authorizeTopicCreation)
         .registerHandlers(registry);
     transactions.registerHandlers(registry, topicCreator, executor);
+    ListingGuard.guardHandlers(
+        registry, settings.getValue(NodeSettings.NODE_ID), logAccess, rpcServer, rpcClient);
   }
 
   /** Returns a future that fails if the group coordinator cannot start or continue. */

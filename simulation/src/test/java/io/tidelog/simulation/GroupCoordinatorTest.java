@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.group.EmbeddedGroups;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.Collections;
@@ -31,6 +33,8 @@ import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupCoordinatorTest {
   private final SimulatedCluster cluster =
@@ -41,6 +45,7 @@ class GroupCoordinatorTest {
               .withGroups());
   private final SimulatedBroker broker = cluster.getBroker(0);
   private final EmbeddedGroups groups = broker.getListener().getGroups();
+  private final ListingGuard[] guards = new ListingGuard[3];
 
   @BeforeEach
   void createOffsetsTopic() {
@@ -129,6 +134,64 @@ class GroupCoordinatorTest {
         ((ListGroupsResponseData) during.resultNow()).errorCode());
     assertEquals(
         0, ((ListGroupsResponseData) cluster.getScheduler().awaitResult(after)).errorCode());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsAListingThatSpansATakeover(boolean restart) {
+    List.of(0, 1, 2).forEach(this::guardListings);
+    assertEquals(Errors.NONE, listGroups(1));
+    assertEquals(Errors.NONE, listGroups(2));
+
+    broker.getProcess().setPaused(true);
+    cluster.getScheduler().runFor(20_000);
+    if (restart) {
+      broker.killProcess(false);
+      cluster.restartBroker(0);
+      guardListings(0);
+    } else {
+      broker.getProcess().setPaused(false);
+    }
+    cluster.getScheduler().runFor(20_000);
+
+    assertEquals(Errors.NOT_COORDINATOR, listGroups(0));
+    cluster.getScheduler().runFor(3000);
+    assertEquals(Errors.NONE, listGroups(0));
+  }
+
+  @Test
+  void refusesAListingWhileACoordinatorPartitionHasNoLeader() {
+    SimulatedBroker survivor = cluster.getBroker(1);
+    long partitionId = TopicLookup.findPartitionId(broker.getView(), Topic.CONSUMER_OFFSETS, 0);
+    broker.killProcess(false);
+    cluster
+        .getScheduler()
+        .runUntil(
+            () ->
+                survivor.getView().getLeaderId(survivor.getView().findPartition(partitionId))
+                    == Broker.NO_BROKER,
+            20_000);
+
+    assertEquals(Errors.COORDINATOR_LOAD_IN_PROGRESS, listGroups(1));
+  }
+
+  private EmbeddedGroups getGroups(int brokerId) {
+    return cluster.getBroker(brokerId).getListener().getGroups();
+  }
+
+  private void guardListings(int brokerId) {
+    guards[brokerId] =
+        getGroups(brokerId)
+            .guardListings(
+                brokerId, (peer, query) -> guards[peer.brokerId()].hasStaleListing(query));
+  }
+
+  private Errors listGroups(int brokerId) {
+    var response =
+        getGroups(brokerId)
+            .handleRequest(new ListGroupsRequest(new ListGroupsRequestData(), (short) 5));
+    return Errors.forCode(
+        ((ListGroupsResponseData) cluster.getScheduler().awaitResult(response)).errorCode());
   }
 
   private CompletableFuture<ApiMessage> sendHeartbeat(int memberEpoch) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
@@ -32,6 +33,7 @@ public final class ShardTable<S extends ShardTable.Shard> implements Log.Listene
   private final CoordinatorTopic topic;
   private final Function<LeaderPartition, S> shardFactory;
   private final Map<Integer, S> shardsByIndex = new TreeMap<>();
+  private final Map<Long, Integer> closedEpochsByPartitionId = new TreeMap<>();
 
   public ShardTable(Log log, CoordinatorTopic topic, Function<LeaderPartition, S> shardFactory) {
     this.log = log;
@@ -55,8 +57,9 @@ public final class ShardTable<S extends ShardTable.Shard> implements Log.Listene
   }
 
   /**
-   * Throws COORDINATOR_LOAD_IN_PROGRESS if {@code listed} lacks a partition that has arrived or is
-   * moving. Its former owner may not list it either, so the client must ask this broker again.
+   * Throws COORDINATOR_LOAD_IN_PROGRESS if {@code listed} lacks a partition that has arrived, is
+   * moving or has no leader. Its former owner may not list it either, so the client must ask this
+   * broker again.
    */
   public void requireCompleteListing(List<S> listed) {
     Topic internalTopic = log.getView().topicsByName().get(topic.getTopicName());
@@ -64,7 +67,7 @@ public final class ShardTable<S extends ShardTable.Shard> implements Log.Listene
       long partitionId = PartitionIds.of(internalTopic.topicNumber(), index);
       Partition partition = log.getView().findPartition(partitionId);
       if ((log.findPartition(partitionId) != null
-              || (partition != null && partition.attempt() != null))
+              || (partition != null && !hasOtherOwner(partition)))
           && listed.stream()
               .noneMatch(shard -> shard.getPartition().getPartitionId() == partitionId)) {
         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
@@ -97,6 +100,14 @@ public final class ShardTable<S extends ShardTable.Shard> implements Log.Listene
     }
   }
 
+  /** The view may still assign a partition to the leader epoch that a fence has closed here. */
+  private boolean hasOtherOwner(Partition partition) {
+    return partition.attempt() == null
+        && log.getView().getLeaderId(partition) != Broker.NO_BROKER
+        && partition.leaderEpoch()
+            > closedEpochsByPartitionId.getOrDefault(partition.partitionId(), -1);
+  }
+
   private void reconcilePartition(long partitionId) {
     int index = PartitionIds.getPartitionIndex(partitionId);
     S shard = shardsByIndex.get(index);
@@ -105,6 +116,7 @@ public final class ShardTable<S extends ShardTable.Shard> implements Log.Listene
         return;
       }
       shardsByIndex.remove(index);
+      closedEpochsByPartitionId.put(partitionId, shard.getPartition().getLeaderEpoch());
       shard.close();
     }
     LeaderPartition partition = log.findPartition(partitionId);

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,13 @@ public final class ApiRegistry {
         registrations.put(
             apiKey, new Registration((short) minVersion, (short) maxVersion, handler));
     checkState(previous == null, "%s already has a handler", apiKey);
+  }
+
+  /** Replaces the registered handler of {@code apiKey} with the result of {@code wrapper}. */
+  public void wrapHandler(ApiKeys apiKey, UnaryOperator<ApiHandler> wrapper) {
+    Registration previous = requireNonNull(registrations.remove(apiKey));
+    registerHandler(
+        apiKey, previous.minVersion(), previous.maxVersion(), wrapper.apply(previous.handler()));
   }
 
   /** Advertises a feature, such as {@code transaction.version}, as supported and finalized. */

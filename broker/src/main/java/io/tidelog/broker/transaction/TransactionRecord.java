@@ -33,7 +33,6 @@ record TransactionRecord(
     long startTimeMs,
     long updateTimeMs) {
 
-  
   private static final RecordCodec<TransactionRecord> CODEC =
       RecordCodec.of(TransactionRecord.class);
 
@@ -80,7 +79,7 @@ record TransactionRecord(
   }
 
   long getPartitionBytes() {
-return (long) Long.BYTES * partitionIds.size();
+    return (long) Long.BYTES * partitionIds.size();
   }
 
   boolean containsPartition(long partitionId) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionTable {
   private static final int MAX_TOMBSTONE_BATCH_BYTES = 64 << 10;
-private static final int ID_OVERHEAD_BYTES = 128;
+  private static final long ID_OVERHEAD_BYTES = 128;
 
   private final LeaderPartition partition;
   private final LogAccess logAccess;
@@ -38,7 +38,7 @@ private static final int ID_OVERHEAD_BYTES = 128;
   private final Map<String, TransactionRecord> recordsById = new LinkedHashMap<>();
   private final Map<String, Long> activeProducerIdsById = new HashMap<>();
   private long idBytes;
-private long partitionBytes;
+  private long partitionBytes;
 
   TransactionTable(LeaderPartition partition, LogAccess logAccess, LongSupplier wallClockMs) {
     this.partition = partition;
@@ -65,9 +65,13 @@ private long partitionBytes;
   }
 
   /** Returns the estimated size of the records without their partitions. */
-long getIdBytes() { return idBytes; }
+  long getIdBytes() {
+    return idBytes;
+  }
 
-long getPartitionBytes() { return partitionBytes; }
+  long getPartitionBytes() {
+    return partitionBytes;
+  }
 
   /**
    * Stores a record and returns its commit sequence, or throws as {@link LogAccess#appendBatch}
@@ -81,8 +85,8 @@ long getPartitionBytes() { return partitionBytes; }
 
   /**
    * Removes one batch of the idle ids that were last updated before {@code cutoffTimeMs}, oldest
-   * first, while {@link #getIdBytes} exceeds {@code maxSizeBytes}. Returns whether it removed any, or throws
-   * as {@link LogAccess#appendBatch} does.
+   * first, while {@link #getIdBytes} exceeds {@code maxSizeBytes}. Returns whether it removed any,
+   * or throws as {@link LogAccess#appendBatch} does.
    */
   @CanIgnoreReturnValue
   boolean expireRecords(long cutoffTimeMs, long maxSizeBytes) {
@@ -127,7 +131,8 @@ long getPartitionBytes() { return partitionBytes; }
               : record.producer().id());
     }
     idBytes += previous == null ? estimateSizeBytes(transactionalId) : 0;
-partitionBytes += record.getPartitionBytes() - (previous == null ? 0 : previous.getPartitionBytes());
+    partitionBytes +=
+        record.getPartitionBytes() - (previous == null ? 0 : previous.getPartitionBytes());
   }
 
   private SimpleRecord buildRecord(String transactionalId, byte @Nullable [] value) {

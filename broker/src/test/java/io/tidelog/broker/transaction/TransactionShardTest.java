@@ -176,7 +176,10 @@ class TransactionShardTest {
 
     assertFalse(initializeId("new").isCompletedExceptionally());
     assertFalse(
-        shard.applyTransition("idle", current -> rules.addPartitions(current, PRODUCER, PARTITION_IDS)).isCompletedExceptionally());
+        shard
+            .applyTransition(
+                "idle", current -> rules.addPartitions(current, PRODUCER, PARTITION_IDS))
+            .isCompletedExceptionally());
     assertEquals(List.of(TRANSACTIONAL_ID, "new", "idle"), listIds());
   }
 

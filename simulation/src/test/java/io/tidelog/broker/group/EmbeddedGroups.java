@@ -1,6 +1,7 @@
 package io.tidelog.broker.group;
 
 import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
@@ -9,13 +10,16 @@ import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
+import io.tidelog.metadata.model.Broker;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -35,11 +39,12 @@ public final class EmbeddedGroups {
   private final AtomicBoolean appendFails = new AtomicBoolean();
   private final Scheduler scheduler;
   private final GroupService service;
+  private final LogAccess logAccess;
 
   public EmbeddedGroups(
       Settings settings, Log log, ClusterClock clock, OffsetCommitVerifier verifier) {
     scheduler = log.getScheduler();
-    var logAccess = new LogAccess(log, scheduler);
+    logAccess = new LogAccess(log, scheduler);
     service =
         new GroupService(
             new GroupSettings(settings),
@@ -55,6 +60,15 @@ public final class EmbeddedGroups {
   /** Refuses the coordinator's next write, as a full WAL or a paused partition does. */
   public void failNextAppend() {
     appendFails.set(true);
+  }
+
+  public ListingGuard guardListings(
+      int brokerId, BiFunction<Broker, ListingGuard.Query, CompletableFuture<Boolean>> queryPeer) {
+    var guard = new ListingGuard(brokerId, CoordinatorTopic.GROUPS, logAccess, queryPeer);
+    guard.onViewChanged(logAccess.getView());
+    logAccess.getLog().addListener(guard);
+    registry.wrapHandler(ApiKeys.LIST_GROUPS, guard::wrapHandler);
+    return guard;
   }
 
   public GroupService getService() {

@@ -1,0 +1,19 @@
+# listener-2: a listing omitted groups after a broker's pause
+
+**Found by** the independent test of the listener. After 3 of 6 pauses, `listGroups().all()` returned 50 to 70 of 100 groups.
+
+**Cause.** The other brokers answered before the takeover. The client repeated only the request to the paused broker, which then had no groups. A kill and a
+restart had the same effect. Brokers also answered while a coordinator partition had no leader.
+
+**Fix.** A broker answers `COORDINATOR_LOAD_IN_PROGRESS` while any partition of the topic has no leader (`ShardTable`). For 60 s, the Java client's timeout, it
+remembers to which registrations it left the other partitions of each client's listing. A broker that has just registered asks the owners about that, and
+answers `NOT_COORDINATOR` if the client relied on its predecessor (`ListingGuard`). The Java client fails the whole listing on that error. A listing that has
+waited fails in the same way if an owner has registered since, because the client does not ask that broker. ListTransactions uses the same code.
+
+A fixed time of errors after a fence was rejected: a restarted process does not know of the fence, and errors after every start would fail listings in each scale-out.
+
+**Cost.** A client that listed within 60 s before a broker's return gets errors for up to 3 s, even if its listing is new. Listings time out while a coordinator is offline.
+
+**What remains.** Brokers of the previous release record nothing, and a listing that lasts over 60 s is not covered. The race in a planned move is in [connectors-4](connectors-4.md).
+
+**Tests.** `GroupCoordinatorTest.failsAListingThatSpansATakeover` and `refusesAListingWhileACoordinatorPartitionHasNoLeader`.
